@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
+from math import comb
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.model.problem import Problem
 from qshard.rank import queries
 from qshard.rank.requests import Evaluate, Prepare
+from tests.compiler import pinned
 from tests.support.clusters import service_of
 from tests.support.molecules import random_molecule
 
@@ -150,3 +152,18 @@ def test_many_small_ranks_over_tcp_stay_within_what_is_reserved(arm):
     inputs = builder.build(), molecule, np.full(12, 0.4)
     options = {"gradient": True, "spin_order": "blocked", "ranks": 64, "transport": "tcp"}
     assert_call_within_reservation(qshard.evaluate, *inputs, **options)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_the_whole_state_takes_the_place_of_the_two_halves(ranks):
+    problem = pinned.coupled_cluster(14, 7)
+    params = np.full(len(problem.circuit.parameters), 0.1)
+    with Client() as client:
+        session = client.session(problem, Options(ranks=ranks, threads=2, storage="half"))
+        gradient = partial(session.request, Evaluate(params, gradient=True))
+        reading = partial(session.request, Prepare(params, queries=(queries.Largest(1),)))
+        gradient()
+        held, _ = peak_and_reserved(client, gradient)
+        peak, reserved = peak_and_reserved(client, reading)
+    half_vector_bytes = 4 * comb(14, 7) ** 2
+    assert 0 < peak < min(held + half_vector_bytes // 2, reserved)

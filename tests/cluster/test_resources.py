@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-from qshard.cluster.node.resources import available_memory_bytes, usable_cores
+from qshard.cluster.node.resources import available_memory_bytes, memory_size_bytes, usable_cores
 
 
 def mock_cgroups(root, membership, files):
@@ -60,3 +60,8 @@ def test_cores_follow_an_enclosing_quota_of_the_first_cgroup_version(
         f"{mount}/job/step/cpu.cfs_period_us": 100000,
     }
     assert usable_cores(*mock_cgroups(tmp_path, "3:cpu,cpuacct:/job/step", files)) == cores
+
+
+def test_the_size_of_the_memory_is_the_lowest_limit_whatever_is_in_use(tmp_path):
+    files = {"job/memory.max": "5000", "job/memory.current": "900", "job/step/memory.max": "max"}
+    assert memory_size_bytes(*mock_cgroups(tmp_path, "0::/job/step", files)) == 5000

@@ -63,6 +63,19 @@ def excitations(orbitals, electrons, gates, irreps=1, phases=False):
     return Problem(builder.build(), molecule(orbitals, irreps))
 
 
+def coupled_cluster(orbitals, electrons):
+    """Some doubles from occupied to empty orbitals, and then all such singles."""
+    builder = CircuitBuilder(2 * orbitals)
+    for qubit in range(2 * electrons):
+        builder.x(qubit)
+    hops = list(product(range(0, 2 * electrons, 2), range(2 * electrons, 2 * orbitals, 2)))
+    for (p, r), (q, s) in *product(hops, hops[:1]), *product(hops[:1], hops):
+        builder.fermionic_double(builder.parameter(), p, q + 1, r, s + 1)
+    for spin, (p, r) in product(range(2), hops):
+        builder.fermionic_single(builder.parameter(), p + spin, r + spin)
+    return Problem(builder.build(), molecule(orbitals))
+
+
 def ladder(qubits, layers, rotations=("ry",)):
     builder = CircuitBuilder(qubits)
     for layer, qubit in product(range(layers), range(qubits)):
@@ -132,6 +145,7 @@ PROBLEMS = {
     "both spins split": (lambda: excitations(12, 6, 10), (2, 2), "sector"),
     "sector densities": (_densities, 2, "sector"),
     "full densities": (_densities, 2, "full"),
+    "half storage": (lambda: coupled_cluster(8, 3), 3, "half"),
     "grown sector": (_growing, 2, "sector"),
     "grown vector": (_growing, 2, "full"),
 }

@@ -22,7 +22,7 @@ from qshard.forecast.advice import review_storage
 from qshard.forecast.forecast import Forecast
 from qshard.forecast.gate_order import reordered_bytes
 from qshard.forecast.hardware import Hardware
-from qshard.forecast.machine_counts import MachineSearch, fitting_forecast
+from qshard.forecast.machine_counts import MachineSearch, forecast_within_memory
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
@@ -76,8 +76,10 @@ def plan(
     planner = Planner(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:
+        planner, found = forecast_within_memory(
+            planner, planned_ranks or ranks, ranks, described, steps
+        )
         planned = planner.plan(planned_ranks or ranks)
-        found = fitting_forecast(planned, ranks, described, steps)
         return replace(found, reordered_bytes_sent=reordered_bytes(planner, planned, found))
 
     if described.memory_bytes is None:
@@ -92,5 +94,6 @@ def plan(
         machines, is_reached = search.fewest_that_reach(step_seconds, needed)
     for_step = machines if is_reached else None
     found = replace(search.forecast(machines), machines_needed=needed, machines_for_step=for_step)
+    planner = planner.halved if found.half_storage and planner.halved else planner
     planned = planner.plan(machines * described.ranks_per_machine)
     return replace(found, reordered_bytes_sent=reordered_bytes(planner, planned, found))

@@ -156,8 +156,9 @@ def _print_forecast(
     idle = (ranks or 0) - found.active_ranks
     spares = f", the most that the plan allows; the other {idle} are spares" * (idle > 0)
     failures, slow = found.hardware.failures_per_day, found.hardware.slow_machines_per_day
+    storage = "half" if found.half_storage else found.storage
     rows = [
-        ("state", f"{counted(found.qubits, 'qubit')}, {vectors}, {found.storage} storage"),
+        ("state", f"{counted(found.qubits, 'qubit')}, {vectors}, {storage} storage"),
         ("each machine", describe_machine(found.hardware)),
     ]
     if found.group_order > 1:

@@ -226,7 +226,8 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         "expected end": run.expected_end and _moment(run.expected_end),
         "failures": str(run.failures),
         "energy": run.energy is not None and repr(run.energy),
-        "storage": run.manifest and run.manifest["storage"],
+        "storage": run.manifest
+        and ("half" if run.manifest["half_storage"] else run.manifest["storage"]),
         "parameters": str(len(run.params)),
         "rounds": run.round,
         "pool gradient": run.pool_gradient is not None and f"{run.pool_gradient:.2e}",

@@ -9,12 +9,11 @@ from functools import cached_property
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.arithmetic.integrals import LastSingles
+from qshard.arithmetic.integrals import LastSingles, SpinIntegrals
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.arithmetic.terms import terms_of
+from qshard.arithmetic.terms import is_real, terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
-from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.operators.integrals import integrals_of
@@ -51,17 +50,21 @@ class CannotHalveError(InputError):
 class Halving:
     """A problem's circuit without its last singles, and the sectors before and after them."""
 
-    def __init__(self, problem: Problem, circuit: LoweredCircuit, full: Shape) -> None:
+    def __init__(
+        self, problem: Problem, circuit: LoweredCircuit, full: Shape, share: float
+    ) -> None:
+        """Prove the split. The Hamiltonian may use this `share` of the budget for rounding."""
         if problem.hamiltonian is None:
             raise CannotHalveError("there is no Hamiltonian for its last singles to act on")
         if problem.adaptation:
             raise CannotHalveError("ADAPT-VQE adds gates to it")
-        if not full.real:
+        if not (circuit.real and is_real(problem.hamiltonian)):
             raise CannotHalveError("its state or its Hamiltonian is complex")
+        full = replace(full, real=True)  # Other observables meet only the whole circuit's state.
         counted = sector_of(problem, circuit, full.qubits)
         if not (counted and counted.has_two_spins and full.qubits == circuit.qubits):
             raise CannotHalveError("it does not keep each spin's electrons in 3 or more orbitals")
-        self._full, self._operator = full, problem.hamiltonian
+        self._full, self._operator, self._share = full, problem.hamiltonian, share
         self._terms = terms_of(problem.hamiltonian, full)
         self._exchanged = exchanged_modes(self._terms, full)
         self._flips = {flip for operation in circuit.operations for flip in flips_of(operation)}
@@ -70,6 +73,7 @@ class Halving:
             raise CannotHalveError("it does not end with fermionic single excitations")
         self.sector = self._find_sector(counted, problem)
         self.whole_sector = with_group(counted, problem, circuit, "auto")
+        self._integrals, self._cleanup = self._find_integrals()
 
     @cached_property
     def body(self) -> LoweredCircuit:
@@ -91,15 +95,7 @@ class Halving:
 
     def with_phases(self, plan: Plan, circuit: LoweredCircuit, gradient: bool) -> Plan:
         """Add a step's phases to a plan that has everything else."""
-        shape, unit, vectors = plan.shape, noise_unit(self._operator), 1 + gradient
-        terms = without_symmetry_noise(self._terms, shape, self._flips, unit)
-        terms, unit = conjugated(terms, self._exchanged), unit * operator_share(plan, gradient)
-        over_axes = integrals_of(terms, shape, self.sector.row_axes, unit)
-        if len(over_axes.rest):
-            raise CannotHalveError(
-                "its Hamiltonian has terms that move over two electrons, or change their spins"
-            )
-        integrals = by_spin(over_axes, self.sector)
+        shape, integrals, vectors = plan.shape, self._integrals, 1 + gradient
         gates = plan_gates(circuit, shape, start_global_mask(plan))
         home, orbitals = gates.last_global_mask, shape.qubits // 2
         signs = sign_passes(self._exchanged, shape, home)
@@ -120,7 +116,7 @@ class Halving:
             phases=phases,
             combinations=gates.combinations,
             start=gates.start,
-            cleanup=over_axes.cleanup,
+            cleanup=self._cleanup,
             last_singles=LastSingles(np.array(self.singles), integrals),
         )
 
@@ -135,6 +131,19 @@ class Halving:
         if not self._leaves(sector):
             raise CannotHalveError("the gates before its last singles keep no further parity")
         return sector
+
+    def _find_integrals(self) -> tuple[SpinIntegrals, float]:
+        """Return the Hamiltonian's, and the weight of the rounding residue that they leave out."""
+        unit = noise_unit(self._operator)
+        terms = without_symmetry_noise(self._terms, self._full, self._flips, unit)
+        terms = conjugated(terms, self._exchanged)
+        over_axes = integrals_of(terms, self._full, self.sector.row_axes, unit * self._share)
+        if len(over_axes.rest):
+            raise CannotHalveError(
+                "its Hamiltonian has terms that are no integrals of one or two electrons, or that "
+                "change their spins"
+            )
+        return by_spin(over_axes, self.sector), over_axes.cleanup
 
     def _leaves(self, sector: Sector) -> bool:
         return any(map(sector.label_of, self._flips))

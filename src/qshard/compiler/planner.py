@@ -15,7 +15,7 @@ from qshard.arithmetic.planner_version import PLANNER_VERSION, require_planner
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
-from qshard.compiler.halving import Halving
+from qshard.compiler.halving import CannotHalveError, Halving
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
@@ -28,8 +28,9 @@ from qshard.compiler.pool import (
 )
 from qshard.compiler.screening import plan_pool
 from qshard.compiler.sector.planner import with_sector_phases
+from qshard.compiler.sector.subgroups import padded_size
 from qshard.compiler.splits import full_splits, promising_splits
-from qshard.compiler.storage import sector_shapes, worthwhile_sector
+from qshard.compiler.storage import LEAST_GAIN_OF_A_PARITY, sector_shapes, worthwhile_sector
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
 from qshard.compiler.tapering.search import find_tapering
@@ -99,7 +100,7 @@ class Planner:
         if not self.loaded.start:
             other._own = other.loaded
         other._plan = cache(other._make_plan)
-        for derived in "_tapering", "halving":
+        for derived in "_tapering", "halving", "halved":
             vars(other).pop(derived, None)
         return other
 
@@ -111,7 +112,37 @@ class Planner:
     @cached_property
     def halving(self) -> Halving:
         """The circuit as half storage takes it. Raises `CannotHalveError` if there is no way."""
-        return Halving(self.problem, self._own, self.full_shape(1))
+        share = self._rules.for_angles(self._own.angles if self._gradient else ()).share
+        return Halving(self.problem, self._own, self.full_shape(1), share)
+
+    @property
+    def may_choose_half(self) -> bool:
+        """Whether half storage is the planner's to choose, if a proof should allow it."""
+        is_free = self.storage == "auto" and not (self._hasty or self.problem.adaptation)
+        return is_free and self.vectors == 2 and self._real and bool(self.circuit.conserved)
+
+    @cached_property
+    def halved(self) -> "Planner | None":
+        """The planner of half storage, if that may be chosen and saves memory."""
+        if not self.may_choose_half:
+            return None
+        other = copy.copy(self)
+        other.storage, other._plan = "half", cache(other._make_plan)
+        with suppress(CannotHalveError):
+            return (
+                other
+                if LEAST_GAIN_OF_A_PARITY * other.state_bytes(1) <= self.state_bytes(1)
+                else None
+            )
+        return None
+
+    def state_bytes(self, ranks: int) -> int:
+        """Return the least that the vectors can take. It needs no plan."""
+        shape = self.shapes(ranks)[0]
+        if not shape.is_half:
+            return 8 * self.vectors * shape.stored_doubles
+        whole_doubles = self.halving.whole_sector.size * (1 if self._real else 2)
+        return 8 * max(self.vectors * padded_size(self.halving.sector), whole_doubles)
 
     def full_shape(self, ranks: int) -> Shape:
         if ranks < 1:
@@ -169,15 +200,15 @@ class Planner:
         return best[0]
 
     def _make_plan(self, shape: Shape) -> Plan:
+        if shape.is_half:
+            return self._half_plan(shape)
         own = self.loaded if shape.sector else self._own
         problem, circuit = self.problem, replace(own, conserved=self.circuit.conserved)
         pool, negated = self._pool, tuple[int, ...]()
         if shape.tapering:
             pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
             circuit = tapered_circuit(circuit, shape.tapering)
-        layout = None if self._layout is None else _start_layout(self._layout, circuit, shape)
-        if shape.is_half:
-            return self._half_plan(shape, layout)
+        layout = self._layout_for(circuit, shape)
         plan = _plan_for(problem, circuit, shape, layout, self._gradient, self._rules, self._hasty)
         if not (problem.adaptation and problem.hamiltonian):
             return plan
@@ -186,16 +217,16 @@ class Planner:
         screening = Screening((), len(self._pool), circuit.conserved, bound, negated, parameters)
         return _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
 
-    def _half_plan(self, shape: Shape, layout: Layout | None) -> Plan:
+    def _half_plan(self, shape: Shape) -> Plan:
         problem, halving, rules = self.problem, self.halving, self._rules
-        half = _plan_for(
-            problem, halving.body, shape, layout, self._gradient, rules, halving=halving
-        )
-        whole_shape = replace(shape, sector=halving.whole_sector, is_half=False)
-        reading = replace(problem, hamiltonian=None)
-        return replace(
-            half, whole=_plan_for(reading, self.loaded, whole_shape, layout, False, rules)
-        )
+        layout = self._layout_for(halving.body, shape)
+        half = _plan_for(problem, halving.body, shape, layout, self._gradient, rules, halving=halving)
+        shape = replace(shape, real=self._real, sector=halving.whole_sector, is_half=False)
+        reading, layout = replace(problem, hamiltonian=None), self._layout_for(self.loaded, shape)
+        return replace(half, whole=_plan_for(reading, self.loaded, shape, layout, False, rules))
+
+    def _layout_for(self, circuit: LoweredCircuit, shape: Shape) -> Layout | None:
+        return None if self._layout is None else _start_layout(self._layout, circuit, shape)
 
 
 def is_tiny(problem: Problem) -> bool:

@@ -25,7 +25,7 @@ _LEAST_SAVING = 1.25
 
 def review_storage(planner: Planner, *, warn: bool) -> None:
     """Refuses if a sector or an irrep was asked for in vain, and otherwise may `warn`."""
-    if planner.storage != "full" and (warn or planner.storage != "auto"):
+    if planner.storage != "full" and (warn or planner.storage not in ("auto", "half")):
         _review_counts(planner, warn)
         _review_symmetry(planner, warn)
 

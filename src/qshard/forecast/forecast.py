@@ -13,7 +13,7 @@ from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import Memory
 from qshard.forecast.step_time import step_time
 from qshard.placement.moves import PassRange, Remap
-from qshard.placement.placement import Placement
+from qshard.placement.placement import Placement, place_whole
 from qshard.placement.traffic import Traffic
 
 _RECOVERY_S = 14.0
@@ -72,12 +72,16 @@ class Forecast(Struct, frozen=True):
     """How many times less memory the state takes for that."""
     parities: tuple[str, ...] = ()
     """Those for which a full vector leaves out a qubit each, such as "X0 X1 X2 = +1"."""
+    half_storage: bool = False
+    """Whether a step holds only the state before the circuit's last singles."""
 
 
 def forecast(
     plan: Plan, placement: Placement, hardware: Hardware, steps: int | None = None
 ) -> Forecast:
-    ownership, sector, tapering = placement.ownership, plan.shape.sector, plan.shape.tapering
+    ownership, shape = placement.ownership, (plan.whole or plan).shape
+    sector, tapering = shape.sector, shape.tapering
+    saved = place_whole(plan.whole, ownership).ownership if plan.whole else ownership
     rank_bytes = 8 * ownership.most_doubles
     between_ranks = Traffic(ownership)
     labels = "forward", "hamiltonian", "backward"
@@ -113,7 +117,8 @@ def forecast(
         qubits=plan.qubits,
         real=plan.shape.real,
         storage=plan.shape.storage,
-        group_order=plan.shape.group_order,
+        half_storage=plan.shape.is_half,
+        group_order=shape.group_order,
         group_saving=saving_of(sector) if sector else float(1 << len(tapering)),
         parities=tuple(map(str, tapering)),
         vectors=plan.vectors,
@@ -129,7 +134,7 @@ def forecast(
         memory_per_rank_bytes=needs.fullest_machine(1),
         memory_per_machine_bytes=memory,
         fits=None if hardware.memory_bytes is None else memory <= hardware.memory_bytes,
-        disk_per_save_bytes=8 * ownership.stored_doubles,
+        disk_per_save_bytes=8 * saved.stored_doubles,
         compute_seconds=seconds.compute_s,
         exchange_seconds=seconds.exchange_s,
         step_seconds=step_s,

@@ -9,6 +9,7 @@ from qshard.compiler.planner import Planner
 from qshard.errors import RefusedError
 from qshard.forecast.forecast import Forecast, forecast
 from qshard.forecast.hardware import Hardware
+from qshard.forecast.machines import share_for_jobs
 from qshard.forecast.memory import MACHINE_BYTES, Memory
 from qshard.placement.placement import most_ranks, ownerships, place
 from qshard.units import size
@@ -31,6 +32,29 @@ def fitting_forecast(plan: Plan, ranks: int, hardware: Hardware, steps: int | No
     return found
 
 
+def forecast_within_memory(
+    planner: Planner, planned_ranks: int, ranks: int, hardware: Hardware, steps: int | None
+) -> tuple[Planner, Forecast]:
+    """Forecast the quickest plan, or half storage where a job would take it for lack of memory.
+
+    Also return the planner of the one that was chosen.
+    """
+
+    def forecast_by(chosen: Planner, count: int) -> Forecast:
+        return fitting_forecast(chosen.plan(planned_ranks), count, hardware, steps)
+
+    def fits(chosen: Planner, room: int) -> bool:
+        machines = -(-planned_ranks // hardware.ranks_per_machine)
+        if chosen.state_bytes(planned_ranks) > machines * room:
+            return False
+        return known(chosen, planned_ranks).memory_per_machine_bytes <= room
+
+    known, memory = cache(forecast_by), hardware.memory_bytes
+    if memory and planner.may_choose_half and not fits(planner, share_for_jobs(memory)):
+        planner = planner.halved if planner.halved and fits(planner.halved, memory) else planner
+    return planner, known(planner, ranks)
+
+
 class MachineSearch:
     """Every count that it returns has been planned and placed. `hardware` must give the memory."""
 
@@ -42,10 +66,11 @@ class MachineSearch:
         self.forecast = cache(self._forecast)
 
     def fewest_that_fit(self) -> int:
-        state_bytes = 8 * self._planner.vectors * self._planner.shapes(1)[0].stored_doubles
+        leanest = self._planner.halved or self._planner
+        state_bytes = leanest.state_bytes(1)
         low = -(-state_bytes // max(1, self._memory_bytes - MACHINE_BYTES))
         while low <= self._most:
-            plan, high = self._planner.plan(low * self._together), min(2 * low, self._most)
+            plan, high = leanest.plan(low * self._together), min(2 * low, self._most)
             counts = range(low, high + 1)
             # Shares do not shrink evenly with the count, so each guess is checked.
             low += bisect_left(counts, True, key=lambda count: self._holds(plan, count))
@@ -54,7 +79,7 @@ class MachineSearch:
             if (
                 most_ranks(plan) < low * self._together
                 and low > high
-                and plan.shape == self._planner.plan(low * self._together).shape
+                and plan.shape == leanest.plan(low * self._together).shape
             ):
                 break
             low += low <= high
@@ -96,4 +121,4 @@ class MachineSearch:
 
     def _forecast(self, count: int) -> Forecast:
         ranks = count * self._together
-        return fitting_forecast(self._planner.plan(ranks), ranks, self._hardware, self._steps)
+        return forecast_within_memory(self._planner, ranks, ranks, self._hardware, self._steps)[1]

@@ -10,6 +10,20 @@ from qshard.forecast.hardware import Hardware
 
 _TOLERATED_SLOWDOWN = 1.05
 """Further ranks must shorten a step by more than this to be worth their failures."""
+_CLIENT_BYTES = 1 << 29
+
+
+class MachineSize(NamedTuple):
+    """What a machine has for jobs, whatever else runs on it."""
+
+    slots: int
+    cores: int
+    memory_bytes: int
+
+
+def share_for_jobs(memory_bytes: int) -> int:
+    """Return what is left of a machine's memory beside its system and a client."""
+    return max(0, memory_bytes - memory_bytes // 32 - _CLIENT_BYTES)
 
 
 class Machines(NamedTuple):
@@ -24,6 +38,8 @@ class Machines(NamedTuple):
     """Like `cores`, of the smallest machine."""
     free_bytes: Callable[[], int] | None = None
     """Reads all the memory there is, if no machine can be added."""
+    sizes: Callable[[], list[MachineSize]] | None = None
+    """Lists the machines that have slots."""
 
     def hardware(self, ranks: int, threads: int | None) -> Hardware:
         """With the ranks spread evenly."""

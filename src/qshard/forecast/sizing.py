@@ -13,6 +13,7 @@ from qshard.forecast.advice import review_storage
 from qshard.forecast.machines import Machines, fewest_as_quick, halvings
 from qshard.forecast.measured import speeds_at
 from qshard.forecast.memory import Memory
+from qshard.forecast.shortage import plan_within_memory
 from qshard.forecast.step_time import step_time
 from qshard.placement.placement import place
 from qshard.units import size
@@ -24,15 +25,18 @@ _MARGIN = 1 << 30
 def plan_for_job(
     planner: Planner, machines: Machines, threads: int | None, *, advise: bool
 ) -> Plan:
-    """For the ranks that the job will get. `advise` names a gate that breaks conservation."""
-    ranks = machines.most_ranks
+    """Plan for the ranks that the job will get. `advise` names a gate that breaks conservation."""
     review_storage(planner, warn=advise)
-    if refusal := _far_too_large(planner, machines):
-        review_storage(planner, warn=not advise)
-        raise RefusedError(refusal)
-    if machines.least_ranks < ranks:
-        return _plan_for_any_network(planner, machines, threads)
-    return planner.plan(ranks)
+
+    def plan_by(chosen: Planner) -> Plan:
+        if refusal := _far_too_large(chosen, machines):
+            review_storage(planner, warn=not advise)
+            raise RefusedError(refusal)
+        if machines.least_ranks < machines.most_ranks:
+            return _plan_for_any_network(chosen, machines, threads)
+        return chosen.plan(machines.most_ranks)
+
+    return plan_within_memory(planner, machines, threads, plan_by)
 
 
 def _far_too_large(planner: Planner, machines: Machines) -> str | None:
@@ -41,12 +45,14 @@ def _far_too_large(planner: Planner, machines: Machines) -> str | None:
     if not machines.free_bytes or vector_bytes * planner.full_shape(1).stored_doubles <= _MARGIN:
         return None
     free, shape = machines.free_bytes(), planner.shapes(machines.most_ranks)[0]
-    if (needed := vector_bytes * shape.stored_doubles) <= 2 * free + _MARGIN:
+    if (needed := planner.state_bytes(machines.most_ranks)) <= 2 * free + _MARGIN:
         return None
     qubits = shape.qubits + len(shape.tapering)
+    half = planner.halved
+    least = f" ({size(half.state_bytes(1))} with half storage)" if half else ""
     return (
-        f"refused: not enough memory. With {shape.storage} storage the state vectors of "
-        f"{qubits} qubits take {size(needed)}, and this machine has {size(free)} free. "
+        f"refused: not enough memory. With {shape.storage_option} storage the state vectors of "
+        f"{qubits} qubits take {size(needed)}{least}, and this machine has {size(free)} free. "
         "Use --cluster with more machines; qshard plan says how many"
     )
 

@@ -84,7 +84,7 @@ def place_whole(whole: Plan, half: Ownership) -> Placement:
     assert half.sector
     shape = split(whole.shape, half.sector.global_row_bits, half.sector.global_column_bits)
     stored = replace(SectorFormat.of(shape), prefixes=half.sector.prefixes)
-    placement = _place(whole, replace(half, sector=stored), 0)
+    placement = _place(whole, Ownership(shape.shard_bits, half.bounds, sector=stored), 0)
     assert placement
     return placement
 

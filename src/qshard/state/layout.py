@@ -60,6 +60,11 @@ class Shape(Struct, frozen=True, omit_defaults=True):
         return "sector" if self.sector else "full"
 
     @property
+    def storage_option(self) -> Literal["full", "sector", "half"]:
+        """Its name for users."""
+        return "half" if self.is_half else self.storage
+
+    @property
     def group_order(self) -> int:
         """Of the group of which one irrep is stored."""
         return self.sector.order if self.sector else 1 << len(self.tapering)

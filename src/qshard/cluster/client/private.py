@@ -17,7 +17,7 @@ from qshard.cluster.client.following import Following, follow
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.node.limits import limits_as_refusals
-from qshard.cluster.node.resources import available_memory_bytes
+from qshard.cluster.node.resources import available_memory_bytes, memory_size_bytes, usable_cores
 from qshard.cluster.node.settings import NodeSettings, local_shard_folder
 from qshard.cluster.node.supervisor import Supervisor
 from qshard.cluster.protocol import calls, records
@@ -26,7 +26,7 @@ from qshard.cluster.protocol.events import Verdict
 from qshard.cluster.protocol.options import MAX_RANKS, JobOptions
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError
-from qshard.forecast.machines import Machines
+from qshard.forecast.machines import Machines, MachineSize, share_for_jobs
 from qshard.storage.directory import RunFolder, has_shards_elsewhere, require_same_run
 from qshard.storage.disk import held_open
 from qshard.storage.history import StoredEvent
@@ -81,7 +81,11 @@ class PrivateBackend:
 
     def machines_for(self, options: JobOptions) -> Machines:
         ranks = options.ranks or options.min_ranks
-        return Machines(ranks, ranks, free_bytes=self._memory_for_jobs)
+
+        def sizes() -> list[MachineSize]:
+            return [MachineSize(ranks, usable_cores(), share_for_jobs(memory_size_bytes()))]
+
+        return Machines(ranks, ranks, free_bytes=self._memory_for_jobs, sizes=sizes)
 
     def read(self, call: calls.Reading, kind: type[R]) -> R:
         found = records.read(RunFolder(Path(call.run.name)), call)

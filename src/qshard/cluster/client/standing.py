@@ -11,8 +11,8 @@ from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Verdict
 from qshard.cluster.protocol.options import JobOptions
-from qshard.cluster.protocol.status import ClusterStatus
-from qshard.forecast.machines import Machines
+from qshard.cluster.protocol.status import ClusterStatus, NodeStatus
+from qshard.forecast.machines import Machines, MachineSize
 from qshard.storage.ledger import checked_name
 from qshard.storage.view import NoSuchRunError
 from qshard.wire.cluster_file import ClusterFile
@@ -41,16 +41,20 @@ class StandingBackend:
 
     def machines_for(self, options: JobOptions) -> Machines:
         if options.ranks:
-            return Machines(options.ranks, options.ranks)
-        nodes = self.leader().ask(calls.Survey(settled=True), ClusterStatus, is_patient=True).nodes
+            return Machines(options.ranks, options.ranks, sizes=lambda: _sizes_of(self._nodes()))
+        nodes = self._nodes()
         ranks = max(options.min_ranks, sum(node.slots for node in nodes) - options.spares)
         return Machines(
             most_ranks=ranks,
             least_ranks=options.min_ranks if options.ranks_by_forecast and nodes else ranks,
             nodes=len(nodes),
             cores=min((node.cores for node in nodes), default=1),
-            memory_bytes=min((node.memory_bytes for node in nodes), default=None),
+            memory_bytes=min((node.memory_size_bytes for node in nodes), default=None),
+            sizes=lambda: _sizes_of(nodes),
         )
+
+    def _nodes(self) -> tuple[NodeStatus, ...]:
+        return self.leader().ask(calls.Survey(settled=True), ClusterStatus, is_patient=True).nodes
 
     def read(self, call: calls.Reading, kind: type[R]) -> R:
         return self.leader().ask(call, kind)
@@ -93,3 +97,9 @@ class StandingBackend:
                 name,
                 shlex.join(spared),
             )
+
+
+def _sizes_of(nodes: tuple[NodeStatus, ...]) -> list[MachineSize]:
+    return [
+        MachineSize(node.slots, node.cores, node.memory_size_bytes) for node in nodes if node.slots
+    ]

@@ -100,8 +100,9 @@ class PlanMaker:
             hasty = Planner(problem, gradient=gradient, storage="auto", hasty=True, strict=strict)
             return codec.encode(hasty.plan(1))
         machines, (last_key, plan), key = self._backend.machines_for(options), self._last, None
-        if is_for_run:  # The limit changes no plan, and the leader applies it too.
-            inputs = problem, options, gradient, strict, machines._replace(free_bytes=None)
+        if is_for_run:  # Free memory changes no plan, and the leader checks it too.
+            known = machines._replace(free_bytes=None, sizes=None)
+            inputs = problem, options, gradient, strict, known
             key = codec.content_hash(codec.encode(inputs))
         if key != last_key:
             planner = Planner(
@@ -131,8 +132,8 @@ def require_storage(entry: RunEntry | None, given: Options) -> None:
     latest = manifest if manifest and manifest.plan == entry.spec.plan else None
     if known := entry.saved if kind.loads_vectors else latest:
         shape = known.state.shape
-        planned = "irrep" if given.storage == "irrep" and shape.group_order > 1 else shape.storage
-        planned = "half" if shape.is_half else planned
+        is_irrep = given.storage == "irrep" and shape.group_order > 1 and not shape.is_half
+        planned = "irrep" if is_irrep else shape.storage_option
     if planned != given.storage:
         remedy = f"Use resume --replan --storage {given.storage}"
         raise InputError(

@@ -346,9 +346,9 @@ class JobRunner:
 
     def _announce_start(self, job: Job, group: RankGroup) -> None:
         machines = "this machine" if self._private else listing(each.name for each in group.counts)
-        job.launched(
-            f"{group.ranks} {'rank' if group.ranks == 1 else 'ranks'} started on {machines}"
-        )
+        ranks = f"{group.ranks} {'rank' if group.ranks == 1 else 'ranks'}"
+        storage = ", with half storage" if group.placed.shape.is_half else ""
+        job.launched(f"{ranks} started on {machines}{storage}")
 
     def _recover(self, job: Job, error: AttemptError, began_at: float) -> float:
         """End the ranks after a failure. Returns the pause, or raises if no retry can help."""

@@ -155,6 +155,7 @@ class Surveyor:
                 slots=each.hello.slots,
                 cores=each.hello.cores,
                 memory_bytes=each.heartbeat.memory_bytes,
+                memory_size_bytes=each.hello.memory_size_bytes or each.heartbeat.memory_bytes,
                 rank_pids=tuple(pids[each]),
                 set_aside=STUCK
                 if each.heartbeat.readiness == "stuck"

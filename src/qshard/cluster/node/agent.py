@@ -248,6 +248,7 @@ class Agent:
             pid=os.getpid(),
             slots=node.slots,
             cores=servers.cores,
+            memory_size_bytes=servers.memory_size_bytes,
             plans=servers.plans,
             heartbeat=self._with_notice(servers.heartbeat()),
             is_coordinator=node.coordinator is not None,

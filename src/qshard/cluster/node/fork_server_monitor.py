@@ -14,9 +14,10 @@ from msgspec.structs import replace
 from qshard.cluster.node.children import describe_exit, kill_group, relay_until_stuck, spawn
 from qshard.cluster.node.job_server_monitor import JobServerMonitor
 from qshard.cluster.node.pipe import open_pipe
-from qshard.cluster.node.resources import available_memory_bytes, usable_cores
+from qshard.cluster.node.resources import available_memory_bytes, memory_size_bytes, usable_cores
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.forecast.machines import share_for_jobs
 from qshard.lifeline import adopt_orphans
 
 _FALSE_STARTS = 4
@@ -210,6 +211,12 @@ class ForkServerMonitor:
         for monitor in self._jobs.values():
             ranks = working + (0 if monitor.is_working else monitor.ranks)
             monitor.limit_threads(max(1, self.cores // max(1, ranks)))
+
+    @property
+    def memory_size_bytes(self) -> int:
+        """What all jobs together could have if nothing else ran on the machine."""
+        memory_bytes = share_for_jobs(memory_size_bytes())
+        return min(memory_bytes, self._settings.memory_bytes or memory_bytes)
 
     def _memory_bytes(self) -> int:
         """What all jobs together could have. The fork server's is part of each job's forecast."""

@@ -46,6 +46,16 @@ def available_memory_bytes(root: Path = _CGROUPS, membership: Path = _MEMBERSHIP
     return max(0, available)
 
 
+def memory_size_bytes(root: Path = _CGROUPS, membership: Path = _MEMBERSHIP) -> int:
+    """Return the machine's whole memory, or the lowest limit of any enclosing cgroup."""
+    sizes: list[int] = [psutil.virtual_memory().total]
+    for controller, limit, _, _ in _MEMORY_FILES:
+        for group in _groups(controller, root, membership):
+            with suppress(OSError, ValueError):
+                sizes.append(int((group / limit).read_text()))
+    return min(sizes)
+
+
 def _groups(controller: str, root: Path, membership: Path) -> Iterator[Path]:
     """This process's cgroup and its ancestors. In a container only the top one may exist."""
     for line in membership.read_text().splitlines():

@@ -332,6 +332,8 @@ class Hello(_NodeMessage, frozen=True):
     """Of qshard. Releases before 0.3.0 do not say."""
     failures: dict[str, tuple[int, "Failed"]] = {}
     """By job, the last epoch whose ranks failed here, and why. No leader may have recorded it."""
+    memory_size_bytes: int = 0
+    """What jobs could have if nothing else ran on it."""
     seen: Testimony = Testimony()
     notice_s: float = DEFAULT_NOTICE_S
     """How long jobs may stay once it is drained."""

@@ -313,7 +313,8 @@ def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, obje
         state = msgspec.structs.replace(state, attempt=None, file_hashes=b"")
     for point in fields["result"], fields["best"]:
         point["digest"] = f"{point['digest']:016x}"
-    fields["state"] = {"shape": fields["state"]["shape"], "digest": f"{state.digest:016x}"}
+    fields["half_storage"] = manifest.state.shape.is_half
+    fields["state"] = {"shape": msgspec.to_builtins(state.shape), "digest": f"{state.digest:016x}"}
     if (stored := state.ownership.sector) and stored.labels:
         fields["state"]["widths"] = list(stored.widths)
     fields["storage"], fields["layout"] = state.shape.storage, list(state.layout)

@@ -29,6 +29,8 @@ class NodeStatus(Struct, frozen=True):
     """The same for its link. It is 1 where there is too little traffic to tell."""
     slow: str = ""
     """The reason, while it holds a job up."""
+    memory_size_bytes: int = 0
+    """What jobs could have if nothing else ran on it. Plans go by this."""
     drained: bool = False
     leaving: bool = False
     """Whether it has had SIGTERM, and waits for its jobs to leave."""
