@@ -220,7 +220,9 @@ class Planner:
     def _half_plan(self, shape: Shape) -> Plan:
         problem, halving, rules = self.problem, self.halving, self._rules
         layout = self._layout_for(halving.body, shape)
-        half = _plan_for(problem, halving.body, shape, layout, self._gradient, rules, halving=halving)
+        half = _plan_for(
+            problem, halving.body, shape, layout, self._gradient, rules, halving=halving
+        )
         shape = replace(shape, real=self._real, sector=halving.whole_sector, is_half=False)
         reading, layout = replace(problem, hamiltonian=None), self._layout_for(self.loaded, shape)
         return replace(half, whole=_plan_for(reading, self.loaded, shape, layout, False, rules))
