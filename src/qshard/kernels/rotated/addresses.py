@@ -5,6 +5,7 @@ from typing import Any
 from llvmlite import ir
 from numba import types
 
+from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import ARRAY, DOUBLES, LANES, instruction, prefetch_address, vector
 
 LINE = 8 * LANES
@@ -33,6 +34,13 @@ def emit_store(builder: Any, value: Any, address: Any, *offsets: Any) -> None:
 def emit_opaque(builder: Any, word: Any) -> Any:
     """Hide how an integer was made, so that LLVM keeps it in one register as it is."""
     return builder.asm(ir.FunctionType(I64, [I64]), "", "=r,0", [word], False)
+
+
+def emit_in_order(builder: Any, value: Any) -> Any:
+    """Pin a vector's place among the instructions. LLVM would sort them into long chains."""
+    if not WIDE:
+        return value
+    return builder.asm(ir.FunctionType(DOUBLES, [DOUBLES]), "", "=v,0", [value], True)
 
 
 def _table_reader(result: Any, kind: Any, size: int) -> Any:

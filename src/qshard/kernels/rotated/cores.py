@@ -24,6 +24,7 @@ from qshard.kernels.rotated.addresses import (
     I32,
     I64,
     LINE,
+    emit_in_order,
     emit_load,
     emit_opaque,
     emit_store,
@@ -105,17 +106,18 @@ class _Core(NamedTuple):
         row = emit_load(builder, I16, self.listed, _ROWS_AT + 2 * member)
         if self.lane_weights is None:
             return emit_opaque(builder, builder.add(self.listed, row))
-        return emit_opaque(builder, builder.add(self.lane_weights, builder.mul(row, I64(LANES))))
+        return emit_opaque(builder, builder.add(self.lane_weights, row))
 
     def _weight(self, row: Any, column: Any) -> Any:
         builder = self.builder
         if self.lane_weights is None:
             return broadcast(builder, emit_load(builder, F64, row, column, at.LIST_BYTES))
-        return emit_load(builder, DOUBLES, row, builder.mul(column, I64(LANES)))
+        return emit_load(builder, DOUBLES, row, column)
 
     def _add(self, total: Any, weight: Any, source: Any, swaps: int) -> Any:
         signed = self.builder.fneg(source) if swaps % 2 else source
-        return call_llvm(self.builder, "llvm.fma.v8f64", DOUBLES, signed, weight, total)
+        added = call_llvm(self.builder, "llvm.fma.v8f64", DOUBLES, signed, weight, total)
+        return emit_in_order(self.builder, added)
 
     def _store(self, sums: dict[int, Any]) -> None:
         for member, total in sums.items():
@@ -123,9 +125,12 @@ class _Core(NamedTuple):
 
 
 def _emit_chunk(
-    builder: Any, group: Any, number: Any, spare: Any, emit_core: Callable[..., None]
+    builder: Any, group: Any, number: Any, spare: Any, lanes: int, emit_core: Callable[..., None]
 ) -> None:
-    """Call `emit_core(members, index, low core, list, next list)` in a loop for each size."""
+    """Call `emit_core(members, index, low core, list, next list)` in a loop for each size.
+
+    Each weight has so many `lanes`.
+    """
 
     def row_of(table: int, size: int, index: Any) -> Any:
         return builder.add(emit_load(builder, I64, group, 8 * table), builder.mul(index, I64(size)))
@@ -134,7 +139,8 @@ def _emit_chunk(
         low_offsets = builder.zext(emit_load(builder, _LOW_OFFSETS, low), _OFFSETS)
         low_places = emit_load(builder, _PLACES, low, 2 * at.SHORT_LIST)
         emit_store(builder, builder.add(offsets, low_offsets), listed)
-        emit_store(builder, builder.add(places, low_places), listed, _COLUMNS_AT)
+        scaled = builder.mul(builder.add(places, low_places), _PLACES([lanes] * _PLACES.count))
+        emit_store(builder, scaled, listed, _COLUMNS_AT)
 
     chunk = row_of(at.CHUNKS, 8 * at.CHUNK_WORDS, number)
     offsets = emit_load(builder, _OFFSETS, row_of(at.OFFSETS, LINE, number))
@@ -169,7 +175,7 @@ def multiply_by_lane(
                 prefetch_address(builder, pointer_to(builder, F64, panel, offset), 2)
         _Core(builder, members, listed, x, y, weights).multiply()
 
-    _emit_chunk(builder, group, chunk, spare, emit_core)
+    _emit_chunk(builder, group, chunk, spare, LANES, emit_core)
 
 
 @instruction(types.void, *[types.int64] * 6)
@@ -189,4 +195,4 @@ def multiply_by_core(
                 emit_store(builder, moved, coming, place, at.LIST_BYTES + part)
         _Core(builder, members, listed, x, y, None).multiply()
 
-    _emit_chunk(builder, group, chunk, spare, emit_core)
+    _emit_chunk(builder, group, chunk, spare, 1, emit_core)

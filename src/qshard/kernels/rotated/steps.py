@@ -4,7 +4,7 @@ from qshard.arrays import Ints
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES
 from qshard.kernels.rotated import panels
 from qshard.kernels.rotated import tables as at
-from qshard.kernels.rotated.addresses import address_of, double_at
+from qshard.kernels.rotated.addresses import LINE, address_of, double_at
 from qshard.kernels.rotated.balance import bits_of_panel
 from qshard.kernels.rotated.hops import hop, weigh_lanes
 from qshard.kernels.rotated.turns import turn
@@ -22,7 +22,7 @@ def open_scratch(own: Ints) -> None:
     for word in range(_SPARE_AT):
         own[word] = 0
     own[SLOTS_AT + at.X] = address_of(own) + 8 * at.OWN_DOUBLES
-    own[SLOTS_AT + at.Y] = own[SLOTS_AT + at.X] + 4 * (len(own) - at.OWN_DOUBLES)
+    own[SLOTS_AT + at.Y] = own[SLOTS_AT + at.X] + LINE * ((len(own) - at.OWN_DOUBLES) // 16)
 
 
 @inlined
