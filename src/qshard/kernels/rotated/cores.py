@@ -125,9 +125,15 @@ class _Core(NamedTuple):
 
 
 def _emit_chunk(
-    builder: Any, group: Any, number: Any, spare: Any, lanes: int, emit_core: Callable[..., None]
+    builder: Any,
+    group: Any,
+    number: Any,
+    panels: tuple[Any, Any],
+    spare: Any,
+    lanes: int,
+    emit_core: Callable[..., None],
 ) -> None:
-    """Call `emit_core(members, index, low core, list, next list)` in a loop for each size.
+    """Call `emit_core(members, low core, list, next list)` in a loop for each size.
 
     Each weight has so many `lanes`.
     """
@@ -146,6 +152,7 @@ def _emit_chunk(
     offsets = emit_load(builder, _OFFSETS, row_of(at.OFFSETS, LINE, number))
     places = emit_load(builder, _PLACES, row_of(at.PLACES, LINE, number))
     first_low = row_of(at.LOW_CORES, _LOW_BYTES, emit_load(builder, I64, chunk, 8 * at.FIRST_LOW))
+    fetches = row_of(at.FETCHED, 4 * at.FETCHES, emit_load(builder, I64, chunk, 8 * at.FIRST_CORE))
     cores = emit_load(builder, I64, chunk, 8 * at.CORES)
     size = emit_load(builder, I64, group, 8 * at.MEMBERS)
     both = builder.xor(spare, builder.add(spare, I64(at.CORE_BYTES)))
@@ -157,25 +164,25 @@ def _emit_chunk(
             listed = builder.load(current)
             coming = builder.xor(listed, both)
             make_list(builder.add(low, I64(_LOW_BYTES)), coming)
-            emit_core(members, core.index, low, listed, coming)
+            own = builder.mul(core.index, I64(4 * at.FETCHES))
+            for fetch in range(at.FETCHES):
+                offset = emit_load(builder, I32, fetches, own, 4 * fetch)
+                for panel in panels:
+                    prefetch_address(builder, pointer_to(builder, F64, panel, offset), 2)
+            emit_core(members, low, listed, coming)
             builder.store(coming, current)
 
 
-@instruction(types.void, *[types.int64] * 7)
+@instruction(types.void, *[types.int64] * 6)
 def multiply_by_lane(
-    builder: Any, group: Any, chunk: Any, x: Any, y: Any, spare: Any, weights: Any, fetches: Any
+    builder: Any, group: Any, chunk: Any, x: Any, y: Any, spare: Any, weights: Any
 ) -> None:
     """Multiply a chunk's cores by weights that differ from lane to lane."""
 
-    def emit_core(members: int, index: Any, low: Any, listed: Any, coming: Any) -> None:
-        own = builder.mul(index, I64(4 * at.FETCHES))
-        for fetch in range(at.FETCHES):
-            offset = emit_load(builder, I32, fetches, own, 4 * fetch)
-            for panel in x, y:
-                prefetch_address(builder, pointer_to(builder, F64, panel, offset), 2)
+    def emit_core(members: int, low: Any, listed: Any, coming: Any) -> None:
         _Core(builder, members, listed, x, y, weights).multiply()
 
-    _emit_chunk(builder, group, chunk, spare, LANES, emit_core)
+    _emit_chunk(builder, group, chunk, (x, y), spare, LANES, emit_core)
 
 
 @instruction(types.void, *[types.int64] * 6)
@@ -185,7 +192,7 @@ def multiply_by_core(
     """Multiply a chunk's cores by their own weights. Those of the first must follow its list."""
     size = emit_load(builder, I64, group, 8 * at.PAIR_BYTES)
 
-    def emit_core(members: int, index: Any, low: Any, listed: Any, coming: Any) -> None:
+    def emit_core(members: int, low: Any, listed: Any, coming: Any) -> None:
         step = builder.add(steps, builder.mul(emit_load(builder, I16, low, _LOW_BYTES - 2), size))
         with cgutils.for_range_slice(builder, I64(0), size, I64(3 * LINE)) as (start, _):
             place = emit_opaque(builder, start)
@@ -195,4 +202,4 @@ def multiply_by_core(
                 emit_store(builder, moved, coming, place, at.LIST_BYTES + part)
         _Core(builder, members, listed, x, y, None).multiply()
 
-    _emit_chunk(builder, group, chunk, spare, 1, emit_core)
+    _emit_chunk(builder, group, chunk, (x, y), spare, 1, emit_core)

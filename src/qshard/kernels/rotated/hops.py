@@ -43,11 +43,10 @@ def weigh_lanes(weights: int, orbitals: int, pairs: int, strings: int, spare: in
 
 
 @inlined
-def hop(group: int, x: int, y: int, within: int, detail: int, spare: int) -> int:
+def hop(group: int, x: int, y: int, within: int, spectators: int, spare: int) -> int:
     """Apply a hop to the strings of one electron count, and return the balance.
 
-    `within` is the table of weights within a spin, and `detail` then the occupied spectators.
-    If it is 0, the lanes' weights are used, and `detail` is the table of strings to prefetch.
+    `within` is the table of weights within a spin, or 0 for the lanes' weights.
     """
     read, written = splat(0.0), splat(0.0)
     opened, closed = 0, word_at(group, at.START)
@@ -56,14 +55,13 @@ def hop(group: int, x: int, y: int, within: int, detail: int, spare: int) -> int
         for index in range(opened, word_at(chunk, at.END_OPENED)):
             read = add_bits(read, load_at(y + entry_at(word_at(group, at.OPENED), index)))
         if within:
-            _weigh_core(group, within, word_at(chunk, at.HIGH) | detail, spare)
+            _weigh_core(group, within, word_at(chunk, at.HIGH) | spectators, spare)
         if word_at(group, at.MEMBERS) > at.MOST_UNROLLED:
             _multiply_large(group, number, x, y, spare, within)
         elif within:
             multiply_by_core(group, number, x, y, spare, within)
         else:
-            fetches = detail + 4 * at.FETCHES * word_at(chunk, at.FIRST_CORE)
-            multiply_by_lane(group, number, x, y, spare, spare + _LANE_WEIGHTS_AT, fetches)
+            multiply_by_lane(group, number, x, y, spare, spare + _LANE_WEIGHTS_AT)
         for string in range(closed, word_at(chunk, at.END_CLOSED)):
             written = add_bits(written, load_at(y + LINE * string))
         opened, closed = word_at(chunk, at.END_OPENED), word_at(chunk, at.END_CLOSED)

@@ -71,13 +71,13 @@ def load_rows(
 ) -> tuple[int, int, Vector]:
     width, top, strings = matrix[at.WIDTH], LANES * band, matrix[at.COLUMN_STRINGS]
     start, masks = matrix[slot] + 8 * width * top, matrix[at.SIGN_MASKS] + 8 * top
-    rows = min(LANES, matrix[at.HEIGHT] - top)
+    rows, head = min(LANES, matrix[at.HEIGHT] - top), matrix[at.HEADS] + LINE * (2 * band + slot)
     written, words, total = splat(0.0), splat(0.0), splat(0.0)
     clear(spare, LANES)
     for first in range(0, width, LANES):
         left = width - first
         for row in range(rows):
-            place = start + 8 * (width * row + first)
+            place = start + 8 * (width * row + first) if row or first else head
             prefetch_at(place + _BYTES_AHEAD)
             value = load_at(place) if left >= LANES else _load_lanes(place, (1 << left) - 1)
             words, total = add_words(words, value), total + value
@@ -94,7 +94,7 @@ def store_rows(
 ) -> tuple[int, int, Vector]:
     width, top, strings = matrix[at.WIDTH], LANES * band, matrix[at.COLUMN_STRINGS]
     start, masks = matrix[slot] + 8 * width * top, matrix[at.SIGN_MASKS] + 8 * top
-    rows = min(LANES, matrix[at.HEIGHT] - top)
+    rows, head = min(LANES, matrix[at.HEIGHT] - top), matrix[at.HEADS] + LINE * (2 * band + slot)
     read, words, total = splat(0.0), splat(0.0), splat(0.0)
     clear(panel + LINE * width, -width % LANES)
     for first in range(0, width, LANES):
@@ -103,7 +103,7 @@ def store_rows(
         for row in range(LANES):
             read = add_bits(read, load_at(spare + LINE * row))
         for row in range(rows):
-            place = start + 8 * (width * row + first)
+            place = start + 8 * (width * row + first) if row or first else head
             prefetch_at(place + _BYTES_AHEAD)
             value = with_signs(
                 load_at(spare + LINE * row), word_at(masks, row), strings + 8 * first

@@ -8,7 +8,7 @@ A program is a list of *trips*. A trip runs the same *steps* on each of its *ite
 bands, or sets of 8 columns, or borrowed panels. Threads share out the items.
 """
 
-FIRST_STEP, END_STEP, ITEMS, ITEMS_A_TICKET, DESCENDS, WAITS, TRIP_WORDS = range(7)
+FIRST_STEP, END_STEP, ITEMS, ITEMS_A_TICKET, WAITS, TRIP_WORDS = range(6)
 """The columns of the table of trips. One that waits starts after all earlier ones have ended."""
 
 KIND, SOURCE, TARGET, COUNT, TABLE, WEIGHTS, DETAIL = range(7)
@@ -22,7 +22,6 @@ PSI, LAM, X, Y = range(4)
     STORE_ROWS,
     LOAD_COLUMNS,
     STORE_COLUMNS,
-    AWAIT_NEIGHBOUR,
     MOVE,
     CLEAR,
     DISCARD,
@@ -33,11 +32,12 @@ PSI, LAM, X, Y = range(4)
     WEIGH_LANES,
     HOP,
     SORT_BAND,
-) = range(15)
+) = range(14)
 """The kinds of step."""
 
-PSI_ROWS, LAM_ROWS, HEIGHT, WIDTH, SIGN_MASKS, COLUMN_STRINGS = range(6)
-"""The words that describe a matrix."""
+PSI_ROWS, LAM_ROWS, HEIGHT, WIDTH, SIGN_MASKS, COLUMN_STRINGS, HEADS = range(7)
+"""The words that describe a matrix. Each band has a *head* in psi and one in lam: a vector that
+stands in for the start of its first row, which the band before it may cover."""
 
 PIECE_STARTS, LIVE_LANES = 2, 3
 """The table of items has the rows `PSI` and `LAM` of addresses. Borrowed panels also need these."""
@@ -48,7 +48,9 @@ MOST_BUTTERFLY_BITS = 4
 SIGN_BEFORE, SIGN_AFTER = 8, 16
 """An entry is a vector's offset in a panel plus these flags. A gather has only the first."""
 
-MEMBERS, START, PAIR_BYTES, CHUNK_COUNT, CHUNKS, OFFSETS, PLACES, LOW_CORES, OPENED = range(9)
+MEMBERS, START, PAIR_BYTES, CHUNK_COUNT, CHUNKS, OFFSETS, PLACES, LOW_CORES, OPENED, FETCHED = (
+    range(10)
+)
 """The words that describe the cores of one electron count. Its strings begin at `START`."""
 HIGH, FIRST_CORE, FIRST_LOW, CORES, END_OPENED, END_CLOSED, CHUNK_WORDS = range(7)
 """A chunk has the cores that differ only in the low orbitals. `HIGH` is all of its first one."""
@@ -58,7 +60,7 @@ MOST_UNROLLED = 12
 SHORT_LIST, LONG_LIST = 16, 32
 """The length to which the members of a core are padded, if it is unrolled and if not."""
 FETCHES = 3
-"""A hop between the spins prefetches so many strings for each core."""
+"""A hop prefetches so many strings for each core."""
 
 MOST_ORBITALS = LONG_LIST - 1
 MOST_PAIRS = 512

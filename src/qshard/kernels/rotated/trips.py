@@ -11,7 +11,7 @@ from qshard.kernels.rotated.panels import add_each_lane
 from qshard.kernels.rotated.rows import load_rows, store_rows
 from qshard.kernels.rotated.sorting import sort_band
 from qshard.kernels.rotated.steps import SLOTS_AT, open_scratch, run_panel_step, spare_of
-from qshard.kernels.team import fetch_add, finish, take, wait_for, wait_until
+from qshard.kernels.team import fetch_add, finish, take, wait_until
 from qshard.kernels.vector import LANES, splat
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import entry, inlined
@@ -20,7 +20,7 @@ _CHECKSUM_AT = SLOTS_AT + at.Y + 1
 
 
 @entry(
-    "void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1], i8[::1],"
+    "void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1],"
     " i8[::1], i8[::1], i8[::1], i8[::1])"
 )
 def run_trips(
@@ -31,13 +31,12 @@ def run_trips(
     steps: Ints,
     matrix: Ints,
     items: Ints,
-    arrivals: Ints,
     energy_sum: Ints,
     lam_sum: Ints,
     checksum: Ints,
     copies: Ints,
 ) -> None:
-    """Run the trips in order. `arrivals` has a zero for each band."""
+    """Run the trips in order."""
     own = scratches[thread].view(np.int64)
     open_scratch(own)
     ticket, first_ticket, earlier, balance = take(tickets), 0, 0, 0
@@ -48,12 +47,11 @@ def run_trips(
         while ticket < end_ticket:
             wait_until(tickets, earlier)
             first = (ticket - first_ticket) * share
-            for number in range(first, min(first + share, count)):
-                item = count - 1 - number if trip[at.DESCENDS] else number
+            for item in range(first, min(first + share, count)):
                 for slot in at.PSI, at.LAM:
                     own[SLOTS_AT + slot] = items[slot, min(item, items.shape[1] - 1)]
                 for step in range(trip[at.FIRST_STEP], trip[at.END_STEP]):
-                    balance += _run_step(steps[step], item, own, matrix, items, arrivals)
+                    balance += _run_step(steps[step], item, own, matrix, items)
             finish(tickets)
             ticket = take(tickets)
         first_ticket = end_ticket
@@ -63,7 +61,7 @@ def run_trips(
 
 
 @inlined
-def _run_step(step: Ints, item: int, own: Ints, matrix: Ints, items: Ints, arrivals: Ints) -> int:
+def _run_step(step: Ints, item: int, own: Ints, matrix: Ints, items: Ints) -> int:
     """Run one step on one item, and return the balance."""
     kind, table, detail = step[at.KIND], step[at.TABLE], step[at.DETAIL]
     source, target = own[SLOTS_AT + step[at.SOURCE]], own[SLOTS_AT + step[at.TARGET]]
@@ -88,10 +86,6 @@ def _run_step(step: Ints, item: int, own: Ints, matrix: Ints, items: Ints, arriv
             own[_CHECKSUM_AT] += sign * words
         else:
             add_each_lane(own[LIMBS:], total * splat(sign), spare, LANES)
-    elif kind == at.AWAIT_NEIGHBOUR:
-        arrived = fetch_add(arrivals, item, 1) + 1
-        if 0 <= item + detail < len(arrivals):
-            wait_for(arrivals, item + detail, arrived)
     else:
         starts, live = 0, LANES
         if len(items) > at.LIVE_LANES:

@@ -1,4 +1,4 @@
-"""When a hop between the spins prefetches each string of its band, and of the next band.
+"""When a hop prefetches each string of its panel, and of the next band.
 
 A hop needs most strings early. Asked for only then, they would arrive late, and the memory would
 idle for the rest of the hop. So they are asked for at an even pace, each as late as that allows.
@@ -22,8 +22,13 @@ _HASTE = 1.1
 
 
 @sealed_cache(16)
-def fetches_of(orbitals: int, groups: Sequence[tuple[int, int]], width: int) -> list[Entries]:
-    """Return a table for each group of a band, which is given by its electrons and its start."""
+def fetches_of(
+    orbitals: int, groups: Sequence[tuple[int, int]], width: int | None
+) -> list[Entries]:
+    """Return a table for each group of a panel, which is given by its electrons and its start.
+
+    With a `width`, the next panel follows so many strings on.
+    """
     wanted, needed, ends = [], [], [0]
     for electrons, start in groups:
         cores = cores_of(orbitals, electrons, start)
@@ -32,10 +37,13 @@ def fetches_of(orbitals: int, groups: Sequence[tuple[int, int]], width: int) -> 
         wanted.append(start + strings)
         needed.append(ends[-1] + first_cores - _CORES_AHEAD)
         ends.append(ends[-1] + cores.total)
-    strings = np.concatenate([*wanted, *(own + width for own in wanted)])
-    latest = at.FETCHES * np.concatenate([*needed, *(own + ends[-1] for own in needed)])
     table = np.zeros(at.FETCHES * ends[-1], np.uint32)
-    paced = np.arange(len(strings)) * max(1, 2 * len(table) / (_HASTE * len(strings)))
+    spacing = max(1, len(table) / (_HASTE * sum(map(len, wanted))))
+    if width:
+        wanted += [own + width for own in wanted]
+        needed += [own + ends[-1] for own in needed]
+    strings, latest = np.concatenate(wanted), at.FETCHES * np.concatenate(needed)
+    paced = np.arange(len(strings)) * (spacing if width else 1)
     slots = np.floor(paced + np.minimum.accumulate((latest - paced)[::-1])[::-1])
     # An idle slot repeats the string before it.
     taken = np.searchsorted(slots, np.arange(len(table)), "right") - 1

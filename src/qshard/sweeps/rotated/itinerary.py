@@ -87,13 +87,12 @@ class Itinerary:
                 trips[-1].steps.extend(part.steps)
             elif part.steps:
                 trips.append(part)
-        return [Trip(list(self._enter(before, has_lam)), descends=True), *trips]
+        return [Trip(list(self._enter(before, has_lam))), *trips]
 
     def _enter(self, vectors: list[int], has_lam: bool) -> Iterator[PanelStep]:
         width = self._width
         for vector in vectors:
             yield PanelStep(at.LOAD_ROWS, vector, at.X, table=self._entries)
-            yield PanelStep(at.AWAIT_NEIGHBOUR, detail=1)
             yield PanelStep(at.MOVE, at.X, vector, width)
         if at.LAM in vectors:
             yield PanelStep(at.OVERLAP, at.PSI, at.LAM, width, detail=-1)
@@ -116,7 +115,6 @@ class Itinerary:
             yield PanelStep(at.OVERLAP, at.PSI, at.LAM, self._width, detail=1)
         for vector in vectors:
             yield PanelStep(at.MOVE, vector, at.X, self._width)
-            yield PanelStep(at.AWAIT_NEIGHBOUR, detail=-1)
             yield PanelStep(at.STORE_ROWS, at.X, vector, table=self._entries)
 
     def _way_out(self, rows: _MatrixRows, vectors: list[int]) -> Iterator[PanelStep]:

@@ -23,7 +23,6 @@ _MOST_ITEMS_A_TICKET = 8
 class Trip(NamedTuple):
     steps: list[PanelStep]
     by_columns: bool = False
-    descends: bool = False
     waits: bool = True
 
 
@@ -46,11 +45,10 @@ class TripProgram:
         for row, trip in zip(trips, self._trips, strict=True):
             count, end = squares if trip.by_columns else bands, first + len(trip.steps)
             share = min(_MOST_ITEMS_A_TICKET, 1 + count // (_TICKETS_A_THREAD * threads))
-            is_single = at.AWAIT_NEIGHBOUR in self._steps[first:end, at.KIND]
-            row[:] = first, end, count, 1 if is_single else share, trip.descends, trip.waits
+            row[:] = first, end, count, share, trip.waits
             first = end
         seal = Seal("tables of a pass", [trips, matrix, items])
-        tables = trips, self._steps, matrix, items, np.zeros(bands, np.int64)
+        tables = trips, self._steps, matrix, items
         sums = work.energy_sum, work.lam_sum, work.checksum, work.copies
         work.team.run(run_trips, scratches, *tables, *sums, threads=threads)
         seal.check()

@@ -11,6 +11,8 @@ from qshard.kernels.rotated import tables as at
 from qshard.numerics.bit_tables import bit_counts
 from qshard.state.strings import BINOMIALS
 from qshard.sweeps.rotated.cores import cores_of
+from qshard.sweeps.rotated.fetches import fetches_of
+from qshard.sweeps.rotated.orders import Entries
 from qshard.sweeps.rotated.turns import turn_of
 from qshard.sweeps.rotated.weights import pair_doubles
 
@@ -52,13 +54,18 @@ def hop_step(
     orbitals: int,
     group: tuple[int, int],
     within: Floats | None,
-    detail: Word = 0,
+    fetches: Entries | None = None,
 ) -> PanelStep:
-    """Return the step that adds a hop of the first slot to the second."""
+    """Return the step that adds a hop of the first slot to the second.
+
+    Without weights `within` it takes the lanes' weights, and needs its band's table of `fetches`.
+    """
     cores = cores_of(orbitals, *group)
+    if fetches is None:
+        (fetches,) = fetches_of(orbitals, (group,), None)
     sizes = cores.members, group[1], 8 * pair_doubles(orbitals), len(cores.chunks)
-    tables = cores.chunks, cores.offsets, cores.places, cores.low_cores, cores.opened
-    return PanelStep(at.HOP, *slots, 0, sizes + tables, 0 if within is None else within, detail)
+    tables = cores.chunks, cores.offsets, cores.places, cores.low_cores, cores.opened, fetches
+    return PanelStep(at.HOP, *slots, 0, sizes + tables, 0 if within is None else within)
 
 
 def energy_steps(hops: Sequence[PanelStep], source: int, length: int) -> list[PanelStep]:

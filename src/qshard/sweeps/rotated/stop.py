@@ -7,7 +7,6 @@ import numpy as np
 
 from qshard.arithmetic.rotated import RotatedTerms
 from qshard.arrays import Floats, Ints
-from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.vector import LANES
 from qshard.numerics.seals import sealed_cache, unchanged
@@ -59,14 +58,21 @@ class RotatedStop:
         program = self._program(matrix.row_strings.tobytes(), work.lam is not None, overwrites)
         memory = team_memory(work.team, thread_doubles(max(height, width)), 2, LANES * width)
         items = np.zeros((2, -(-height // LANES)), np.int64)
+        heads = np.zeros((items.shape[1], 2, LANES))[..., :width]
+        held = [
+            vector[matrix.offset :][: height * width].reshape(height, width)
+            for vector in (work.psi, work.lam)
+            if vector is not None
+        ]
+        for slot, rows in enumerate(held):
+            items[slot] = _band_addresses(rows, memory.buffers[slot])
+            heads[:, slot] = rows[::LANES, :LANES]
         with unchanged("signs of a pass", padded(matrix.sign_masks)) as masks:
-            words = np.array([0, 0, height, width, masks.ctypes.data, self._columns.ctypes.data])
-            for slot, vector in (at.PSI, work.psi), (at.LAM, work.lam):
-                if vector is not None:
-                    rows = vector[matrix.offset :][: height * width].reshape(height, width)
-                    words[slot] = rows.ctypes.data
-                    items[slot] = _band_addresses(rows, memory.buffers[slot])
+            addresses = [array.ctypes.data for array in (masks, self._columns, heads)]
+            words = np.array([held[0].ctypes.data, held[-1].ctypes.data, height, width, *addresses])
             program.run(work, memory.scratches, words, items, height * width)
+        for slot, rows in enumerate(held):
+            rows[::LANES, :LANES] = heads[:, slot]
 
 
 def _band_addresses(rows: Floats, spare_band: Floats) -> Ints:
