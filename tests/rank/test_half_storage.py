@@ -168,7 +168,7 @@ def test_damage_to_a_half_finished_product_is_detected(call, what, monkeypatch):
 
 def test_density_matrices_that_disagree_with_the_energy_are_detected(monkeypatch):
     def damaged_densities(state, phase, measure=last_singles.measure_densities):
-        (densities := measure(state, phase)).one[0, 0, 0] += 1e-7
+        (densities := measure(state, phase)).two[1, 0, 0, 0, 0] += 1e-7
         return densities
 
     monkeypatch.setattr(last_singles, "measure_densities", damaged_densities)

@@ -64,6 +64,8 @@ class Halving:
         counted = sector_of(problem, circuit, full.qubits)
         if not (counted and counted.has_two_spins and full.qubits == circuit.qubits):
             raise CannotHalveError("it does not keep each spin's electrons in 3 or more orbitals")
+        if sum(counted.counts[0]) < 2:
+            raise CannotHalveError("it has fewer than two electrons")
         self._full, self._operator, self._share = full, problem.hamiltonian, share
         self._terms = terms_of(problem.hamiltonian, full)
         self._exchanged = exchanged_modes(self._terms, full)
@@ -109,7 +111,9 @@ class Halving:
         }
         if gradient:
             adjoint = *signs, *gates.adjoint
-            phases["singles"] = Phase("density", plan_density(orbitals, shape, home))
+            phases["singles"] = Phase(
+                "density", plan_density(orbitals, shape, home, only_pairs=True)
+            )
             phases["backward"] = Phase("adjoint", adjoint, 2, basis_state=circuit.initial)
         return replace(
             plan,

@@ -19,13 +19,16 @@ def add_singles_derivatives(state: LocalState, norm: float) -> float:
     Return the Hamiltonian's expectation by those matrices, which H psi must confirm.
     """
     last, integrals, work = state.program.plan.last_singles, state.integrals, state.work
-    assert last and integrals
-    densities = measure_densities(state, "singles")
-    measured = Seal("density matrices", densities)
+    assert last and integrals and state.ownership.sector
+    electrons = sum(state.ownership.sector.counts[0])
+    two = measure_densities(state, "singles").two
+    measured = Seal("density matrices", [two])
 
     def find_sums() -> Ints:
         rotation = SinglesRotation(last, work.angles)
-        derivatives = rotation.derivatives(orbital_gradients(integrals, *densities))
+        derivatives = rotation.derivatives(
+            orbital_gradients(integrals, _traced(two, electrons), two)
+        )
         sums = zero_sums(len(work.angle_sums))
         for single, derivative in zip(last.singles, derivatives, strict=True):
             accumulate_all(sums[single.angle], np.array([derivative / 2]))  # As the adjoint does.
@@ -34,9 +37,16 @@ def add_singles_derivatives(state: LocalState, norm: float) -> float:
     if state.mesh.rank == 0:
         sums, _ = made_twice("last singles' derivatives", find_sums)
         work.angle_sums += sums
-    expectation = energy_from(integrals, *densities, norm)
+    expectation = energy_from(integrals, _traced(two, electrons), two, norm)
     measured.check()
     return expectation
+
+
+def _traced(two: Floats, electrons: int) -> Floats:
+    """Return each spin's one-particle matrix, from the two-particle ones."""
+    up, mixed, down = two
+    with_any_other = np.stack([up + mixed, down + mixed.transpose(2, 3, 0, 1)])
+    return np.asarray(with_any_other.diagonal(0, 3, 4).cumsum(axis=-1)[..., -1] / (electrons - 1))
 
 
 def turned_leaving_terms(state: LocalState) -> tuple[Terms, Seal]:

@@ -25,8 +25,9 @@ _NO_EXCITATIONS = np.zeros((0, 2), np.int64)
 
 
 def plan_density(
-    orbitals: int, shape: Shape, entry_global_mask: int
+    orbitals: int, shape: Shape, entry_global_mask: int, only_pairs: bool = False
 ) -> tuple[SectorDensityPass, ...]:
+    """Plan the passes. With `only_pairs`, none measures the one-particle matrices."""
     columns, rows = (
         _Spin(side, orbitals, bool(on_rows), entry_global_mask)
         for on_rows, side in enumerate(shape.sides)
@@ -40,7 +41,12 @@ def plan_density(
             passes += wide.take_passes(block) + narrow.take_passes(other)
     for block, other in zip_longest(list(wide.waiting), list(narrow.waiting), fillvalue=0):
         passes += wide.take_passes(block) + narrow.take_passes(other)
+    passes = list(filter(_measures_pairs, passes)) if only_pairs else passes
     return tuple(each for each in passes if each.wanted.any())
+
+
+def _measures_pairs(density_pass: SectorDensityPass) -> bool:
+    return density_pass.members.shape[1] == 2 or len(density_pass.excitations) > 0
 
 
 def for_one_shard(
@@ -49,7 +55,8 @@ def for_one_shard(
     """Fewer passes for a whole phase. The bits depend only on which side the members are on."""
     if not all(each.on_rows for each in passes if len(each.excitations)):
         return passes
-    return plan_density(orbitals, replace(shape, global_bits=0, global_row_bits=0), 0)
+    unsplit = replace(shape, global_bits=0, global_row_bits=0)
+    return plan_density(orbitals, unsplit, 0, all(map(_measures_pairs, passes)))
 
 
 class _Spin:
