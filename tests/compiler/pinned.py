@@ -131,6 +131,8 @@ PROBLEMS = {
         "full",
     ),
     "parity tour": (lambda: Problem(ladder(24, 2).build(), molecule(12, 4)), 64, "full"),
+    "rotated vector": (lambda: Problem(ladder(26, 2).build(), molecule(13)), 1, "full"),
+    "rotated tour": (lambda: Problem(ladder(30, 2).build(), molecule(15)), 8, "full"),
     "large ladder": (lambda: Problem(ladder(32, 3).build(), chain(32)), 64, "full"),
     "small sector": (lambda: excitations(7, 3, 60), 1, "sector"),
     "complex sector": (lambda: excitations(9, 4, 40, phases=True), 3, "sector"),

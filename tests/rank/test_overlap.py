@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.chemistry import build_ansatz, jordan_wigner
+from qshard.compiler import full_planner
 from qshard.compiler.operators import planner
 from qshard.compiler.planner import make_plan
 from qshard.errors import AttemptError, InputError
@@ -26,6 +27,7 @@ from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
 from tests.support import random_problems as random
 from tests.support.molecules import random_molecule
+from tests.support.operators import force_rotated_bases
 from tests.support.ranks import DEADLINE_S, run_ranks, state_digest
 from tests.support.sectors import conserving_circuit, spin_qubits
 
@@ -35,6 +37,7 @@ KINDS = {
     "complex": {"TilePass", "PauliPass"},
     "wide": {"TilePass"},
     "molecule": {"ElectronPass", "Shuffle"},
+    "rotated": {"BandPass", "TurnPass"},
     "packed": {"ElectronPass"},
     "uccsd": {"TilePass", "ElectronPass"},
     "lucj": {"TilePass"},
@@ -65,6 +68,9 @@ def planned(kind, seed=0):
         gates = 80 if kind in ("real", "complex") else 20
         circuit = random.random_circuit(rng, QUBITS, gates, 9, real=kind != "complex")
     with pytest.MonkeyPatch.context() as patch:
+        if kind == "rotated":
+            force_rotated_bases(patch)
+            patch.setattr(full_planner, "_fills", lambda circuit: True)
         if kind == "molecule":  # as for a large state
             patch.setattr(planner, "_MOST_PACKED_AXES", 0)
             patch.setattr(planner, "_MOST_PACKED_SHARD_BITS", 0)
@@ -195,10 +201,10 @@ def test_passes_run_while_a_piece_is_on_the_wire(monkeypatch):
     start, serve, compute = LocalState._start, LinkWorker.serve, LocalState._compute
     proofs = multiprocessing.RawArray("b", 4)
 
-    def noting_start(self, remap, piece, is_middle):
+    def noting_start(self, remap, phase, piece, is_middle):
         if piece.fixed and not remap.reached:
             started.set()
-        return start(self, remap, piece, is_middle)
+        return start(self, remap, phase, piece, is_middle)
 
     def held_serve(*arguments):
         if started.is_set():
@@ -224,10 +230,10 @@ def test_a_link_worker_s_failure_is_raised_before_more_is_computed(monkeypatch):
     start, compute = Mesh.start_remap, LocalState._compute
     broken, late = threading.Event(), multiprocessing.RawValue("i")
 
-    def failing_start(self, vectors, swaps, ownership, team, piece, is_middle):
+    def failing_start(self, vectors, swaps, ownership, team, piece, **options):
         if piece.fixed and self.rank == 1:
             self.exchanger.tcp._links.to = lambda *_: os.close(-1)
-        finish = start(self, vectors, swaps, ownership, team, piece, is_middle=is_middle)
+        finish = start(self, vectors, swaps, ownership, team, piece, **options)
         if piece.fixed and self.rank == 1:
             self.exchanger.tcp.drain()
             broken.set()

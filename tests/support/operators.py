@@ -5,6 +5,7 @@ from itertools import pairwise
 import numpy as np
 
 from qshard.chemistry.molecule import Molecule
+from qshard.compiler.operators import rotated_tours
 from qshard.compiler.operators.planner import plan_hamiltonian
 from qshard.kernels.team import Team, allocate
 from qshard.model.pauli import PauliSum
@@ -100,6 +101,7 @@ def run_passes(passes, shape, doubles, rng, *, ranks=1, threads=1, with_lam=True
     psi, lam = doubles, np.full(len(doubles), np.nan)
     energy, lam_sum = zero_sums(), zero_sums()
     passes, copies = list(passes), np.zeros(1, np.int64)
+    drift = 1e-15 * any(each.turns_psi for each in passes)
     while passes:
         before, layout = layout, random_layout(rng, passes[0], shape, shard_bits)
         psi, lam = rearranged(psi, before, layout), rearranged(lam, before, layout)
@@ -116,7 +118,7 @@ def run_passes(passes, shape, doubles, rng, *, ranks=1, threads=1, with_lam=True
             fields = team, psi[start:stop], part, start, *unused, energy, stream
             sweep.run(Workspace(*fields, lam_sum=lam_sum, copies=copies))
     assert not copies[0]
-    assert np.array_equal(rearranged(psi, layout, natural), doubles)
+    np.testing.assert_allclose(rearranged(psi, layout, natural), doubles, atol=drift, rtol=0)
     if with_lam:
         assert abs(to_float(lam_sum) - lam.sum()) < 1e-9
     return rearranged(lam, layout, natural), to_float(energy)
@@ -159,5 +161,20 @@ def check_against_numpy(operator, shape, rng, *, ranks=1, state=None, home=0, to
     other_lam, other_energy = run_passes(plan.passes, shape, doubles, rng, threads=3, global_bits=0)
     assert np.array_equal(lam, other_lam)
     assert energy == other_energy
-    assert energy == run_passes(plan.passes, shape, doubles, rng, ranks=ranks, with_lam=False)[1]
+    alone = run_passes(plan.passes, shape, doubles, rng, ranks=ranks, with_lam=False)[1]
+    if any(each.turns_psi for each in plan.passes):
+        assert abs(alone - energy) < 1e-13
+        energy = run_passes(plan.passes, shape, doubles, rng, with_lam=False, global_bits=0)[1]
+    assert energy == alone
     return plan
+
+
+def force_rotated_bases(monkeypatch, visits=None):
+    """Give small full vectors the passes of large ones, with so many visits or else the most."""
+
+    def cost(tour):
+        return -1e6 + 1e4 * abs(len(tour.visits) - (visits or 9))
+
+    monkeypatch.setattr(rotated_tours, "_FEWEST_AXES", 0)
+    monkeypatch.setattr(rotated_tours, "_FEWEST_SHARD_BITS", 0)
+    monkeypatch.setattr(rotated_tours, "rotated_nanoseconds", cost)

@@ -1,11 +1,13 @@
 """The stored passes that apply an operator, or measure density matrices."""
 
-from typing import TypeAlias
+from collections.abc import Iterable
+from typing import Self, TypeAlias
 
 from msgspec import field
+from msgspec.structs import replace
 
 from qshard.arithmetic.terms import Correlators, Doubles, Hops, Moves, Terms
-from qshard.state.layout import Layout, Pass, bring_lowest, mask_of
+from qshard.state.layout import Layout, Pass, bring_lowest, mask_of, members_of
 
 ROW_BITS = 4
 """An electron pass works on rows of 16 lanes, which differ only in axes that it does not flip."""
@@ -15,11 +17,24 @@ Frame: TypeAlias = tuple[int, ...]
 """For each axis, the qubits whose parity it holds."""
 
 
+def axes_in(frame: Frame, modes: Iterable[int]) -> tuple[int, ...]:
+    """Return the axes that hold these modes. A pivot has none."""
+    return tuple(frame.index(1 << mode) for mode in modes if 1 << mode in frame)
+
+
+class OperatorPass(Pass, frozen=True, kw_only=True):
+    """A pass that helps to apply an operator to the full vector."""
+
+    def before_any_terms(self) -> Self:
+        """Return the pass for a place at which no earlier one has created lam."""
+        return self
+
+
 class ClearPass(Pass, frozen=True, kw_only=True, tag="ClearPass"):
     """A pass that zeroes lam. It has the next pass's tile, so that remaps come before it."""
 
 
-class FramePass(Pass, frozen=True, kw_only=True, tag="FramePass"):
+class FramePass(OperatorPass, frozen=True, kw_only=True, tag="FramePass"):
     """A pass that only moves amplitudes, so that axes of its tile come to hold other parities.
 
     An operator's phase starts and ends with each qubit on its own axis.
@@ -47,7 +62,7 @@ class FramePass(Pass, frozen=True, kw_only=True, tag="FramePass"):
         return max(ROW_BITS, _FRAME_TILE_BITS - tile_bits)
 
 
-class PauliPass(Pass, frozen=True, kw_only=True, tag="PauliPass"):
+class PauliPass(OperatorPass, frozen=True, kw_only=True, tag="PauliPass"):
     """A pass of Pauli terms that flip axes of the tile and, beside them, exactly `partner`.
 
     The first three of `lowest` are the vector lanes.
@@ -58,7 +73,7 @@ class PauliPass(Pass, frozen=True, kw_only=True, tag="PauliPass"):
     """Set on an operator's first pass, before which lam holds garbage."""
 
 
-class ElectronPass(Pass, frozen=True, kw_only=True, tag="ElectronPass"):
+class ElectronPass(OperatorPass, frozen=True, kw_only=True, tag="ElectronPass"):
     """A pass of a molecule's excitations, whose tile is cut into two sides, A and B.
 
     The four `lowest` axes are lanes, and not flipped. If there are fewer, the other lanes are
@@ -95,6 +110,11 @@ class ElectronPass(Pass, frozen=True, kw_only=True, tag="ElectronPass"):
 
     def extra_bits(self, tile_bits: int) -> int:
         return max(0, ROW_BITS - len(self.lowest))
+
+    def in_frame(self, frame: Frame, swapped: int) -> Self:
+        """Return the pass with the axes that this frame gives the modes of its tile."""
+        tile, lanes = mask_of(axes_in(frame, members_of(self.tile))), axes_in(frame, self.lowest)
+        return replace(self, tile=tile, lowest=lanes, frame=frame, modes=self.side_a | self.side_b)
 
 
 class DensityPass(Pass, frozen=True, kw_only=True, tag="DensityPass"):

@@ -13,6 +13,7 @@ from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.arithmetic.integrals import LastSingles
 from qshard.arithmetic.operations import Superposition
 from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
+from qshard.arithmetic.rotated_full import VisitPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorSweepPass
 from qshard.arithmetic.sector_molecular import MolecularPass
@@ -40,6 +41,7 @@ class Phase(Struct, frozen=True):
         | DropPass
         | SectorSweepPass
         | HamiltonianPass
+        | VisitPass
         | MolecularPass
         | DensityPass
         | SectorPauliPass
@@ -63,6 +65,10 @@ class Phase(Struct, frozen=True):
         """How many vectors hold data. An operator's first pass that applies terms creates lam."""
         is_first = index == 0 or not self.passes[index - 1].uses_lam
         return 1 if self.kind == "operator" and is_first else self.vectors
+
+    @property
+    def turns_psi(self) -> bool:
+        return any(member.turns_psi for member in self.passes)
 
     @property
     def streamed_vectors(self) -> int:

@@ -5,8 +5,9 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import basis_state
-from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.operations import LoweredCircuit, Rotation, Unitary
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.gates.framing import FramedCircuit, followed_by, framed
 from qshard.compiler.gates.ordering import ordered_for_remaps
 from qshard.compiler.gates.parity_stages import quietest_circuit
@@ -35,7 +36,7 @@ def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, grad
     # Only the finished passes show on how many axes their tiles lie.
     options = []
     for gates in _circuits_by_cost(plan, circuit):
-        options.append(_with_phases(plan, problem, gates, gradient))
+        options.append(_with_phases(plan, problem, gates, gradient, _fills(circuit)))
         if _headroom(options[-1]) >= _HEADROOM_BITS:
             break
     return ordered_for_remaps(max(options, key=_headroom))
@@ -46,7 +47,22 @@ def with_largest_tiles(
 ) -> Plan:
     """For one shard that will never be divided."""
     gates = framed(plan_stages(circuit.operations, plan.shape), plan.shape, circuit.initial)
-    return _with_phases(plan, problem, gates._replace(has_headroom=False), gradient)
+    gates = gates._replace(has_headroom=False)
+    return _with_phases(plan, problem, gates, gradient, _fills(circuit))
+
+
+def _fills(circuit: LoweredCircuit) -> bool:
+    """Say whether the circuit probably leaves few amplitudes zero.
+
+    An operation at most doubles the others. Excitations keep to a sector in any encoding, and
+    are known by their conditions.
+    """
+    unconditional = (
+        operation
+        for operation in circuit.operations
+        if isinstance(operation, Rotation | Unitary) and not operation.conditions
+    )
+    return sum(flipped_qubits(operation) > 0 for operation in unconditional) >= circuit.qubits
 
 
 def _circuits_by_cost(plan: Plan, circuit: LoweredCircuit) -> list[FramedCircuit]:
@@ -69,11 +85,13 @@ def _headroom(plan: Plan) -> int:
     return plan.shape.shard_bits - max(map(int.bit_count, tiles))
 
 
-def _with_phases(plan: Plan, problem: Problem, gates: FramedCircuit, gradient: bool) -> Plan:
+def _with_phases(
+    plan: Plan, problem: Problem, gates: FramedCircuit, gradient: bool, is_filled: bool
+) -> Plan:
     step: dict[str, Phase] = {}
     shape, cleanup = plan.shape, 0.0
     if problem.hamiltonian is not None:
-        step, cleanup = _plan_step(plan, problem, gates, gradient)
+        step, cleanup = _plan_step(plan, problem, gates, gradient, is_filled)
     analysis = _plan_analysis(problem, gates.last.global_mask, plan)
     following = [each for phase in (step or analysis).values() for each in phase.passes]
     passes = plan_sweep(
@@ -86,23 +104,25 @@ def _with_phases(plan: Plan, problem: Problem, gates: FramedCircuit, gradient: b
 
 
 def _plan_operator(
-    operator: PauliSum, entry: int, plan: Plan, gradient: bool = False
+    operator: PauliSum, entry: int, plan: Plan, gradient: bool = False, is_filled: bool = False
 ) -> tuple[tuple[Stage, ...], Phase, float]:
     """The stages that change the basis, the operator's own phase, and its clean-up."""
     shape = plan.shape
     tour: Tour = "closed" if gradient else "open"
     unit = noise_unit(operator) * operator_share(plan, gradient)
-    planned = plan_hamiltonian(operator, shape, entry_global_mask=entry, tour=tour, unit=unit)
+    planned = plan_hamiltonian(
+        operator, shape, entry_global_mask=entry, tour=tour, unit=unit, is_filled=is_filled
+    )
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup
 
 
 def _plan_step(
-    plan: Plan, problem: Problem, circuit: FramedCircuit, gradient: bool
+    plan: Plan, problem: Problem, circuit: FramedCircuit, gradient: bool, is_filled: bool
 ) -> tuple[dict[str, Phase], float]:
     assert problem.hamiltonian
     shape, home = plan.shape, circuit.last.global_mask
-    basis, operator, cleanup = _plan_operator(problem.hamiltonian, home, plan, gradient)
+    basis, operator, cleanup = _plan_operator(problem.hamiltonian, home, plan, gradient, is_filled)
     phases = {"basis": _gates(basis, shape), "hamiltonian": replace(operator, vectors=1 + gradient)}
     if gradient:
         passes = plan_sweep(

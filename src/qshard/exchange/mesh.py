@@ -148,6 +148,7 @@ class Mesh:
         piece: Piece,
         *,
         is_middle: bool,
+        keeps_signs: bool = False,
     ) -> Callable[[], None]:
         """Remap one piece. The team is free again on return, and TCP goes on in the background.
 
@@ -157,7 +158,15 @@ class Mesh:
         is_shared = np.count_nonzero(self.exchanger.shared.slots >= 0) > 1
         arena = self._arena if is_shared else None
         return start_remap(
-            self.exchanger, arena, vectors, tuple(swaps), ownership, team, piece, is_middle
+            self.exchanger,
+            arena,
+            vectors,
+            tuple(swaps),
+            ownership,
+            team,
+            piece,
+            is_middle,
+            keeps_signs,
         )
 
     def exchange_buffers(

@@ -32,11 +32,13 @@ def start_remap(
     team: Team,
     piece: Piece,
     is_middle: bool,
+    keeps_signs: bool = False,
 ) -> Callable[[], None]:
     """Start to remap one piece, and return the function that finishes it.
 
     Neither touches anything outside the piece. Of a remap's pieces only the middle one has the
-    fault point, and may be timed. The `swaps` may be a square sector's `spin_swaps`.
+    fault point, and may be timed. The `swaps` may be a square sector's `spin_swaps`. Unless it
+    `keeps_signs`, a negative zero may arrive as a positive one.
     """
     bits, rank = ownership.shard_bits, exchanger.rank
     assert all(len(vector) == ownership.doubles_of(rank) for vector in vectors)
@@ -55,6 +57,8 @@ def start_remap(
         (swaps, ownership, piece, starts.tobytes()),
         lambda: schedule(ownership, rank, piece, starts, peer_starts),
     )
+    if keeps_signs:
+        exchange = exchange._replace(significant=-1)
     if patches is not None:
         scratch = addresses_of(list(team.scratch(SCRATCH_DOUBLES)))
         threads = 1 + (exchange.rows + own_rows) // ROWS_PER_TICKET

@@ -23,6 +23,8 @@ from qshard.state.ownership import Ownership, even_bounds
 from qshard.state.sector_format import SectorFormat
 
 _MAX_EXTRA_GLOBAL_BITS = 3
+_MAX_TURNING_EXTRA_BITS, _MAX_TURNING_GLOBAL_BITS, _FEWEST_TURNING_SHARD_BITS = 7, 14, 21
+"""Rotated bases change the inner bits at every pass, so their overflow shards must be small."""
 _MOST_GIVEN_UP = 1.1
 _MOST_PADDING = 1.25
 """Of one irrep with global columns, over the split that stores least."""
@@ -113,13 +115,24 @@ def ownerships(plan: Plan, ranks: int, *, by_size: bool) -> list[Ownership]:
     ranks = min(ranks, limit)
     if plan.shape.sector:
         return sector_ownerships(plan.shape, plan.tiles, ranks, by_size=by_size)
-    return list(_full_ownerships(plan, ranks, limit))
+    shape = plan.shape
+    room = shape.axes - smallest_turning_shard_bits(shape.axes) - (ranks - 1).bit_length()
+    if room <= _MAX_EXTRA_GLOBAL_BITS or not any(phase.turns_psi for phase in plan.phases.values()):
+        return list(_full_ownerships(plan, ranks, limit, _MAX_EXTRA_GLOBAL_BITS))
+    # Overflow shards travel at every pass, so the most even ones load the busiest link least.
+    *coarser, finest = _full_ownerships(plan, ranks, limit, min(room, _MAX_TURNING_EXTRA_BITS))
+    return [*(own for own in coarser if own.global_bits <= shape.global_bits), finest]
 
 
-def _full_ownerships(plan: Plan, ranks: int, limit: int) -> Iterator[Ownership]:
+def smallest_turning_shard_bits(axes: int) -> int:
+    """Return how far a large full vector in rotated bases may be cut for an uneven rank count."""
+    return max(_FEWEST_TURNING_SHARD_BITS, axes - _MAX_TURNING_GLOBAL_BITS)
+
+
+def _full_ownerships(plan: Plan, ranks: int, limit: int, extra: int) -> Iterator[Ownership]:
     """From the fewest shards upwards, each one more even than the last."""
     fewest = (ranks - 1).bit_length()
-    most = min(fewest + _MAX_EXTRA_GLOBAL_BITS, limit.bit_length() - 1)
+    most = min(fewest + extra, limit.bit_length() - 1)
     largest = None
     for global_bits in range(fewest, most + 1):
         ownership = Ownership(plan.shape.axes - global_bits, even_bounds(1 << global_bits, ranks))

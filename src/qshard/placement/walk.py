@@ -43,6 +43,7 @@ class LayoutWalk:
         actions: list[Action] = []
         stops = set(phase.stops)
         for index, each in enumerate(phase.passes):
+            actions += self._early_shuffle(phase, index)
             actions += self._moves_before(each, phase.vectors_before(index))
             last = actions[-1] if actions and index not in stops else None
             if isinstance(last, PassRange):
@@ -52,6 +53,19 @@ class LayoutWalk:
             self.layout = each.layout_after(self.layout)
             self._passes_done += 1
         return PlacedPhase(tuple(actions), self.layout)
+
+    def _early_shuffle(self, phase: Phase, index: int) -> Iterator[Shuffle]:
+        """Make before a remap the shuffle that would be the first after it, if a pass asks so."""
+        coming = next((later for later in phase.passes[index : index + 2] if later.lowest), None)
+        if not (coming and coming.is_shuffled_early):
+            return
+        trial = LayoutWalk(self.layout, self._shard_bits, [])
+        tops = self._targets[self._passes_done]
+        remaps = [remap for top in tops for remap in trial._remap(top, 1, ())]
+        if remaps and not mask_of(tops[-1]) & coming.tile:
+            sources = map(trial.layout.index, bring_lowest(trial.layout, coming.lowest))
+            early = tuple(self.layout[bit] for bit in sources)
+            yield from self._shuffle(early, phase.vectors_before(index))
 
     def _moves_before(self, each: Pass, vectors: int) -> Iterator[Remap | Shuffle]:
         tops = self._targets[self._passes_done]

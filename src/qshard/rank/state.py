@@ -310,20 +310,28 @@ class LocalState:
         self, exchange: Travelling, phase: str, piece: Piece, is_middle: bool
     ) -> Callable[[], None]:
         if isinstance(exchange, Remap):
-            return self._start(exchange, piece, is_middle)
+            return self._start(exchange, phase, piece, is_middle)
         return self._background.start(self._sweeps[phase], self.work, exchange, piece)
 
-    def _start(self, remap: Remap, piece: Piece, is_middle: bool) -> Callable[[], None]:
+    def _start(self, remap: Remap, phase: str, piece: Piece, is_middle: bool) -> Callable[[], None]:
+        # Between the passes of a visit, the check for damage counts the sign of a zero too.
+        keeps_signs = not self.ownership.sector and self.program.plan.phases[phase].turns_psi
         vectors = self._live[: remap.vectors]
         return self.mesh.start_remap(
-            vectors, remap.swaps, self.ownership, self.team, piece, is_middle=is_middle
+            vectors,
+            remap.swaps,
+            self.ownership,
+            self.team,
+            piece,
+            is_middle=is_middle,
+            keeps_signs=keeps_signs,
         )
 
     def _compute(self, action: Action, phase: str, part: Slice) -> None:
         match action:
             case Remap():
                 with self.stopwatch.timing("exchange"):
-                    self._start(action, Piece(part.fixed, (part.value,)), part == WHOLE)()
+                    self._start(action, phase, Piece(part.fixed, (part.value,)), part == WHOLE)()
             case Shuffle(vectors=vectors) if self.ownership.sector:
                 live, rank = self._live[:vectors], self.mesh.rank
                 shuffle_columns(live, action, self.ownership, rank, self.team, part)

@@ -138,6 +138,11 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
         return self.lowest
 
     @property
+    def is_shuffled_early(self) -> bool:
+        """Whether its shuffle should precede a remap, so that it can follow that in slices."""
+        return False
+
+    @property
     def reorderable_axes(self) -> list[int]:
         """The axes that a full vector's pass can write back in any order, its `order_after`."""
         return []

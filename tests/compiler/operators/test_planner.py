@@ -6,6 +6,7 @@ import pytest
 
 from qshard import codec
 from qshard.arithmetic.operator_passes import ElectronPass, FramePass, PauliPass
+from qshard.arithmetic.rotated_full import TurnPass
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.operators.covering import covering_design
 from qshard.compiler.operators.planner import HamiltonianPlan, plan_hamiltonian
@@ -39,11 +40,16 @@ def legs_of(passes, shape, start):
         (24, 2, "blocked", True, 2.25, 14),
     ],
 )
-def test_a_closed_tour_sends_little(qubits, global_bits, spin_order, real, most_sent, most_passes):
+@pytest.mark.parametrize("is_filled", [False, True])
+def test_a_closed_tour_sends_little(
+    qubits, global_bits, spin_order, real, most_sent, most_passes, is_filled
+):
     shape, start = Shape(qubits, real, global_bits), tuple(range(qubits - global_bits, qubits))
-    operator = molecule_of(qubits // 2, spin_order)
-    plan = plan_hamiltonian(operator, shape, entry_global_mask=mask_of(start), tour="closed")
-    assert {type(each) for each in plan.passes} == {ElectronPass, FramePass}
+    operator = molecule_of(qubits // 2, spin_order) * (1 / 32)  # as large as a real one
+    plan = plan_hamiltonian(operator, shape, entry_global_mask=mask_of(start), is_filled=is_filled)
+    kinds = {type(each) for each in plan.passes}
+    assert FramePass in kinds and PauliPass not in kinds
+    assert global_bits != 9 or (TurnPass in kinds) == is_filled
     assert sum(isinstance(each, ElectronPass) for each in plan.passes) <= most_passes
     assert plan.cleanup <= 1e-12
     assert qubits < 38 or max(each.tile.bit_count() for each in plan.passes) <= shape.shard_bits - 3
@@ -53,7 +59,9 @@ def test_a_closed_tour_sends_little(qubits, global_bits, spin_order, real, most_
 
 def test_half_of_a_large_tours_passes_can_run_in_slices_beside_a_remap():
     shape, home = Shape(38, True, 9), 511 << 29
-    passes = plan_hamiltonian(molecule_of(19), shape, entry_global_mask=home).passes
+    passes = plan_hamiltonian(
+        molecule_of(19), shape, entry_global_mask=home, is_filled=False
+    ).passes
     passes, sliced = [each for each in passes if isinstance(each, ElectronPass)], 0
     for stop, run in groupby(passes, lambda each: each.global_axes or home):
         tiles = [each.tile | stop for each in run]

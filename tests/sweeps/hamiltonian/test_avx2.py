@@ -21,6 +21,14 @@ def fingerprint():
     molecule = jordan_wigner(operators.random_molecule(rng, 9))
     operator = molecule + operators.random_paulis(rng, 18, 30, 6, real=True)
     passes = plan_hamiltonian(operator, shape).passes
+    with pytest.MonkeyPatch.context() as patch:
+        operators.force_rotated_bases(patch)
+        rotated = plan_hamiltonian(molecule, shape).passes
+    assert rotated[0].turns_psi and not passes[0].turns_psi
+    return " ".join(hashed_result(own, shape, rng) for own in (passes, rotated))
+
+
+def hashed_result(passes, shape, rng):
     lam, energy = operators.run_passes(passes, shape, rng.random(1 << 18) / 300, rng)
     return f"{hashlib.sha256(lam + 0.0).hexdigest()} {energy.hex()}"
 

@@ -28,6 +28,8 @@ class CostModel:
     shape: Shape
     packed: bool
     """Whether lanes are gathered one by one, instead of lying on the lowest bits."""
+    widest_tile: int = 64
+    """In axes, if the plan needs more headroom than usual."""
 
     def cycles(self, tile: SidedTile, pairs_on_a: int, pairs_on_b: int) -> float:
         """For a pass that moves one electron within each side."""

@@ -127,12 +127,12 @@ def penalty(modes: int, costs: CostModel) -> float:
 
 def room_of(costs: CostModel) -> int:
     """The bits for both sides. Packed lanes may lie in the headroom, and go idle as it is used."""
-    bits = _tile_bits(costs.shape)
+    bits = min(most_tile_bits(costs.shape), costs.widest_tile)
     return min(bits, costs.shape.shard_bits - ROW_BITS) if costs.packed else bits - ROW_BITS
 
 
-def _tile_bits(shape: Shape) -> int:
-    """A run can always go on with twice its ranks, or 16, and large shards can be shared evenly."""
+def most_tile_bits(shape: Shape) -> int:
+    """Leave room for twice the ranks, or for 16, and for large shards to be shared evenly."""
     if shape.global_bits == 0:
         return shape.axes
     if shape.axes < 20:

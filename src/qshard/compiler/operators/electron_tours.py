@@ -4,7 +4,7 @@ No excitation changes the parity of either spin's electrons. So those parities c
 global bits at every stop, which leaves fewer global qubits, and needs fewer stops.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -27,7 +27,7 @@ from qshard.compiler.operators.tile_order import (
 )
 from qshard.compiler.operators.tours import find_tour
 from qshard.numerics.bit_tables import bit_counts
-from qshard.state.layout import Side, mask_of
+from qshard.state.layout import Shape, Side, mask_of
 
 _CHOICES_A_SIZE = 3
 _SLICED_BITS = 5
@@ -59,30 +59,43 @@ def plan_electron_tour(found: Excitations, costs: CostModel, home: int) -> Elect
         return None
 
     def toured(parities: list[int]) -> ElectronTour | None:
-        side = Side((1 << shape.qubits) - 1, shape.global_bits - len(parities))
-        stops = find_tour(found.flips, [side], home)[:-1]
-        stops = rearranged(stops, spins, len(parities), home)
-        return _tiled(found, spins, stops, parities, home, costs)
+        stops = usual_stops(found, spins, shape, len(parities), home)
+        return tile_tour(found, spins, stops, parities, home, costs)
 
     options = [toured([])]
-    # Other terms may flip a parity, so they must all be able to run at home.
-    if modes & home and not costs.packed and not (found.rest.x & home).any():
+    if can_hold_parities(found, home) and not costs.packed:
         options.append(toured(spins[: shape.global_bits]))
     return min(filter(None, options), key=lambda option: option.cycles, default=None)
 
 
-def _tiled(
+def can_hold_parities(found: Excitations, home: int) -> bool:
+    """Say whether parities can be global. Other terms may flip one, so they must run at home."""
+    return bool((found.flips & home).any() and not (found.rest.x & home).any())
+
+
+def usual_stops(
+    found: Excitations, spins: list[int], shape: Shape, parities: int, home: int
+) -> list[int]:
+    """Return few stops with short legs, which with `home` hold every excitation."""
+    side = Side((1 << shape.qubits) - 1, shape.global_bits - parities)
+    return rearranged(find_tour(found.flips, [side], home)[:-1], spins, parities, home)
+
+
+def tile_tour(
     found: Excitations,
     spins: list[int],
     stops: list[int],
     parities: list[int],
     home: int,
     costs: CostModel,
+    busy: Collection[int] = (),
 ) -> ElectronTour | None:
+    """Choose the tiles of each stop. One without any is left out, unless it is `busy` otherwise."""
     masks = [*stops, home]
     two_spins = list(_two_spin_options(found.flips, spins, masks, costs))
     one_spin = _one_spin_tiles(found.doubles, spins, masks, costs)
-    used = [mask for mask, *work in zip(stops, two_spins, one_spin, strict=False) if any(work)]
+    works = zip(stops, two_spins, one_spin, strict=False)
+    used = [mask for mask, *work in works if any(work) or mask in busy]
     axes = choose_parity_axes(parities, used, home, costs.shape) if parities else None
     if parities and not axes:
         return None

@@ -43,6 +43,14 @@ class Excitations(Struct, frozen=True, eq=False):
         """Of the doubles and hops of both parts."""
         return np.concatenate([self.doubles.x, *(part.hops.x for part in self.parts)])
 
+    @property
+    def spins(self) -> list[int]:
+        """The modes of each spin that an excitation moves or depends on, the larger set first."""
+        modes = int(np.bitwise_or.reduce(self.flips))
+        for part in self.parts:
+            modes |= mask_of(np.flatnonzero(part.hops.amplitudes[:, :-1].any(axis=0)).tolist())
+        return sorted([modes & self.spin_up, modes & ~self.spin_up], key=int.bit_count)[::-1]
+
 
 def noise_unit(operator: PauliSum) -> float:
     """Rounding noise follows the size of a small operator, such as one in joules."""

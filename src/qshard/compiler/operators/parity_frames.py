@@ -7,13 +7,16 @@ pivot must lie outside the tile, and changes with the lanes. No global mode can 
 
 from collections.abc import Iterator, Sequence
 from itertools import groupby, pairwise, permutations
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
 from qshard.arithmetic.operator_passes import ROW_BITS, ElectronPass, Frame, FramePass
+from qshard.arithmetic.rotated_full import VisitPass
 from qshard.numerics.gf2 import Basis, units
 from qshard.state.layout import Shape, mask_of, members_of
+
+ModePass: TypeAlias = ElectronPass | VisitPass
 
 
 class ParityAxes(NamedTuple):
@@ -73,8 +76,8 @@ def choose_parity_axes(
 
 
 def in_parity_frames(
-    passes: Sequence[ElectronPass], parities: ParityAxes, lanes_after: tuple[int, ...]
-) -> Iterator[ElectronPass | FramePass]:
+    passes: Sequence[ModePass], parities: ParityAxes, lanes_after: tuple[int, ...]
+) -> Iterator[ModePass | FramePass]:
     """The passes, between changes of frame that start and end with each qubit on its own axis.
 
     They come with modes in place of axes. Their `lowest` has a pivot more for each spin in it.
@@ -98,31 +101,20 @@ class _FrameWalk:
         self._lanes: tuple[int, ...] = ()
         self._has_lam = False
 
-    def through(
-        self, group: list[ElectronPass], following: int
-    ) -> Iterator[ElectronPass | FramePass]:
+    def through(self, group: list[ModePass], following: int) -> Iterator[ModePass | FramePass]:
         parities, stop, reserved = self._parities, group[0].global_axes, group[0].lowest
         choices = [spin & mask_of(reserved) or spin & ~stop for spin in parities.spins]
         pivots = [self._pivot(modes, self._stop, following) for modes in choices]
         frame = parities.frame(pivots, stop, following)
-        lanes = tuple(frame.index(1 << mode) for mode in reserved if mode not in pivots)
+        swapped = parities.axes_of(self._stop | following)
+        framed = [member.in_frame(frame, swapped) for member in group]
+        lanes = framed[0].lowest_after
         if stop != self._stop or not self._has_lam:
             yield from self._leave_for(stop, frame, lanes)
             self._global_axes = parities.axes_of(stop) | mask_of(parities.axes)
         yield from self._change(frame, lanes)
         self._lanes, self._has_lam = lanes, True
-        for each in group:
-            modes = each.side_a | each.side_b
-            sides = (frame.index(mode) for mode in units(modes & ~mask_of(pivots)))
-            tile = mask_of([*sides, *lanes])
-            yield replace(
-                each,
-                tile=tile,
-                lowest=lanes,
-                global_axes=self._global_axes,
-                frame=frame,
-                modes=modes,
-            )
+        yield from (replace(member, global_axes=self._global_axes) for member in framed)
 
     def home_again(self, lanes: tuple[int, ...]) -> Iterator[FramePass]:
         yield from self._leave_for(self._parities.home, self._frame, lanes)

@@ -1,6 +1,6 @@
 """From a Pauli sum to the passes that apply it."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import groupby
 from typing import Literal, NamedTuple, TypeAlias
 
@@ -16,19 +16,24 @@ from qshard.arithmetic.operator_passes import (
     HamiltonianPass,
     PauliPass,
 )
+from qshard.arithmetic.rotated_full import VisitPass
 from qshard.arithmetic.terms import Moves, Terms, terms_of
 from qshard.compiler.gates.stages import plan_stages
 from qshard.compiler.operators import flip_tiles
 from qshard.compiler.operators.electron_costs import CostModel
 from qshard.compiler.operators.electron_tiles import plan_electron_tiles, plan_mixing_tiles
-from qshard.compiler.operators.electron_tours import plan_electron_tour
+from qshard.compiler.operators.electron_tours import plan_electron_tour, tile_tour
 from qshard.compiler.operators.encodings import to_jordan_wigner
 from qshard.compiler.operators.excitations import Excitations, find_excitations, usual_spins
 from qshard.compiler.operators.flip_tiles import FlipGroup, fill_layout, plan_groups
-from qshard.compiler.operators.parity_frames import ParityAxes, in_parity_frames
+from qshard.compiler.operators.parity_frames import ModePass, ParityAxes, in_parity_frames
+from qshard.compiler.operators.rotated_tours import choose_rotated_tour
+from qshard.compiler.operators.rotated_visits import plan_visits
 from qshard.compiler.operators.tile_order import PlacedTile
 from qshard.compiler.recent import remembered
 from qshard.model.pauli import PauliSum
+from qshard.numerics.gf2 import units
+from qshard.placement.placement import smallest_turning_shard_bits
 from qshard.state.layout import Shape, mask_of, members_of
 
 _MOST_PACKED_AXES = 21
@@ -41,13 +46,13 @@ _DOUBLES_A_QUBIT = 6
 Tour: TypeAlias = Literal["closed", "open"]
 """A closed tour ends in the layout that it is entered from, which suits an adjoint sweep. An open
 one has the same passes, and starts there if it can."""
-_Applying: TypeAlias = FramePass | PauliPass | ElectronPass
+_Applying: TypeAlias = FramePass | PauliPass | ModePass
 
 
 class HamiltonianPlan(Struct, frozen=True):
     """The passes of one operator, and the change of basis that they need first."""
 
-    passes: tuple[HamiltonianPass, ...]
+    passes: tuple[HamiltonianPass | VisitPass, ...]
     basis_change: tuple[Flip, ...] = ()
     """The passes apply the operator to the state as it is after these operations."""
     cleanup: float = 0.0
@@ -62,14 +67,17 @@ class _Share(NamedTuple):
     away: int = 0
     """So many of the tiles lie at stops that the placement must keep to."""
     parities: ParityAxes | None = None
+    rotated: Sequence[tuple[int, list[VisitPass]]] = ()
+    """Each stop in order, with the passes that apply further terms through rotated bases."""
 
 
-class _Visit(NamedTuple):
-    """A tile's global axes and lanes, and its pass if any excitation is left for it."""
+class _Run(NamedTuple):
+    """Passes with the same global axes and lanes. A tile without excitations has none."""
 
     global_mask: int
     lowest: tuple[int, ...]
-    passes: list[ElectronPass]
+    passes: list[ModePass]
+    is_away: bool = False
 
 
 @remembered
@@ -80,15 +88,19 @@ def plan_hamiltonian(
     entry_global_mask: int = 0,
     tour: Tour = "closed",
     unit: float = 1.0,
+    is_filled: bool = True,
 ) -> HamiltonianPlan:
-    """Passes for all terms but the constant. They start with `entry_global_mask` global."""
+    """Return passes for all terms but the constant, which start with `entry_global_mask` global.
+
+    Unless the state `is_filled`, they are of the kinds that skip its blocks of zeros.
+    """
     basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
     is_tour = shape.global_bits > 0
     if basis_change and is_tour:
         entry_global_mask = plan_stages(basis_change, shape)[-1].global_mask
     entry = flip_tiles.global_set((1 << shape.qubits) - 1, shape, entry_global_mask)
     passes: list[_Applying]
-    if shares := list(_shares(terms, shape, entry, is_tour, unit)):
+    if shares := list(_shares(terms, shape, entry, unit, is_filled)):
         passes = list(_molecular_passes(shares, shape))
     else:
         lowest = flip_tiles.lowest_outside(entry, shape)
@@ -103,7 +115,9 @@ def _runs_at(each: _Applying, home: int) -> bool:
     return not each.global_axes and not (each.tile | each.partner) & home
 
 
-def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool, unit: float) -> Iterator[_Share]:
+def _shares(
+    terms: Terms, shape: Shape, entry: int, unit: float, is_filled: bool
+) -> Iterator[_Share]:
     """The excitations that keep each spin's count, and then those that keep only the total.
 
     If the second kind has more doubles, it takes in the first.
@@ -115,7 +129,10 @@ def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool, unit: float) 
     found = find_excitations(terms, shape, usual_spins(terms), unit)
     mixing = find_excitations(found.rest, shape, [0], unit)
     is_dense = len(found.doubles) > max(fewest, len(mixing.doubles))
-    if is_dense and (share := _spin_share(found, costs, entry, is_tour)):
+    is_tour, may_rotate = shape.global_bits > 0, is_dense and is_filled and len(found.parts) == 1
+    if may_rotate and (share := _rotated_share(found, shape, entry, unit)):
+        yield share
+    elif is_dense and (share := _spin_share(found, costs, entry, is_tour)):
         yield share
         entry = share.tiles[-1].global_mask if not share.parities else entry
     elif len(mixing.doubles) > fewest:
@@ -126,6 +143,19 @@ def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool, unit: float) 
         yield _Share(mixing, tiles)
 
 
+def _rotated_share(found: Excitations, shape: Shape, home: int, unit: float) -> _Share | None:
+    tour = choose_rotated_tour(found, shape, home)
+    if not (tour and (visits := plan_visits(found, tour, shape, unit))):
+        return None
+    rotated = list(zip(tour.stops, visits.passes, strict=True))
+    busy = [stop for stop, passes in rotated if passes]
+    costs = CostModel(shape, packed=False, widest_tile=smallest_turning_shard_bits(shape.axes))
+    tiled = tile_tour(visits.left, found.spins, tour.stops[:-1], tour.parities, home, costs, busy)
+    if not tiled:
+        return None
+    return _Share(visits.left, tiled.away + tiled.at_home, len(tiled.away), tiled.parities, rotated)
+
+
 def _spin_share(found: Excitations, costs: CostModel, entry: int, is_tour: bool) -> _Share | None:
     if is_tour and (tour := plan_electron_tour(found, costs, entry)):
         return _Share(found, tour.away + tour.at_home, len(tour.away), tour.parities)
@@ -133,8 +163,9 @@ def _spin_share(found: Excitations, costs: CostModel, entry: int, is_tour: bool)
     return _Share(found, tiles) if tiles else None
 
 
-def _clearing_lam(passes: list[_Applying]) -> tuple[HamiltonianPass, ...]:
-    for place, first in enumerate(passes):
+def _clearing_lam(passes: list[_Applying]) -> tuple[HamiltonianPass | VisitPass, ...]:
+    for place in range(len(passes)):
+        first = passes[place] = passes[place].before_any_terms()
         if not first.uses_lam:
             continue
         if len(first.lowest) > 1:
@@ -145,25 +176,39 @@ def _clearing_lam(passes: list[_Applying]) -> tuple[HamiltonianPass, ...]:
 
 def _molecular_passes(shares: list[_Share], shape: Shape) -> Iterator[_Applying]:
     """Each layout of plain qubits also takes the other terms that it is the first to hold."""
-    rest, visits = shares[-1].found.rest, list[_Visit]()
+    rest, runs = shares[-1].found.rest, list[_Run]()
     for share in shares:
-        own = list(_visits(share, shape))
+        own = _runs(share, shape)
         if share.parities:
-            away = [each for visit in own[: share.away] for each in visit.passes]
-            home = share.parities.home
-            own = own[share.away :] or [_Visit(home, flip_tiles.lowest_outside(home, shape), [])]
+            away = [member for run in own if run.is_away for member in run.passes]
+            home, own = share.parities.home, [run for run in own if not run.is_away]
+            own = own or [_Run(home, flip_tiles.lowest_outside(home, shape), [])]
             yield from in_parity_frames(away, share.parities, own[0].lowest)
-        visits += own
-    for global_mask, layout in groupby(visits, lambda each: each.global_mask):
-        for visit in layout:
-            yield from visit.passes
-        lowest = visit.lowest or flip_tiles.lowest_outside(global_mask, shape)
+        runs += own
+    for global_mask, layout in groupby(runs, lambda run: run.global_mask):
+        for run in layout:
+            yield from run.passes
+        lowest = run.lowest or flip_tiles.lowest_outside(global_mask, shape)
         groups, rest = fill_layout(rest, shape, global_mask, lowest, len(rest))
         yield from _pauli_passes(groups)
     yield from _pauli_passes(plan_groups(rest, shape, global_mask, lowest))
 
 
-def _visits(share: _Share, shape: Shape) -> Iterator[_Visit]:
+def _runs(share: _Share, shape: Shape) -> list[_Run]:
+    """At each stop, the passes through rotated bases come before the tiles."""
+    if not share.rotated:
+        return list(_tile_runs(share, shape))
+    stops, plain = [stop for stop, _ in share.rotated], tuple(units((1 << shape.axes) - 1))
+    runs = []
+    for number, (stop, passes) in enumerate(share.rotated):
+        swapped = stops[number - 1] | stops[(number + 1) % len(stops)]
+        framed = passes if share.parities else [own.in_frame(plain, swapped) for own in passes]
+        if framed:
+            runs.append(_Run(stop, (), [replace(own, global_axes=stop) for own in framed], True))
+    return sorted([*runs, *_tile_runs(share, shape)], key=lambda run: stops.index(run.global_mask))
+
+
+def _tile_runs(share: _Share, shape: Shape) -> Iterator[_Run]:
     moves = (_by_tile(part, share.tiles) for part in share.found.parts)
     for number, (placed, real, *others) in enumerate(zip(share.tiles, *moves, strict=True)):
         global_mask, lowest, tile = placed
@@ -179,7 +224,7 @@ def _visits(share: _Share, shape: Shape) -> Iterator[_Visit]:
             hops=real.hops,
             imaginary=imaginary,
         )
-        yield _Visit(global_mask, lowest, [each] if real or imaginary else [])
+        yield _Run(global_mask, lowest, [each] if real or imaginary else [], number < share.away)
 
 
 def _by_tile(moves: Moves, placed: list[PlacedTile]) -> Iterator[Moves]:

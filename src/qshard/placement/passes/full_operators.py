@@ -21,6 +21,9 @@ from qshard.placement.passes.row import (
     usual_scratch,
 )
 
+HOP_EXCITATIONS = 4
+"""A hop of an electron pass takes as long as so many doubles."""
+
 
 def _bits_of_clearing(each: ClearPass, site: Site) -> int:
     """The first slice of a full vector clears lam for all."""
@@ -37,7 +40,7 @@ def _pauli_work(each: PauliPass, site: Site) -> WorkCounts:
 
 
 def _electron_work(each: ElectronPass, site: Site) -> WorkCounts:
-    excitations = sum(len(part.doubles) + 4 * len(part.hops) for part in each.parts)
+    excitations = sum(len(part.doubles) + HOP_EXCITATIONS * len(part.hops) for part in each.parts)
     yield "operator trips", site.holdings.doubles
     yield "excitations", excitations * site.holdings.doubles
 

@@ -9,6 +9,7 @@ from qshard.placement.passes import (
     dropping,
     full_gates,
     full_operators,
+    rotated_full,
     sector_gates,
     sector_operators,
 )
@@ -17,7 +18,14 @@ from qshard.state.layout import Pass
 
 TABLE: dict[type[Pass], Row[Any]] = {
     row.kind: row
-    for family in (full_gates, dropping, full_operators, sector_gates, sector_operators)
+    for family in (
+        full_gates,
+        dropping,
+        full_operators,
+        rotated_full,
+        sector_gates,
+        sector_operators,
+    )
     for row in family.ROWS
 }
 

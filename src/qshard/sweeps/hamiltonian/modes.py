@@ -1,6 +1,6 @@
 """Where the modes of an electron pass lie in the physical index."""
 
-from qshard.arithmetic.operator_passes import ElectronPass
+from qshard.arithmetic.operator_passes import ElectronPass, Frame
 from qshard.arrays import Ints
 from qshard.compiler.operators.products import SideModes
 from qshard.numerics.bit_tables import deposit_bits
@@ -11,6 +11,13 @@ _SPARE_BITS = 60, 61
 """No physical index reaches these."""
 
 
+def mode_masks(frame: Frame, layout: Layout) -> list[int]:
+    """Return, for each mode, the bits of the physical index whose parity is its occupation."""
+    modes = units((1 << len(layout)) - 1)
+    axes = Basis(frame or modes)
+    return [bits_of(axes.coordinates(mode), layout) for mode in modes]
+
+
 class ModeBits:
     """Each mode's occupation is a parity of index bits, and most often one bit.
 
@@ -19,9 +26,7 @@ class ModeBits:
     """
 
     def __init__(self, each: ElectronPass, layout: Layout) -> None:
-        modes = units((1 << len(layout)) - 1)
-        frame = Basis(each.frame or modes)
-        masks = [bits_of(frame.coordinates(mode), layout) for mode in modes]
+        masks = mode_masks(each.frame, layout)
         sides = members_of(each.side_a | each.side_b)
         self.outer = tuple(mode for mode in range(len(layout)) if mode not in sides)
         self.outer_bits = [masks[mode] for mode in self.outer]

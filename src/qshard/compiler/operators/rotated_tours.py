@@ -1,0 +1,188 @@
+"""Chooses the stops at which a molecule is applied through rotated bases, if that is quicker.
+
+Each pair of row orbitals must be turned at a stop that has both local, and nearly all columns too.
+Three stops with disjoint global rows do that. A fourth, with global columns, takes the rows' own
+terms. Whatever is too little for a visit of its own stays with electron passes.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import combinations, permutations
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qshard.arithmetic.rotated_full import BAND_BITS
+from qshard.arrays import Ints
+from qshard.bases.own import fewest_bases
+from qshard.compiler.operators.electron_tiles import most_tile_bits
+from qshard.compiler.operators.electron_tours import can_hold_parities, usual_stops
+from qshard.compiler.operators.excitations import Excitations
+from qshard.compiler.operators.parity_frames import choose_parity_axes
+from qshard.compiler.operators.tours import vectors_sent
+from qshard.numerics.gf2 import units
+from qshard.placement.costs import PLANNED
+from qshard.placement.passes.full_operators import HOP_EXCITATIONS
+from qshard.placement.passes.rotated_full import WorkForADouble, hop_counts
+from qshard.placement.planned_rates import PLANNED_RATES
+from qshard.state.layout import Shape
+
+_FEWEST_AXES, _FEWEST_SHARD_BITS = 22, 18
+"""In a smaller state or shard, fitting the weights and starting the passes cost what they save."""
+_MOST_VECTORS_SENT = 9.0
+"""By a tour, unless electron passes need more."""
+_LEFTOVER_FACTOR = 1.3
+"""A few ragged excitations take so many times as long each as a whole molecule's."""
+_NEAR_TIE_VECTORS = 0.1
+_PARITY_MARKS = 1 << 62, 1 << 61
+"""They stand for the global parities where the legs of a tour are counted."""
+
+
+class Visit(NamedTuple):
+    """A stop that turns the rows, for the terms between the spins."""
+
+    stop: int
+    """Its number in the tour."""
+    rows: int
+    reach: int
+    """The columns that it applies terms to. They are local here and at all earlier visits."""
+    bases: int
+
+
+class RotatedTour(NamedTuple):
+    """The stops, of which the last is home, and the visits that share out the pairs of rows."""
+
+    stops: list[int]
+    parities: list[int]
+    row_spin: int
+    column_spin: int
+    visits: list[Visit]
+
+    def holds(self, flips: Ints, watched: Ints | int = 0) -> NDArray[np.bool_]:
+        """Say which terms it applies, of those that flip some modes and depend on another."""
+        modes = flips | watched
+        moved = np.where(flips & (flips - 1), flips & self.row_spin, 0)
+        held: NDArray[np.bool_] = modes & self.column_spin == 0
+        for visit in self.visits:
+            held |= (moved & ~visit.rows == 0) & (modes & self.column_spin & ~visit.reach == 0)
+        return held
+
+
+def choose_rotated_tour(found: Excitations, shape: Shape, home: int) -> RotatedTour | None:
+    """Return the quickest tour, or None if electron passes are quicker still."""
+    if shape.axes < _FEWEST_AXES or shape.shard_bits < _FEWEST_SHARD_BITS:
+        return None
+    flips, spins = found.flips, found.spins
+    weights = np.where(np.bitwise_count(flips) == 4, 1, HOP_EXCITATIONS)
+    parities = spins[: shape.global_bits] if can_hold_parities(found, home) else []
+    usual = [*usual_stops(found, spins, shape, len(parities), home), home]
+    usual_sent = _sent(usual, len(parities))
+
+    def direct_nanoseconds(chosen: NDArray[np.bool_] | slice) -> float:
+        return PLANNED_RATES["excitations"] * int(weights[chosen].sum())
+
+    best, least = None, direct_nanoseconds(slice(None)) + PLANNED.sent_nanoseconds * usual_sent
+    for rows, columns in spins, spins[::-1]:
+        own = _stops_of_one_spin(rows, columns, shape, len(parities), home)
+        for stops, handicap in (_shortened(own, len(parities)), 0), (usual, _NEAR_TIE_VECTORS):
+            if not _is_tour(stops, flips, parities, shape):
+                continue
+            if (sent := _sent(stops, len(parities))) > max(usual_sent, _MOST_VECTORS_SENT):
+                continue
+            for tour in _with_visits(RotatedTour(stops, parities, rows, columns, []), shape):
+                total = rotated_nanoseconds(tour) + PLANNED.sent_nanoseconds * (sent + handicap)
+                total += _LEFTOVER_FACTOR * direct_nanoseconds(~tour.holds(flips))
+                if total < least:
+                    best, least = tour, total
+    return best
+
+
+def _sent(stops: Sequence[int], parities: int) -> float:
+    *away, home = stops
+    return vectors_sent([*(stop | sum(_PARITY_MARKS[:parities]) for stop in away), home], home, 2)
+
+
+def _stops_of_one_spin(
+    rows: int, columns: int, shape: Shape, parities: int, home: int
+) -> list[int]:
+    """Return four stops and home, in the order that hides the remaps best.
+
+    The first shares home's global rows, and fills up with columns if the rows run out. It has the
+    least work to hide a remap behind, so it gets the leg that moves only psi.
+    """
+    if not (size := shape.global_bits - parities):
+        return [0, home] if home else [home]
+    row_order, column_order = (units(spin & home) + units(spin & ~home) for spin in (rows, columns))
+    first, second = sum(row_order[-size:]), sum(row_order[-2 * size : -size])
+    third = row_order[: -2 * size][:size]
+    if lacking := size - len(third):
+        column_order.reverse()
+    fillers, fourth = sum(column_order[:lacking]), sum(column_order[lacking:][:size])
+    return [sum(third) | fillers, second, fourth, first, home]
+
+
+def _shortened(stops: list[int], parities: int) -> list[int]:
+    """Return the stops in the order that sends least, unless that saves next to nothing."""
+    orders = ([*away, stops[-1]] for away in permutations(stops[:-1]))
+    best = min(orders, key=lambda order: _sent(order, parities))
+    return best if _sent(best, parities) + _NEAR_TIE_VECTORS < _sent(stops, parities) else stops
+
+
+def _is_tour(stops: list[int], flips: Ints, parities: list[int], shape: Shape) -> bool:
+    *away, home = stops
+    return (
+        all(stop.bit_count() + len(parities) == shape.global_bits for stop in away)
+        and bool((flips[:, None] & stops == 0).any(axis=1).all())
+        and not (parities and not choose_parity_axes(parities, away, home, shape))
+    )
+
+
+def _with_visits(tour: RotatedTour, shape: Shape) -> Iterator[RotatedTour]:
+    """Yield the tour with one visit, with two and so on. Those with the most columns come first."""
+    sides = tour.row_spin, tour.column_spin
+    if not all(_has_room(tour, number, shape) for number in range(max(1, len(tour.stops) - 1))):
+        return
+    if not all(any(not stop & side for stop in tour.stops[:-1] or tour.stops) for side in sides):
+        return
+    visits, reach = list[Visit](), tour.column_spin
+    pairs = np.array([sum(pair) for pair in combinations(units(tour.row_spin), 2)])
+
+    def merit(number: int) -> tuple[bool, int, int]:
+        new = int(np.count_nonzero(pairs & tour.stops[number] == 0))
+        return new > 0, (reach & ~tour.stops[number]).bit_count(), new
+
+    while merit(number := max(range(max(1, len(tour.stops) - 1)), key=merit))[0]:
+        stop, rows = tour.stops[number], tour.row_spin & ~tour.stops[number]
+        bases = -(-merit(number)[2] // (rows.bit_count() - 1))
+        pairs, reach = pairs[pairs & stop != 0], reach & ~stop
+        visits = [*visits, Visit(number, rows, reach, bases)]
+        yield tour._replace(visits=visits)
+
+
+def _has_room(tour: RotatedTour, number: int, shape: Shape) -> bool:
+    """Say whether both sides fill a vector's lanes at a stop, and leave room for more shards."""
+    axes = [
+        (spin & ~tour.stops[number]).bit_count() - (spin in tour.parities)
+        for spin in (tour.row_spin, tour.column_spin)
+    ]
+    return min(axes) >= BAND_BITS and max(axes) + BAND_BITS <= most_tile_bits(shape)
+
+
+def rotated_nanoseconds(tour: RotatedTour) -> float:
+    """Estimate the time of the visits for one double, before any basis is chosen."""
+    return sum(PLANNED_RATES[kind] * count for kind, count in _counts(tour))
+
+
+def _counts(tour: RotatedTour) -> WorkForADouble:
+    for number, visit in enumerate(tour.visits):
+        yield "band sorts", 4
+        yield "moves", 6
+        yield "turn trips", 2 * visit.bases + 2
+        yield "turned pairs", 8 * visit.bases * (visit.rows.bit_count() // 2)
+        for _ in range(visit.bases + (number == 0)):
+            yield "band trips", 1
+            yield from hop_counts((tour.column_spin & ~tour.stops[visit.stop]).bit_count())
+    for orbitals in tour.row_spin.bit_count(), tour.column_spin.bit_count():
+        for _ in range(fewest_bases(orbitals)):
+            yield "turned pairs", 3 * orbitals
+            yield from hop_counts(orbitals)
