@@ -5,7 +5,6 @@ from typing import Any
 from llvmlite import ir
 from numba import types
 
-from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import ARRAY, DOUBLES, LANES, instruction, prefetch_address, vector
 
 LINE = 8 * LANES
@@ -36,13 +35,6 @@ def emit_opaque(builder: Any, word: Any) -> Any:
     return builder.asm(ir.FunctionType(I64, [I64]), "", "=r,0", [word], False)
 
 
-def emit_in_order(builder: Any, value: Any) -> Any:
-    """Pin a vector's place among the instructions. LLVM would sort them into long chains."""
-    if not WIDE:
-        return value
-    return builder.asm(ir.FunctionType(DOUBLES, [DOUBLES]), "", "=v,0", [value], True)
-
-
 def _table_reader(result: Any, kind: Any, size: int) -> Any:
     def read(builder: Any, table: Any, index: Any) -> Any:
         return emit_load(builder, kind, table, builder.mul(index, I64(size)))
@@ -68,6 +60,11 @@ def load_at(builder: Any, address: Any) -> Any:
 
 @instruction(types.void, types.int64, vector)
 def store_at(builder: Any, address: Any, value: Any) -> None:
+    emit_store(builder, value, address)
+
+
+@instruction(types.void, types.int64, types.int64)
+def set_word(builder: Any, address: Any, value: Any) -> None:
     emit_store(builder, value, address)
 
 

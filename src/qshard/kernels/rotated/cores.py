@@ -4,15 +4,13 @@ A *core* is a string less one electron, and its *members* are the strings that h
 Member j gets the sum of (-1)^(i + j) weight[i, j] x[i], added to y[j] in ascending order of i.
 That order fixes the bits, however the products are tiled.
 
-A core's *list* has its members' offsets, then their columns and then their rows in the triangle of
-weights. It is the sum of a chunk's part and a low core's, and is made while the core before it is
-multiplied. So are the weights within a spin, which differ from core to core by a tabled step.
+Loads bound the speed. The cores of a *chunk* share their upper empty orbitals, so those members
+advance with one pointer, and the weights among them can stay in registers.
 """
 
-from collections.abc import Callable
-from typing import Any, NamedTuple
+from itertools import pairwise, product
+from typing import Any
 
-from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
@@ -24,182 +22,175 @@ from qshard.kernels.rotated.addresses import (
     I32,
     I64,
     LINE,
-    emit_in_order,
     emit_load,
     emit_opaque,
     emit_store,
     pointer_to,
 )
 from qshard.kernels.rotated.cases import cases
-from qshard.kernels.vector import (
-    DOUBLES,
-    LANES,
-    broadcast,
-    call_llvm,
-    instruction,
-    prefetch_address,
-)
+from qshard.kernels.rotated.parts import PART, PART_OFFSETS, emit_fma, emit_in_order, emit_spread
+from qshard.kernels.vector import DOUBLES, instruction, prefetch_address
 
-_OFFSETS = ir.VectorType(I32, at.SHORT_LIST)
-_LOW_OFFSETS = ir.VectorType(I16, at.SHORT_LIST)
-_PLACES = ir.VectorType(I16, 2 * at.SHORT_LIST)
-_COLUMNS_AT, _ROWS_AT = 4 * at.SHORT_LIST, 6 * at.SHORT_LIST
-_LOW_BYTES = 6 * at.SHORT_LIST
-_NARROW_TARGETS = 6
-"""With 16 registers of 4 doubles, so many sums leave room for a source and a weight."""
+_REGISTERS = 32 if WIDE else 16
+_MOST_HELD = 15 if WIDE else 6
+"""So many members fit the registers, each with its source and its sum."""
 
 
-class _Core(NamedTuple):
-    """Emits the product of one core."""
+class _ChunkLoop:
+    """Emits the loop over a chunk's cores, for weights that differ from lane to lane."""
 
-    builder: Any
-    members: int
-    listed: Any
-    x: Any
-    y: Any
-    lane_weights: Any
-    """None if all lanes share the weights that follow the list."""
+    def __init__(self, builder: Any, members: int, upper: Any, weights: Any) -> None:
+        self._builder, self._members, self._weights = builder, members, weights
+        self._lower = at.lower_members(members)
+        self._spare_registers = max(0, _REGISTERS - 2 * members - 2) if WIDE else 0
+        self._upper = {
+            (member, field): self._read(upper, member - self._lower, field)
+            for member in range(self._lower, members)
+            for field in (at.OFFSET, at.COLUMN, at.ROW)
+        }
+        self._kept: dict[tuple[int, int], Any] = {}
+        self._fill_registers()
 
-    def multiply(self) -> None:
-        if WIDE:
-            self._multiply_triangle()
-            return
-        tiles = -(-self.members // _NARROW_TARGETS)
-        for tile in range(tiles):
-            first, end = (edge * self.members // tiles for edge in (tile, tile + 1))
-            self._multiply_tile(range(first, end))
+    def _fill_registers(self) -> None:
+        pairs = [(i, j) for i in range(self._lower, self._members) for j in range(i, self._members)]
+        self._kept = {
+            pair: self._weight(*pair, 0, {}) for pair in pairs[::-1][: self._spare_registers]
+        }
 
-    def _multiply_triangle(self) -> None:
-        """Hold all members in registers, so that each weight is loaded once and used twice."""
-        sources, sums, columns = [], {}, []
-        for j in range(self.members):
-            offset, row = self._offset(j), self._row(j)
-            sources.append(emit_load(self.builder, DOUBLES, self.x, offset))
-            sums[j] = emit_load(self.builder, DOUBLES, self.y, offset)
-            columns.append(self._column(j))
-            for i in range(j + 1):
-                weight = self._weight(row, columns[i])
-                sums[j] = self._add(sums[j], weight, sources[i], i + j)
-                if i < j:
-                    sums[i] = self._add(sums[i], weight, sources[j], i + j)
-        self._store(sums)
+    def _advance(self, scheduled: Any) -> None:
+        """Get ready for the next core."""
 
-    def _multiply_tile(self, targets: range) -> None:
-        sums = {j: emit_load(self.builder, DOUBLES, self.y, self._offset(j)) for j in targets}
-        for i in range(self.members):
-            core = self._replace(listed=emit_opaque(self.builder, self.listed))
-            source = emit_load(self.builder, DOUBLES, self.x, core._offset(i))
-            row, column = core._row(i), core._column(i)
-            for j in targets:
-                place = (row, core._column(j)) if j <= i else (core._row(j), column)
-                sums[j] = self._add(sums[j], self._weight(*place), source, i + j)
-        self._store(sums)
+    def emit(self, x: Any, y: Any, lower: Any, schedule: Any, cores: Any) -> None:
+        builder = self._builder
+        strides = LINE, LINE, at.MEMBER_BYTES * self._lower, 4 * at.SCHEDULE_ENTRIES
+        cursors = [cgutils.alloca_once_value(builder, start) for start in (x, y, lower, schedule)]
+        end = builder.add(schedule, builder.mul(cores, I64(strides[-1])))
+        body, after = builder.append_basic_block("core"), builder.append_basic_block("chunk.end")
+        builder.branch(body)
+        builder.position_at_end(body)
+        self._x, self._y, self._listed, scheduled = places = list(map(builder.load, cursors))
+        self._prefetch(emit_load(builder, I32, scheduled, 4 * at.FETCH))
+        second = emit_load(builder, I32, scheduled, 4 * at.SECOND_FETCH)
+        with builder.if_then(builder.icmp_unsigned("!=", second, I64(0))):
+            self._prefetch(second)
+        tiles = -(-self._members // _MOST_HELD)
+        edges = [-(-tile * self._members // tiles) for tile in range(tiles + 1)]
+        for part, (first, last) in product(PART_OFFSETS, pairwise(edges)):
+            self._multiply_tile(part, range(first, last))
+        self._advance(scheduled)
+        for cursor, place, stride in zip(cursors, places, strides, strict=True):
+            builder.store(emit_opaque(builder, builder.add(place, I64(stride))), cursor)
+        builder.cbranch(builder.icmp_unsigned("!=", builder.load(cursors[-1]), end), body, after)
+        builder.position_at_end(after)
 
-    def _offset(self, member: int) -> Any:
-        return emit_load(self.builder, I32, self.listed, 4 * member)
+    def _prefetch(self, offset: Any) -> None:
+        for panel, string in product((self._x, self._y), range(at.STRINGS_A_FETCH)):
+            signed = self._builder.sext(self._builder.trunc(offset, I32), I64)
+            place = pointer_to(self._builder, F64, panel, signed, LINE * string)
+            prefetch_address(self._builder, place, 2)
 
-    def _column(self, member: int) -> Any:
-        return emit_load(self.builder, I16, self.listed, _COLUMNS_AT + 2 * member)
+    def _multiply_tile(self, part: int, held: range) -> None:
+        """Multiply some members with each other and all later ones. Each weight serves twice.
 
-    def _row(self, member: int) -> Any:
-        builder = self.builder
-        row = emit_load(builder, I16, self.listed, _ROWS_AT + 2 * member)
-        if self.lane_weights is None:
-            return emit_opaque(builder, builder.add(self.listed, row))
-        return emit_opaque(builder, builder.add(self.lane_weights, row))
+        The lower members' columns go first, which frees their registers for the upper ones.
+        """
+        builder, sources, sums = self._builder, {}, {}
+        cut = self._lower if len(held) == self._members else held.stop
+        for some in range(held.start, cut), range(cut, held.stop):
+            known: dict[tuple[int, int], Any] = {}
+            for j in range(some.start, self._members) if some else ():
+                if j not in sums:
+                    offset = self._field(j, at.OFFSET, {})
+                    sources[j] = emit_load(builder, PART, self._x, offset, part)
+                    sums[j] = emit_load(builder, PART, self._y, offset, part)
+                for i in range(some.start, min(some.stop, j + 1)):
+                    weight = self._kept.get((i, j)) or self._weight(i, j, part, known)
+                    sums[j] = self._add(sums[j], weight, sources[i], i + j)
+                    if i < j:
+                        sums[i] = self._add(sums[i], weight, sources[j], i + j)
+                if j not in held:
+                    emit_store(builder, sums[j], self._y, offset, part)
+            for j in some:
+                emit_store(builder, sums[j], self._y, self._field(j, at.OFFSET, {}), part)
 
-    def _weight(self, row: Any, column: Any) -> Any:
-        builder = self.builder
-        if self.lane_weights is None:
-            return broadcast(builder, emit_load(builder, F64, row, column, at.LIST_BYTES))
-        return emit_load(builder, DOUBLES, row, column)
+    def _read(self, table: Any, number: int, field: int) -> Any:
+        builder, place = self._builder, at.MEMBER_BYTES * number + field
+        if field == at.OFFSET:
+            return builder.sext(builder.load(pointer_to(builder, I32, table, place)), I64)
+        value = emit_load(builder, I16, table, place)
+        return emit_opaque(builder, builder.add(self._weights, value)) if field == at.ROW else value
+
+    def _field(self, member: int, field: int, known: dict[tuple[int, int], Any]) -> Any:
+        """Return a member's offset, row or column. It is loaded only if it is not `known`."""
+        if member >= self._lower:
+            return self._upper[member, field]
+        if (member, field) not in known:
+            known[member, field] = self._read(self._listed, member, field)
+        return known[member, field]
+
+    def _weight(self, i: int, j: int, part: int, known: dict[tuple[int, int], Any]) -> Any:
+        row, column = self._field(j, at.ROW, known), self._field(i, at.COLUMN, known)
+        return self._load_weight(row, column, part)
+
+    def _load_weight(self, row: Any, column: Any, part: int) -> Any:
+        return emit_load(self._builder, PART, row, column, part)
 
     def _add(self, total: Any, weight: Any, source: Any, swaps: int) -> Any:
-        signed = self.builder.fneg(source) if swaps % 2 else source
-        added = call_llvm(self.builder, "llvm.fma.v8f64", DOUBLES, signed, weight, total)
-        return emit_in_order(self.builder, added)
-
-    def _store(self, sums: dict[int, Any]) -> None:
-        for member, total in sums.items():
-            emit_store(self.builder, total, self.y, self._offset(member))
+        signed = self._builder.fneg(source) if swaps % 2 else source
+        return emit_in_order(self._builder, emit_fma(self._builder, signed, weight, total))
 
 
-def _emit_chunk(
-    builder: Any,
-    group: Any,
-    number: Any,
-    panels: tuple[Any, Any],
-    spare: Any,
-    lanes: int,
-    emit_core: Callable[..., None],
-) -> None:
-    """Call `emit_core(members, low core, list, next list)` in a loop for each size.
+class _SteppingLoop(_ChunkLoop):
+    """Emits the loop for weights that all lanes share, and that change from core to core."""
 
-    Each weight has so many `lanes`.
-    """
+    def _fill_registers(self) -> None:
+        builder = self._builder
+        self._copies = [
+            cgutils.alloca_once_value(builder, emit_load(builder, DOUBLES, self._weights, LINE * k))
+            for k in range(min(self._spare_registers, at.unrolled_vectors(self._members)))
+        ]
 
-    def row_of(table: int, size: int, index: Any) -> Any:
-        return builder.add(emit_load(builder, I64, group, 8 * table), builder.mul(index, I64(size)))
+    def _load_weight(self, row: Any, column: Any, part: int) -> Any:
+        return emit_spread(self._builder, emit_load(self._builder, F64, row, column))
 
-    def make_list(low: Any, listed: Any) -> None:
-        low_offsets = builder.zext(emit_load(builder, _LOW_OFFSETS, low), _OFFSETS)
-        low_places = emit_load(builder, _PLACES, low, 2 * at.SHORT_LIST)
-        emit_store(builder, builder.add(offsets, low_offsets), listed)
-        scaled = builder.mul(builder.add(places, low_places), _PLACES([lanes] * _PLACES.count))
-        emit_store(builder, scaled, listed, _COLUMNS_AT)
+    def _advance(self, scheduled: Any) -> None:
+        """Add the step to the next core's weights."""
+        builder, weights = self._builder, self._weights
+        steps, size = (emit_load(builder, I64, weights, place) for place in (-16, -8))
+        step = builder.add(steps, emit_load(builder, I32, scheduled, 4 * at.STEP))
+        unrolled = at.unrolled_vectors(self._members)
 
-    chunk = row_of(at.CHUNKS, 8 * at.CHUNK_WORDS, number)
-    offsets = emit_load(builder, _OFFSETS, row_of(at.OFFSETS, LINE, number))
-    places = emit_load(builder, _PLACES, row_of(at.PLACES, LINE, number))
-    first_low = row_of(at.LOW_CORES, _LOW_BYTES, emit_load(builder, I64, chunk, 8 * at.FIRST_LOW))
-    fetches = row_of(at.FETCHED, 4 * at.FETCHES, emit_load(builder, I64, chunk, 8 * at.FIRST_CORE))
-    cores = emit_load(builder, I64, chunk, 8 * at.CORES)
-    size = emit_load(builder, I64, group, 8 * at.MEMBERS)
-    both = builder.xor(spare, builder.add(spare, I64(at.CORE_BYTES)))
-    current = cgutils.alloca_once_value(builder, spare)
-    make_list(first_low, spare)
-    for members in cases(builder, size, range(1, at.MOST_UNROLLED + 1)):
-        with cgutils.for_range(builder, cores) as core:
-            low = builder.add(first_low, builder.mul(core.index, I64(_LOW_BYTES)))
-            listed = builder.load(current)
-            coming = builder.xor(listed, both)
-            make_list(builder.add(low, I64(_LOW_BYTES)), coming)
-            own = builder.mul(core.index, I64(4 * at.FETCHES))
-            for fetch in range(at.FETCHES):
-                offset = emit_load(builder, I32, fetches, own, 4 * fetch)
-                for panel in panels:
-                    prefetch_address(builder, pointer_to(builder, F64, panel, offset), 2)
-            emit_core(members, low, listed, coming)
-            builder.store(coming, current)
+        def add_step(before: Any, place: Any) -> Any:
+            after = builder.fadd(before, emit_load(builder, DOUBLES, step, place))
+            emit_store(builder, after, weights, place)
+            return after
+
+        for number, copy in enumerate(self._copies):
+            builder.store(add_step(builder.load(copy), LINE * number), copy)
+        for place in range(LINE * len(self._copies), LINE * unrolled, LINE):
+            add_step(emit_load(builder, DOUBLES, weights, place), place)
+        with cgutils.for_range_slice(builder, I64(LINE * unrolled), size, I64(LINE)) as (index, _):
+            place = emit_opaque(builder, index)
+            add_step(emit_load(builder, DOUBLES, weights, place), place)
 
 
-@instruction(types.void, *[types.int64] * 6)
-def multiply_by_lane(
-    builder: Any, group: Any, chunk: Any, x: Any, y: Any, spare: Any, weights: Any
-) -> None:
-    """Multiply a chunk's cores by weights that differ from lane to lane."""
+def _multiplier(loop: type[_ChunkLoop]) -> Any:
+    def multiply(
+        builder: Any,
+        members: Any,
+        upper: Any,
+        weights: Any,
+        x: Any,
+        y: Any,
+        lower: Any,
+        schedule: Any,
+        cores: Any,
+    ) -> None:
+        for size in cases(builder, members, range(1, at.MOST_UNROLLED + 1)):
+            loop(builder, size, upper, weights).emit(x, y, lower, schedule, cores)
 
-    def emit_core(members: int, low: Any, listed: Any, coming: Any) -> None:
-        _Core(builder, members, listed, x, y, weights).multiply()
-
-    _emit_chunk(builder, group, chunk, (x, y), spare, LANES, emit_core)
+    return instruction(types.void, *[types.int64] * 8)(multiply)
 
 
-@instruction(types.void, *[types.int64] * 6)
-def multiply_by_core(
-    builder: Any, group: Any, chunk: Any, x: Any, y: Any, spare: Any, steps: Any
-) -> None:
-    """Multiply a chunk's cores by their own weights. Those of the first must follow its list."""
-    size = emit_load(builder, I64, group, 8 * at.PAIR_BYTES)
-
-    def emit_core(members: int, low: Any, listed: Any, coming: Any) -> None:
-        step = builder.add(steps, builder.mul(emit_load(builder, I16, low, _LOW_BYTES - 2), size))
-        with cgutils.for_range_slice(builder, I64(0), size, I64(3 * LINE)) as (start, _):
-            place = emit_opaque(builder, start)
-            for part in range(0, 3 * LINE, LINE):
-                weights = emit_load(builder, DOUBLES, listed, place, at.LIST_BYTES + part)
-                moved = builder.fadd(weights, emit_load(builder, DOUBLES, step, place, part))
-                emit_store(builder, moved, coming, place, at.LIST_BYTES + part)
-        _Core(builder, members, listed, x, y, None).multiply()
-
-    _emit_chunk(builder, group, chunk, (x, y), spare, 1, emit_core)
+multiply_by_lane = _multiplier(_ChunkLoop)
+multiply_by_core = _multiplier(_SteppingLoop)

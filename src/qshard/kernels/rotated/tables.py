@@ -48,26 +48,31 @@ MOST_BUTTERFLY_BITS = 4
 SIGN_BEFORE, SIGN_AFTER = 8, 16
 """An entry is a vector's offset in a panel plus these flags. A gather has only the first."""
 
-MEMBERS, START, PAIR_BYTES, CHUNK_COUNT, CHUNKS, OFFSETS, PLACES, LOW_CORES, OPENED, FETCHED = (
-    range(10)
-)
+MEMBERS, LOWER_MEMBERS, START, PAIR_BYTES, CHUNK_COUNT = range(5)
+CHUNKS, LOWER, UPPER, OPENED, SCHEDULE = range(5, 10)
 """The words that describe the cores of one electron count. Its strings begin at `START`."""
-HIGH, FIRST_CORE, FIRST_LOW, CORES, END_OPENED, END_CLOSED, CHUNK_WORDS = range(7)
-"""A chunk has the cores that differ only in the low orbitals. `HIGH` is all of its first one."""
-LOW_ORBITALS = 8
-MOST_UNROLLED = 12
+CORES, FIRST_CORE, ANCHOR, FIRST_LOWER, FIRST_UPPER, END_OPENED, END_CLOSED, CHUNK_WORDS = range(8)
+"""The words of a chunk. The anchor is its first core's, and moves on by a vector for each core."""
+OFFSET, COLUMN, ROW, MEMBER_BYTES = 0, 4, 6, 8
+"""The bytes of a member: its signed offset from the anchor, and its place among the weights."""
+FETCH, SECOND_FETCH, STEP, SCHEDULE_ENTRIES = range(4)
+"""A core's entries in the schedule. A fetch is a signed offset from the anchor."""
+STRINGS_A_FETCH = 2
+MOST_UNROLLED = 15
 """Cores with more members share one loop."""
-SHORT_LIST, LONG_LIST = 16, 32
-"""The length to which the members of a core are padded, if it is unrolled and if not."""
-FETCHES = 3
-"""A hop prefetches so many strings for each core."""
 
-MOST_ORBITALS = LONG_LIST - 1
-MOST_PAIRS = 512
-LIST_BYTES = 8 * LONG_LIST
-CORE_BYTES = LIST_BYTES + 8 * MOST_PAIRS + 1024
-"""A core's list of members and its weights. The rest keeps two of them from sharing cache sets."""
-SPARE_DOUBLES = 2 * CORE_BYTES // 8 + 8 * MOST_PAIRS
-"""A thread has room for two cores, and for a vector of weights for each pair of orbitals."""
+MOST_ORBITALS = 31
+SPARE_DOUBLES = 8 * 512
+"""A thread has room for two words, and for a vector of weights for each pair of orbitals."""
 OWN_DOUBLES = 32 + SPARE_DOUBLES
 """A thread's scratch memory before its panels: its sums, its slots and that room."""
+
+
+def lower_members(members: int) -> int:
+    """Return how many of a core's members differ in their orbitals within a chunk."""
+    return min(members, members // 2 + 1)
+
+
+def unrolled_vectors(members: int) -> int:
+    """Return how many vectors of weights are stepped without a loop: all at half filling."""
+    return min(17, (members - 1) * (2 * members - 1) // 8)

@@ -56,8 +56,9 @@ def steps_by_part(
             else:
                 chains[electrons] = list(_chain_for_energy(part, layers, hops))
         steps = [PanelStep(at.GATHER, at.PSI, at.X, len(entries), entries, detail=found)]
+        first_core = spectators | (1 << electrons - 1) - 1
         for step in chains[electrons]:
-            steps.append(step._replace(detail=spectators) if step.kind == at.HOP else step)
+            steps.append(step._replace(detail=first_core) if step.kind == at.HOP else step)
         if has_lam:
             steps.append(
                 PanelStep(at.SCATTER, at.Y, at.LAM, len(entries), entries, np.ones(1), found)

@@ -1,51 +1,70 @@
-"""When a hop prefetches each string of its panel, and of the next band.
+"""A hop's schedule: what it prefetches at each core, and how the weights change after it.
 
 A hop needs most strings early. Asked for only then, they would arrive late, and the memory would
 idle for the rest of the hop. So they are asked for at an even pace, each as late as that allows.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from qshard.arrays import Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
+from qshard.kernels.vector import LANES
 from qshard.numerics.seals import sealed_cache
+from qshard.state.strings import strings
 from qshard.sweeps.rotated.cores import cores_of
-from qshard.sweeps.rotated.orders import Entries
+from qshard.sweeps.rotated.orders import Entries, highest_bits
+from qshard.sweeps.rotated.weights import steps_after
 
-_CORES_AHEAD = 16
-_CACHED_CORES = 6000
-"""A string that was not used for so many cores has probably left L2."""
+_CORES_AHEAD = 48
+_NEAR_ORBITALS = 15
+"""The strings that differ only in so many orbitals stay in L2 while a hop works on them."""
 _HASTE = 1.1
 """The fastest pace, over the mean one."""
 
 
-@sealed_cache(16)
+@sealed_cache(256)
 def fetches_of(
     orbitals: int, groups: Sequence[tuple[int, int]], width: int | None
 ) -> list[Entries]:
-    """Return a table for each group of a panel, which is given by its electrons and its start.
+    """Return a schedule for each group of a panel, which is given by its electrons and its start.
 
-    With a `width`, the next panel follows so many strings on.
+    With a `width`, the hop is between the spins, and the next band follows so many strings on.
     """
-    wanted, needed, ends = [], [], [0]
+    wanted, needed, anchors, steps, ends = [], [], [], [], [0]
     for electrons, start in groups:
-        cores = cores_of(orbitals, electrons, start)
-        pauses = cores.visits.pause
-        strings, first_cores = cores.visits.strings((pauses < 0) | (pauses > _CACHED_CORES))
-        wanted.append(start + strings)
-        needed.append(ends[-1] + first_cores - _CORES_AHEAD)
-        ends.append(ends[-1] + cores.total)
-    table = np.zeros(at.FETCHES * ends[-1], np.uint32)
-    spacing = max(1, len(table) / (_HASTE * sum(map(len, wanted))))
+        for numbers, cores in _misses(orbitals, electrons):
+            wanted.append(start + numbers)
+            needed.append(ends[-1] + cores - _CORES_AHEAD)
+        anchors.append(cores_of(orbitals, electrons, start, LANES if width else 1).anchors)
+        steps.append(steps_after(strings(orbitals, electrons - 1), orbitals))
+        ends.append(ends[-1] + len(steps[-1]))
+    pace = _HASTE * sum(map(len, wanted)) / ends[-1]
+    slots = 1 if pace <= 1 else 2
     if width:
-        wanted += [own + width for own in wanted]
-        needed += [own + ends[-1] for own in needed]
-    strings, latest = np.concatenate(wanted), at.FETCHES * np.concatenate(needed)
-    paced = np.arange(len(strings)) * (spacing if width else 1)
-    slots = np.floor(paced + np.minimum.accumulate((latest - paced)[::-1])[::-1])
-    # An idle slot repeats the string before it.
-    taken = np.searchsorted(slots, np.arange(len(table)), "right") - 1
-    table[:] = LINE * strings[taken.clip(0)]
-    return np.split(table, at.FETCHES * np.array(ends[1:-1], np.int64))
+        wanted += [numbers + width for numbers in wanted]
+        needed += [cores + ends[-1] for cores in needed]
+    order = np.argsort(latest := slots * np.concatenate(needed), kind="stable")
+    paced = np.arange(len(order)) * (max(1, slots / pace) if width else 1)
+    times = np.floor(paced + np.minimum.accumulate((latest[order] - paced)[::-1])[::-1])
+    taken = np.searchsorted(times, np.arange(slots * ends[-1]), "right") - 1  # Idle slots repeat.
+    offsets = LINE * np.concatenate(wanted)[order[taken.clip(0)]].reshape(-1, slots)
+    table = np.zeros((ends[-1], at.SCHEDULE_ENTRIES), np.uint32)
+    table[:, :slots] = offsets - np.concatenate(anchors)[:, None]
+    table[:, at.STEP] = np.concatenate(steps)
+    return np.split(table, ends[1:-1])
+
+
+def _misses(orbitals: int, electrons: int) -> Iterator[tuple[Ints, Ints]]:
+    """Yield the strings to fetch, and the cores that need them, all by number.
+
+    A string is needed anew for each of its far electrons, and once for all near ones.
+    """
+    cores = strings(orbitals, electrons - 1)
+    fetched = strings(orbitals, electrons)[:: at.STRINGS_A_FETCH]
+    far = (fetched & 1 << orbital for orbital in range(_NEAR_ORBITALS, orbitals))
+    for removed in highest_bits(fetched & (1 << _NEAR_ORBITALS) - 1), *far:
+        chosen = np.flatnonzero(removed)
+        yield at.STRINGS_A_FETCH * chosen, np.searchsorted(cores, (fetched - removed)[chosen])

@@ -27,6 +27,12 @@ def padded(words: Ints) -> Ints:
     return np.concatenate([words, np.zeros(-len(words) % LANES, np.int64)])
 
 
+def highest_bits(strings: Ints) -> Ints:
+    """Return the mask of each string's highest electron, or 0 if it has none."""
+    masks: Ints = 1 << np.frexp(strings)[1].astype(np.int64) >> 1
+    return masks
+
+
 def reordering_signs(strings: Ints, order: Sequence[int]) -> Ints:
     """Return 1 for the strings that change sign if these orbitals come first, in this order."""
     passed, earlier = np.zeros_like(strings), 0

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
+from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts
 from qshard.state.strings import BINOMIALS
 from qshard.sweeps.rotated.cores import cores_of
@@ -60,12 +61,19 @@ def hop_step(
 
     Without weights `within` it takes the lanes' weights, and needs its band's table of `fetches`.
     """
-    cores = cores_of(orbitals, *group)
+    cores = cores_of(orbitals, *group, LANES if within is None else 1)
     if fetches is None:
         (fetches,) = fetches_of(orbitals, (group,), None)
-    sizes = cores.members, group[1], 8 * pair_doubles(orbitals), len(cores.chunks)
-    tables = cores.chunks, cores.offsets, cores.places, cores.low_cores, cores.opened, fetches
-    return PanelStep(at.HOP, *slots, 0, sizes + tables, 0 if within is None else within)
+    sizes = (
+        cores.members,
+        at.lower_members(cores.members),
+        group[1],
+        8 * pair_doubles(orbitals),
+        len(cores.chunks),
+    )
+    tables = cores.chunks, cores.lower, cores.upper, cores.opened, fetches
+    weights, first_core = 0 if within is None else within, (1 << group[0] - 1) - 1
+    return PanelStep(at.HOP, *slots, 0, sizes + tables, weights, first_core)
 
 
 def energy_steps(hops: Sequence[PanelStep], source: int, length: int) -> list[PanelStep]:
