@@ -8,6 +8,7 @@ import pytest
 import qshard
 from qshard import chemistry
 from qshard.model import reference
+from qshard.model.expression import linear_form
 from tests.support.runs import own_folder
 
 LIH = qshard.bundled_molecule("lih")
@@ -17,6 +18,11 @@ ONE = {"ranks": 1, "threads": 1}
 def rounds_of(run):
     history = qshard.history(run)
     return [each for each in history if isinstance(each, qshard.Notice) and each.kind == "grown"]
+
+
+def parameters_by_gate(run):
+    gates = qshard.trained_circuit(run)[0].gates
+    return [atom.index for gate in gates for angle in gate.angles for atom in linear_form(angle)[1]]
 
 
 def ising_chain(qubits=8):
@@ -49,6 +55,7 @@ def test_each_pool_reaches_full_ci(pool, storage, cluster, tmp_path):
     circuit, params = qshard.trained_circuit(run)
     energy = reference.expectation(circuit, chemistry.jordan_wigner(LIH, "interleaved"), params)
     assert energy == pytest.approx(found.status.energy, abs=1e-10)
+    assert parameters_by_gate(run) != sorted(parameters_by_gate(run))
     assert not qshard.verify(run).problems
     assert f"{len(params)} parameters" in qshard.write_report(run, tmp_path / "a.html").read_text()
 
@@ -81,6 +88,37 @@ def test_a_state_of_an_earlier_round_is_repaired_and_a_grown_run_replanned(clust
     after = qshard.resume(run, steps=200, replan=True, storage="full", cluster=cluster)
     assert after.round > before.round > 1
     assert after.energy - chemistry.exact_energy(LIH) < 2e-4
+
+
+@pytest.mark.parametrize("replan", [False, True])
+def test_new_gates_go_among_the_old_ones_which_keep_their_order(replan, cluster, tmp_path):
+    run, ansatz = tmp_path / "run", {"name": "adapt", "batch": 3}
+    before = qshard.solve(LIH, run=run, ansatz=ansatz, steps=7, cluster=cluster, **ONE).status
+    old = parameters_by_gate(run)
+    after = qshard.resume(run, steps=20, replan=replan, ranks=3, cluster=cluster)
+    new = parameters_by_gate(run)
+    assert [number for number in new if number < len(before.params)] == old != new[: len(old)]
+    circuit, params = qshard.trained_circuit(run)
+    written = qshard.parse_qasm(qshard.write_qasm(circuit))
+    energy = reference.expectation(written, chemistry.jordan_wigner(LIH, "interleaved"), params)
+    assert energy == pytest.approx(after.energy, abs=1e-10)
+
+
+def test_a_large_state_grows_by_estimates_and_ends_by_the_exact_gradient(cluster, tmp_path):
+    """Free fermions, of which two can move. Their energy is known in closed form."""
+    start, pool, terms = qshard.CircuitBuilder(24), qshard.CircuitBuilder(24), []
+    for qubit in range(12):
+        start.x(qubit)
+    for low in range(22):
+        pool.fermionic_single(pool.parameter(), low + 2, low)
+    for low in 10, 11:
+        terms += [(0.1, f"{axis}{low} Z{low + 1} {axis}{low + 2}") for axis in "XY"]
+        terms.append((0.5, f"Z{low}"))
+    options = {"pool": pool.build(), "storage": "sector", "cluster": cluster, **ONE}
+    run, hamiltonian = tmp_path / "run", qshard.PauliSum.from_terms(terms)
+    found = qshard.train(start.build(), hamiltonian, run=run, steps=100, **options)
+    assert found.converged and found.energy == pytest.approx(-2 * np.hypot(0.5, 0.2), abs=1e-10)
+    assert ["estimated" in notice.message for notice in rounds_of(run)] == [True, False]
 
 
 def test_pauli_generators_of_ones_own_and_the_gradient_limit(cluster, tmp_path):

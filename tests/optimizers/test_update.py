@@ -148,6 +148,26 @@ def test_growth_moves_the_new_parameters_at_once_and_keeps_the_old_move(history)
     np.testing.assert_allclose(point[[1, 3, 4]], move.state.point, atol=1e-15, rtol=0)
 
 
+@pytest.mark.parametrize("history", HISTORIES)
+def test_an_estimated_gradient_that_points_uphill_costs_only_a_few_steps(history):
+    def shifted_bowl(x):
+        return bowl(x - np.array([0, 0, 0, 0.3]))
+
+    def without_the_last(x):
+        energy, gradient = shifted_bowl(np.append(x, 0))
+        return energy, gradient[:3]
+
+    settings = OptimizerSettings("lbfgs", history=history, gradient_tolerance=1e-6)
+    *_, (_, _, move) = descend(settings, without_the_last, np.full(3, 0.8), 50)
+    uphill = -shifted_bowl(np.zeros(4))[1][3:]
+    state = grown(settings, move.state, NewParameters(np.array([3]), uphill, np.full(1, 2.0), True))
+    for step in range(50, 62):
+        state = update(
+            settings, state, step, *shifted_bowl(state.point), 0, lambda rows: rows
+        ).state
+    assert state.point[3] == pytest.approx(0.3, abs=1e-3)
+
+
 @pytest.mark.parametrize("name", METHODS)
 def test_no_parameters(name):
     for point, _, move in descend(OptimizerSettings(name), bowl, np.empty(0), 4):

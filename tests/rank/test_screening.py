@@ -160,13 +160,13 @@ def test_a_plan_for_one_rank_has_room_for_more_and_keeps_its_bits():
     assert alone.tobytes() == shared.tobytes()
 
 
-def slopes_on(plan, ranks, problem, params):
+def slopes_on(plan, ranks, problem, params, neglected_share=0.0):
     program = Program(plan, place(plan, ranks))
 
     def serve(mesh):
         worker = Worker(program, mesh, 1, Path())
         worker._forward(params, with_lam=True)
-        screened = screen(worker._state, worker._prepared)
+        screened = screen(worker._state, worker._prepared, neglected_share)
         return screened.slopes(problem.adaptation.pool.gates, plan.shape)
 
     return run_on_mesh(serve, [program.placement.ownership.ranks], threads=1, deadline_s=600)[0]
@@ -178,19 +178,37 @@ def test_the_pools_gradient_is_right_and_has_the_same_bits_on_any_ranks(case):
     problem, rng = build(), np.random.default_rng(5)
     count = len(problem.adaptation.pool.parameters)
     chosen, params = rng.integers(count, size=25).tolist(), rng.uniform(-1, 1, 25)
-    plan = grown_plan(make_plan(problem, 2, storage=storage), problem, chosen)
+    order = rng.permutation(25)
+    plan = make_plan(problem, 2, storage=storage)
+    for length in 10, 25:
+        plan = grown_plan(plan, problem, chosen[:length], (order[order < length],))
     assert plan.phases["pool"].kind == kind
     assert plan.screening.negated or not case.startswith("tapered")
 
     alone, *others = (slopes_on(plan, ranks, problem, params) for ranks in (1, 2, 3))
     assert all(each.tobytes() == alone.tobytes() for each in others)
-    whole = problem.grown([*chosen, *range(count)]).circuit
+    whole = problem.grown([*chosen, *range(count)], (order, 25 + np.arange(count))).circuit
     _, wanted = reference.energy_and_gradient(
         whole, problem.hamiltonian, np.append(params, np.zeros(count))
     )
     owners, factors = map(np.array, zip(*problem.adaptation.terms, strict=True))
     assert np.abs(wanted[25:]).max() > 0.05
     assert np.abs(np.bincount(owners, factors * alone) - wanted[25:]).max() < 1e-10
+
+
+@pytest.mark.parametrize("storage", ["sector", "irrep"])
+@pytest.mark.parametrize("electrons", [(3, 3), (3, 1), (2, 0)])
+def test_an_estimate_is_as_close_as_asked_and_has_the_same_bits_on_any_ranks(electrons, storage):
+    problem, rng = molecular("fermionic", electrons=electrons), np.random.default_rng(5)
+    chosen = rng.integers(len(problem.adaptation.pool.parameters), size=200).tolist()
+    plan = grown_plan(make_plan(problem, 4, storage=storage), problem, chosen)
+    params = rng.uniform(-0.05, 0.05, 200)
+    exact, errors = slopes_on(plan, 1, problem, params), []
+    for share in 0.03, 1e-7:
+        alone, *others = (slopes_on(plan, ranks, problem, params, share) for ranks in (1, 3, 4))
+        assert all(other.tobytes() == alone.tobytes() for other in others)
+        errors.append(np.linalg.norm(alone - exact) / np.linalg.norm(exact))
+    assert errors[1] < 1e-4 < errors[0] < 0.3
 
 
 @pytest.mark.parametrize(

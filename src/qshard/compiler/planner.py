@@ -35,6 +35,7 @@ from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
 from qshard.compiler.tapering.search import find_tapering
 from qshard.errors import InputError
+from qshard.model.adaptation import Layers
 from qshard.model.problem import Problem
 from qshard.placement.placement import cost, place, quickest
 from qshard.placement.planned_rates import PLANNED_RATES
@@ -238,12 +239,15 @@ def is_tiny(problem: Problem) -> bool:
     return work <= _MOST_TINY_WORK and not (problem.bra or problem.adaptation)
 
 
-def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
-    """For `plan`'s problem after it has grown. It keeps the shape, whatever ranks there are.
+def grown_plan(
+    plan: Plan, start: Problem, generators: Sequence[int], layers: Layers | None = None
+) -> Plan:
+    """Plan `plan`'s problem after it has grown. It keeps the shape, whatever ranks there are.
 
-    The generators' rotations follow the lowered circuit that the storage was chosen for.
+    The generators' rotations follow the lowered circuit that the storage was chosen for. With
+    `layers`, that must be the circuit of `start`.
     """
-    problem, screening = start.grown(generators), plan.screening
+    problem, screening = start.grown(generators, layers), plan.screening
     assert screening
     require_planner(plan.planner_version)
     rules = Rules(strict=plan.strict)
@@ -261,8 +265,9 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
 
 
 def _continues(plan: Plan, circuit: LoweredCircuit) -> bool:
-    """Say whether the circuit begins as the plan's does. Tapering changes a plan's angles."""
-    has_same_angles = circuit.angles[: len(plan.angles)] == plan.angles
+    """Say whether the circuit has the plan's angles, in order. Tapering changes a plan's angles."""
+    remaining = iter(circuit.angles)
+    has_same_angles = all(angle in remaining for angle in plan.angles)
     return circuit.rounding == plan.rounding and (has_same_angles or bool(plan.shape.tapering))
 
 

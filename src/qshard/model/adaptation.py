@@ -3,10 +3,13 @@
 import math
 from collections.abc import Iterable
 from functools import cached_property
+from itertools import chain
+from typing import TypeAlias
 
 from msgspec import Struct, field
 from msgspec.structs import force_setattr, replace
 
+from qshard.arrays import Ints
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import linear_form, parameter
@@ -18,6 +21,10 @@ EXCITATIONS = (
 )
 ROTATIONS = ("pauli_rotation", "rx", "ry", "rz", "rxx", "ryy", "rzz", "rzx")
 _PLATEAU = 1e-3
+
+Layers: TypeAlias = tuple[Ints, ...]
+"""The order of a circuit's generators, in parts. Each number is a place in the list of those
+that were chosen."""
 
 
 class AdaptLimits(Struct, frozen=True):
@@ -63,17 +70,34 @@ class Adaptation(Struct, frozen=True, eq=False, dict=True, omit_defaults=True):
         """For each gate of the pool, its generator and the factor in its angle."""
         return [_term(place, gate) for place, gate in enumerate(self.pool.gates)]
 
-    def grown(self, circuit: Circuit, generators: Iterable[int]) -> Circuit:
-        """`circuit`, and then these generators, each with a new parameter."""
-        members: list[list[tuple[Gate, float]]] = [[] for _ in self.pool.parameters]
-        for gate, (generator, factor) in zip(self.pool.gates, self.terms, strict=True):
-            members[generator].append((gate, factor))
-        names, gates = list(circuit.parameters), list(circuit.gates)
+    @cached_property
+    def members(self) -> list[list[int]]:
+        """For each generator, the numbers of its gates in the pool."""
+        members: list[list[int]] = [[] for _ in self.pool.parameters]
+        for number, (generator, _) in enumerate(self.terms):
+            members[generator].append(number)
+        return members
+
+    def grown(
+        self, circuit: Circuit, generators: Iterable[int], layers: Layers | None = None
+    ) -> Circuit:
+        """Return `circuit` with these generators after it, each with a new parameter.
+
+        The parameters are in the order of `generators`. So are the gates, without `layers`.
+        """
+        names, added = list(circuit.parameters), []
         for generator in generators:
             new = parameter(len(names))
             names.append(f"adapt{len(names)}_{self.pool.parameters[generator]}")
-            gates += [replace(gate, angles=(factor * new,)) for gate, factor in members[generator]]
-        return Circuit(circuit.qubits, names, gates)
+            added.append(
+                [
+                    replace(self.pool.gates[number], angles=(self.terms[number][1] * new,))
+                    for number in self.members[generator]
+                ]
+            )
+        if layers is not None:
+            added = [added[place] for place in chain(*layers)]
+        return Circuit(circuit.qubits, names, [*circuit.gates, *chain(*added)])
 
 
 def _term(place: int, gate: Gate) -> tuple[int, float]:

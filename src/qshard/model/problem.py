@@ -7,7 +7,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard.errors import InputError
-from qshard.model.adaptation import Adaptation
+from qshard.model.adaptation import Adaptation, Layers
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 
@@ -34,10 +34,10 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     """With the same qubits and parameters. Amplitude 0 is then the overlap with its state, and
     nothing else may be asked for."""
 
-    def grown(self, generators: Iterable[int]) -> "Problem":
-        """With these generators of the pool after the circuit."""
+    def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
+        """Return the problem with these generators of the pool after its circuit."""
         assert self.adaptation
-        return replace(self, circuit=self.adaptation.grown(self.circuit, generators))
+        return replace(self, circuit=self.adaptation.grown(self.circuit, generators, layers))
 
     @property
     def operators(self) -> list[PauliSum]:

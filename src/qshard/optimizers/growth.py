@@ -13,6 +13,7 @@ from qshard.optimizers.state import OptimizerState
 
 _LEAST_CURVATURE = 1e-6
 _LONGEST_MOVE = 0.5
+_TRIALS_ON_ESTIMATES = 3
 
 
 class NewParameters(NamedTuple):
@@ -24,6 +25,8 @@ class NewParameters(NamedTuple):
     """The energy's derivatives by them, at the last iterate."""
     curvatures: Floats | None = None
     """Estimates of the second derivatives."""
+    is_estimated: bool = False
+    """Whether the gradient is only an estimate too."""
 
 
 def grown(settings: OptimizerSettings, state: OptimizerState, new: NewParameters) -> OptimizerState:
@@ -47,4 +50,6 @@ def grown(settings: OptimizerSettings, state: OptimizerState, new: NewParameters
         grow = grow_reduced if has_reduced_hessian(settings) else grow_lbfgs
         wider = grow(wider, new.positions, gradient, curvatures)
     scalars = state.scalars[0], 0.0, *wider.scalars
+    if new.is_estimated and settings.name == "lbfgs":
+        wider = replace(wider, trials_on_estimates=_TRIALS_ON_ESTIMATES)
     return replace(wider, scalars=scalars, energy_factor=state.energy_factor, stalled=False)

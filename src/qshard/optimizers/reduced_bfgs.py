@@ -45,6 +45,11 @@ def start_reduced(params: Floats, curvatures: Floats | None) -> OptimizerState:
     return OptimizerState(params, scales, ())
 
 
+def restart_reduced(state: OptimizerState) -> OptimizerState:
+    """Go back to the iterate, and keep only the scales."""
+    return OptimizerState(state.vectors[1], state.vectors[:1], ())
+
+
 def move_reduced(settings: OptimizerSettings, state: OptimizerState, seen: Observation) -> Move:
     scales = state.vectors[0] if len(state.vectors) else np.ones(len(state.point))
     here = _Iterate(scales, state.point, scales * seen.gradient, seen.energy)

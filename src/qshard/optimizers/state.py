@@ -42,6 +42,9 @@ class OptimizerState(Struct, frozen=True, eq=False, omit_defaults=True):
     """L-BFGS works on the energy times this. None for runs that release 0.2.0 or earlier began."""
     stalled: bool = field(name="stalled", default=False)
     """Whether the last step's search failed for good, with no sign of a minimum."""
+    trials_on_estimates: int = field(name="trials_on_estimates", default=0)
+    """While the iterate's gradient is an estimate, how many more trials may fail before L-BFGS
+    evaluates the iterate itself."""
 
 
 def block_of(state: OptimizerState, start: int, stop: int) -> OptimizerState:

@@ -8,7 +8,12 @@ from qshard.errors import InputError
 from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
 from qshard.optimizers.lbfgs import move_lbfgs, retreat_lbfgs, start_lbfgs
 from qshard.optimizers.method import Move, Observation, Total
-from qshard.optimizers.reduced_bfgs import move_reduced, retreat_reduced, start_reduced
+from qshard.optimizers.reduced_bfgs import (
+    move_reduced,
+    restart_reduced,
+    retreat_reduced,
+    start_reduced,
+)
 from qshard.optimizers.scale import energy_factor
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
 from qshard.optimizers.spsa import move_spsa, start_spsa, with_nearer_probes
@@ -75,6 +80,8 @@ def update(
         steady = abs(energy - last_energy) < settings.energy_tolerance
         last_energy, streak = energy, streak + 1 if steady else 1.0
         converged = converged or streak > settings.patience
+    if state.trials_on_estimates and not accepted:
+        moved = _after_failed_estimate(settings, moved, state.trials_on_estimates - 1)
     scalars = last_energy, streak, *moved.scalars
     moved = replace(moved, scalars=scalars, energy_factor=state.energy_factor, stalled=stalled)
     return Move(moved, accepted, converged, stalled)
@@ -100,7 +107,19 @@ def retreated(
     if nearer is None:
         return None
     scalars = *state.scalars[:2], *nearer.scalars
+    nearer = replace(nearer, trials_on_estimates=state.trials_on_estimates)
     return replace(nearer, scalars=scalars, energy_factor=state.energy_factor)
+
+
+def _after_failed_estimate(
+    settings: OptimizerSettings, state: OptimizerState, trials_left: int
+) -> OptimizerState:
+    """Count a rejected trial. After the last, start again, since the estimates may point uphill."""
+    if trials_left:
+        return replace(state, trials_on_estimates=trials_left)
+    if has_reduced_hessian(settings):
+        return restart_reduced(state)
+    return start_lbfgs(settings, state.vectors[0])
 
 
 def _scaled_start(state: OptimizerState, gradient: Floats, factor: float) -> OptimizerState:

@@ -90,15 +90,24 @@ class Adapt(Training):
         self._ranks_hold_optimizer = False  # A step that was sent ahead may have moved it on.
         problem = yield Read(lambda run: run.blob(spec.problem))
         request = Grow(result.params, problem, before.chosen, spec.optimizer, last.optimizer)
-        answer: JointAnswer = yield self._again(request, result.step, result.digest)
-        grown = answer.outcome.grown
-        assert grown
+        request = replace(request, layers=before.layers, last_gain=before.energy - result.energy)
+        may_grow = result.energy < before.energy or before.has_inserted
+        # An estimate can choose the next round, but only the exact gradient can end the run.
+        for may_estimate in before.layers is not None and not before.settling, False:
+            request = replace(request, may_estimate=may_estimate)
+            answer: JointAnswer = yield self._again(request, result.step, result.digest)
+            assert answer.outcome.grown
+            grown = answer.outcome.grown
+            will_end = (before.has_converged or stalled) and not (grown.optimizer and may_grow)
+            if not (grown.is_estimated and will_end):
+                break
         gradient, steepest = grown.pool_gradient, _NEARLY_TRAINED * grown.weight
         growth = replace(before, pool_gradient=gradient, is_due=False, is_last=grown.is_last)
-        found = f"The pool has the gradient {gradient:.2e}, and promises {grown.pool_gain:.2e}"
+        what = "estimated gradient" if grown.is_estimated else "gradient"
+        found = f"The pool has the {what} {gradient:.2e}, and promises {grown.pool_gain:.2e}"
         if stalled:
             found = f"The optimizer stalled in round {before.round}. {found}"
-        if grown.optimizer and result.energy < before.energy:
+        if grown.optimizer and may_grow:
             yield Commit(self._next_round(growth, grown, found))
             return
         has_converged = before.has_converged
@@ -148,6 +157,8 @@ class Adapt(Training):
                 settling=None,
                 round=growth.round + 1,
                 chosen=np.concatenate([growth.chosen, grown.generators]),
+                layers=grown.layers,
+                has_inserted=grown.has_inserted,
                 step=self.step,
                 energy=last.result.energy,
                 previous_plan=self.entry.spec.plan,

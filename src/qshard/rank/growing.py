@@ -14,11 +14,15 @@ from qshard.arrays import Floats
 from qshard.compiler.planner import grown_plan
 from qshard.model.problem import Problem
 from qshard.optimizers.growth import NewParameters, grown
+from qshard.rank.insertion import appended, inserted
 from qshard.rank.pool_model import PoolModel
 from qshard.rank.queries import States
 from qshard.rank.requests import Grow, Grown
 from qshard.rank.screening import Screened
 from qshard.rank.selection import select
+
+_LEAST_GAIN_SHARE = 0.1
+"""If a round has gained less than this share of what the next promises, the next is appended."""
 
 
 def grow(request: Grow, plan: Plan, screened: Screened, largest: States) -> Grown:
@@ -26,27 +30,41 @@ def grow(request: Grow, plan: Plan, screened: Screened, largest: States) -> Grow
     assert problem.adaptation
     model = PoolModel(problem.adaptation, largest)
     slopes = model.slopes(screened.slopes(problem.adaptation.pool.gates, plan.shape))
-    answer = next_round(request, problem, model, screened.energy, slopes)
+    answer = next_round(request, problem, model, screened.energy, slopes, screened.is_estimated)
     if answer.optimizer is None:
         return answer
     generators = [*request.chosen.tolist(), *answer.generators.tolist()]
-    return replace(answer, plan=codec.encode(grown_plan(plan, problem, generators)))
+    return replace(answer, plan=codec.encode(grown_plan(plan, problem, generators, answer.layers)))
 
 
 def next_round(
-    request: Grow, problem: Problem, model: PoolModel, energy: float, slopes: Floats
+    request: Grow,
+    problem: Problem,
+    model: PoolModel,
+    energy: float,
+    slopes: Floats,
+    is_estimated: bool = False,
 ) -> Grown:
-    """All of the answer but its plan, from the energy's derivative by each generator."""
+    """Work out all of the answer but its plan, from the energy's derivative by each generator."""
     adaptation, chosen = problem.adaptation, len(request.chosen)
     assert adaptation and problem.hamiltonian
     curvatures = model.curvatures(problem.hamiltonian, energy, slopes)
     limits, weight = adaptation.limits_at(energy), math.fsum(abs(problem.hamiltonian.coefficients))
     answer = Grown(*select(model, slopes, curvatures, limits, chosen))
-    answer = replace(answer, weight=weight, least_gain=limits.pool_gain)
+    answer = replace(answer, weight=weight, least_gain=limits.pool_gain, is_estimated=is_estimated)
     if not len(added := answer.generators):
         return answer
+    if request.layers is not None:
+        promised = math.fsum(slopes[added] * slopes[added] / curvatures[added]) / 2
+        is_stuck = request.last_gain < _LEAST_GAIN_SHARE * min(promised, answer.pool_gain)
+        generators = np.concatenate([request.chosen, added])
+        layers = (appended if is_stuck else inserted)(request.layers, generators, model)
+        has_inserted = bool(np.concatenate(layers)[chosen:].min() < chosen)
+        answer = replace(answer, layers=layers, has_inserted=has_inserted)
     positions = len(request.params) + np.arange(len(added))
-    new = NewParameters(positions, slopes[added], curvatures[added])
+    new = NewParameters(
+        positions, slopes[added], curvatures[added], answer.has_inserted or is_estimated
+    )
     return replace(
         answer,
         is_last=chosen + len(added) == adaptation.limits.max_angles,

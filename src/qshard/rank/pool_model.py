@@ -12,6 +12,7 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.compiler.pool import excitation_table
 from qshard.kernels.state.pool_estimates import (
+    EVERYWHERE,
     SKETCH_SLOTS,
     add_excitation_energies,
     remove_overlaps,
@@ -28,7 +29,7 @@ _ACTING_SHARE = 1 / 8
 
 
 class PoolModel:
-    """`flips` has the qubits that each generator flips."""
+    """`flips` has the qubits that each generator flips. No gate of a single flips more than two."""
 
     def __init__(self, adaptation: Adaptation, largest: States) -> None:
         pool, self._count = adaptation.pool, len(adaptation.pool.parameters)
@@ -44,6 +45,25 @@ class PoolModel:
         self._unseen = _ACTING_SHARE * max(0.0, 1 - math.fsum(self._weights))
         self.flips = np.zeros(self._count, np.int64)
         np.bitwise_or.at(self.flips, self._owners, self._gates[:, 0])
+        self.is_single = np.ones(self._count, bool)
+        self.is_single[self._owners[np.bitwise_count(self._gates[:, 0]) > 2]] = False
+        self._members = adaptation.members
+
+    def acting_shares(self, generators: Ints) -> Floats:
+        """Estimate the share of the state that the first gate of each generator acts on.
+
+        A Pauli rotation counts where it acts as an excitation, and keeps the number of ones.
+        """
+        shares = []
+        for generator in generators.tolist():
+            flip, _, source = self._gates[self._members[generator][0]].tolist()
+            ones = self._states & flip
+            if source == EVERYWHERE:
+                acts = 2 * np.bitwise_count(ones) == flip.bit_count()
+            else:
+                acts = (ones == source) | (ones == source ^ flip)
+            shares.append(math.fsum(self._weights[acts].tolist()))
+        return np.array(shares)
 
     def slopes(self, gate_slopes: Floats) -> Floats:
         return self._by_generator(self._factors * gate_slopes)

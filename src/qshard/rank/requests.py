@@ -1,11 +1,13 @@
 """What ranks are asked to do, and what they report. Every rank gets the same request."""
 
+import math
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
+from qshard.model.adaptation import Layers
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Answer, Query
@@ -81,6 +83,12 @@ class Grow(Struct, frozen=True, tag=True, eq=False):
     """The generators of earlier rounds."""
     optimizer: OptimizerSettings
     state: OptimizerState
+    layers: Layers | None = None
+    """The order of the chosen generators. Without it, the new ones are appended."""
+    last_gain: float = math.inf
+    """By how much the round that has ended lowered the energy."""
+    may_estimate: bool = False
+    """Whether an estimate of the pool's gradient will do."""
 
 
 class Operate(Struct, frozen=True, tag=True):
@@ -115,6 +123,11 @@ class Grown(Struct, frozen=True, eq=False):
     """The sizes of the Hamiltonian's terms together."""
     least_gain: float = 0.0
     """What the pool had to promise."""
+    layers: Layers | None = None
+    has_inserted: bool = False
+    """The order of all generators, and whether a new one stands before an old one."""
+    is_estimated: bool = False
+    """Whether the pool's gradient is an estimate."""
 
 
 WHOLE = "whole"

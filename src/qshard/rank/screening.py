@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats
 from qshard.compiler.pool import rotation_sign
 from qshard.model.circuit import Gate
@@ -19,6 +20,12 @@ from qshard.rank.sector_density import SpinDensities, measure_densities
 from qshard.rank.state import Digest, LocalState
 from qshard.state.layout import Shape, members_of
 
+_FEWEST_ESTIMATED_DOUBLES = 1 << 19
+"""The exact gradient of a smaller state takes less time than planning the round."""
+_FIRST_NEGLECTED_SHARE, _MOST_NEGLECTED_SHARE = 1e-6, 0.03
+_NEGLECTED_BY_GAIN = 1000
+"""Shares of psi's weight. The last is multiplied by a round's gain over the weight of H."""
+
 
 class Screened(NamedTuple):
     """The energy, and what the pool's phase measured: densities, or a sum for each rotation."""
@@ -26,6 +33,7 @@ class Screened(NamedTuple):
     energy: float
     measured: SpinDensities | Floats
     discrepancies: tuple[Discrepancy, ...] = ()
+    is_estimated: bool = False
 
     def slopes(self, gates: Sequence[Gate], shape: Shape) -> Floats:
         """By each gate's angle."""
@@ -34,8 +42,20 @@ class Screened(NamedTuple):
         return np.asarray(2 * self.measured * list(map(rotation_sign, gates)))
 
 
-def screen(state: LocalState, prepared: Digest) -> Screened:
-    """After the forward sweep. Damage would change what is chosen, so both vectors are checked."""
+def neglected_share_after(last_gain: float, plan: Plan) -> float:
+    """Choose how much of psi an estimate leaves out. As the rounds gain less, it gets finer."""
+    assert plan.screening
+    is_small = plan.shape.stored_doubles < _FEWEST_ESTIMATED_DOUBLES
+    if is_small or plan.phases["pool"].kind != "density" or last_gain <= 0:
+        return 0.0
+    if last_gain == math.inf:
+        return _FIRST_NEGLECTED_SHARE
+    share = _NEGLECTED_BY_GAIN * last_gain / plan.screening.hamiltonian_bound
+    return min(share, _MOST_NEGLECTED_SHARE)
+
+
+def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) -> Screened:
+    """Measure the pool after the forward sweep, and check both vectors for damage."""
     plan, work = state.program.plan, state.work
     assert plan.screening and work.lam is not None
     with measuring(state, prepared, ["hamiltonian"]):
@@ -45,7 +65,7 @@ def screen(state: LocalState, prepared: Digest) -> Screened:
         *earlier, last = plan.screening.phases
         for name in earlier:
             state.run(name, "hamiltonian")
-        measured = _measure(state, last)
+        measured = _measure(state, last, neglected_share)
     rows = np.stack([work.energy_sum, work.lam_sum, *lam_before, state.moments(work.lam)[1]])
     expectation, added, held, square, square_after = map(to_float, total(state, rows))
     checks = state.program.checks
@@ -54,14 +74,14 @@ def screen(state: LocalState, prepared: Digest) -> Screened:
         *checks.sum(held, added, math.sqrt(square)),
     )
     energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
-    return Screened(energy, measured, discrepancies)
+    return Screened(energy, measured, discrepancies, neglected_share > 0)
 
 
-def _measure(state: LocalState, phase: str) -> SpinDensities | Floats:
+def _measure(state: LocalState, phase: str, neglected_share: float) -> SpinDensities | Floats:
     plan, work = state.program.plan, state.work
     assert plan.screening
     if plan.phases[phase].kind == "density":
-        return measure_densities(state, phase, plan.screening.hamiltonian_bound)
+        return measure_densities(state, phase, plan.screening.hamiltonian_bound, neglected_share)
     circuit_sums, count = work.angle_sums, plan.screening.gates
     work.angles, work.angle_sums = np.zeros(count), zero_sums(count)
     state.run(phase, "hamiltonian")

@@ -1,6 +1,7 @@
 """Density matrices of a sector, of psi or between lam and psi, bit-identical in any placement."""
 
 import math
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,6 +11,7 @@ from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError
 from qshard.kernels.sector.density import LOWER_BITS, SQUARE_BITS, UPPER_BITS, add_squares
 from qshard.numerics.bit_tables import deposit_bits
+from qshard.rank.heavy_cores import heavy_cores
 from qshard.rank.state import LocalState
 from qshard.state.layout import members_of
 from qshard.state.strings import strings
@@ -35,10 +37,13 @@ class SpinDensities(NamedTuple):
         return self.one[0] + self.one[1], (up + down) + (mixed + mixed.transpose(2, 3, 0, 1))
 
 
-def measure_densities(state: LocalState, phase: str, lam_bound: float = 0.0) -> SpinDensities:
-    """The bra is lam if the phase has two vectors, and otherwise psi.
+def measure_densities(
+    state: LocalState, phase: str, lam_bound: float = 0.0, neglected_share: float = 0.0
+) -> SpinDensities:
+    """Measure the matrices. The bra is lam if the phase has two vectors, and otherwise psi.
 
-    `lam_bound` is at least the length of lam, and must not depend on the split.
+    `lam_bound` is at least the length of lam, and must not depend on the split. With a
+    `neglected_share` of psi's weight they are estimates, which take far less time.
     """
     plan, work = state.program.plan, state.work
     vectors, bounds = [work.psi], [1.0]
@@ -46,12 +51,14 @@ def measure_densities(state: LocalState, phase: str, lam_bound: float = 0.0) -> 
         assert work.lam is not None
         vectors, bounds = [work.lam, work.psi], [math.ldexp(1.0, math.frexp(lam_bound)[1]), 1.0]
     leading, orbitals = (len(vectors), 1 if plan.shape.real else 2), (plan.qubits // 2,) * 2
+    squares = list(map(partial(_string_squares, state), vectors, bounds))
     work.densities = totals = DensityTotals(
         bounds,
-        [_string_scales(state, *each) for each in zip(vectors, bounds, strict=True)],
+        list(map(_string_scales, squares, bounds)),
         np.zeros((*leading, 2, *orbitals, 2), np.int64),
         np.zeros((*leading, 3, *orbitals, *orbitals, 2), np.int64),
         np.zeros(1, np.int64),
+        [heavy_cores(*side, neglected_share) for side in squares[-1]] if neglected_share else None,
     )
     state.run(phase, "hamiltonian")
     work.densities = None
@@ -62,8 +69,8 @@ def measure_densities(state: LocalState, phase: str, lam_bound: float = 0.0) -> 
     return SpinDensities(one[::-1].transpose(0, 2, 1).copy(), np.stack(two))
 
 
-def _string_scales(state: LocalState, vector: Floats, bound: float) -> list[StringScales]:
-    """For the columns and the rows, from sums of integers."""
+def _string_squares(state: LocalState, vector: Floats, bound: float) -> list[tuple[Ints, Ints]]:
+    """List the strings of the columns and of the rows, with their squared lengths as integers."""
     shape = state.program.plan.shape
     assert shape.sector
     binding = Binding(state.layout, shape, state.ownership, is_adjoint=False)
@@ -85,13 +92,17 @@ def _string_scales(state: LocalState, vector: Floats, bound: float) -> list[Stri
             squares[number][known[number].searchsorted(side.occupied)] += added
     if squares[0].sum() != squares[1].sum():
         raise CorruptionError("the lengths of a vector's rows and columns are damaged in memory")
+    totals = [state.mesh.all_reduce(own) for own in squares]
+    if any(total.min() < 0 or total.sum(dtype=float) > 4 << SQUARE_BITS for total in totals):
+        raise CorruptionError("the state is damaged: a vector is longer than it can be")
+    return list(zip(known, totals, strict=True))
+
+
+def _string_scales(sides: list[tuple[Ints, Ints]], bound: float) -> list[StringScales]:
     scales = []
-    for each, own in zip(known, squares, strict=True):
-        total = state.mesh.all_reduce(own)
-        if total.min() < 0 or total.sum(dtype=float) > 4 << SQUARE_BITS:
-            raise CorruptionError("the state is damaged: a vector is longer than it can be")
-        exponents = np.frexp(total + (total >> 6) + _LEAST_SQUARE)[1] - SQUARE_BITS
-        scales.append(StringScales(each, np.ldexp(1 / bound, -exponents // 2)))
+    for known, squares in sides:
+        exponents = np.frexp(squares + (squares >> 6) + _LEAST_SQUARE)[1] - SQUARE_BITS
+        scales.append(StringScales(known, np.ldexp(1 / bound, -exponents // 2)))
     return scales
 
 

@@ -50,7 +50,7 @@ from qshard.rank.requests import (
     points_of,
 )
 from qshard.rank.saving import load_state, run_forward_between, shard_records
-from qshard.rank.screening import screen
+from qshard.rank.screening import neglected_share_after, screen
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 from qshard.storage.manifest import PSI
@@ -264,8 +264,10 @@ class Worker:
         outcome = self._forward(request.params, with_lam=True)
         (largest,) = answer_all(state, outcome.norm, (Largest(LARGEST_AMPLITUDES),))
         assert isinstance(largest, States)
+        share = neglected_share_after(request.last_gain, self._plan) * request.may_estimate
         screened = confirmed(
-            partial(screen, state, self._prepared), partial(self._run_circuit, request.params, True)
+            partial(screen, state, self._prepared, share),
+            partial(self._run_circuit, request.params, True),
         )
         grown = grow(request, self._plan, screened, largest) if self._mesh.rank == 0 else None
         given.check()

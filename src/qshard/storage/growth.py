@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from qshard.arrays import Ints
+from qshard.model.adaptation import Layers
 
 
 class Settling(Struct, frozen=True):
@@ -24,7 +25,7 @@ class Growth(Struct, frozen=True, eq=False, kw_only=True):
 
     round: int = field(name="round", default=0)
     chosen: Ints = field(name="chosen", default_factory=lambda: np.zeros(0, np.int64))
-    """The pool's generators that follow the problem's circuit, in order."""
+    """The pool's generators that follow the problem's circuit, in the order of their parameters."""
     step: int = field(name="step", default=0)
     energy: float = field(name="energy", default=math.inf)
     """The last step before the round, and the run's result then."""
@@ -42,3 +43,7 @@ class Growth(Struct, frozen=True, eq=False, kw_only=True):
     """Whether the last step met the optimizer's tests, or those of `settling`."""
     always_settles: bool = field(name="always_settles", default=False)
     """False in runs of earlier releases, which keep their last step if it is nearly trained."""
+    layers: Layers | None = field(name="layers", default=None)
+    """The order of their gates. None in runs of formats 2 to 4, which append every round."""
+    has_inserted: bool = field(name="has_inserted", default=False)
+    """Whether a generator of this round stands before one of an earlier round."""

@@ -166,7 +166,7 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
 
 
 def first_entry(spec: RunSpec) -> RunEntry:
-    growth = Growth(always_settles=True) if spec.grows else None
+    growth = Growth(always_settles=True, layers=()) if spec.grows else None
     return RunEntry(change="create", spec=spec, position=0, growth=growth)
 
 

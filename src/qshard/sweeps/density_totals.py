@@ -31,6 +31,9 @@ class DensityTotals(NamedTuple):
     """By side and then for rows with columns, <p+ r+ s q> at [p, q, r, s]."""
     added: Ints
     """One word: the sum of all that was added to `one` and `two`."""
+    cores: list[list[Ints]] | None = None
+    """For an estimate, the only cores that count, as masks of axes. They go by side, and then by
+    whether they lack one electron or two."""
 
 
 def check_added(added: Ints, *totals: Ints) -> None:

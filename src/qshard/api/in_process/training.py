@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.api.in_process.sector import Rotations, SmallSector, mean_of
-from qshard.arrays import Floats, Ints
+from qshard.arrays import Floats
 from qshard.chemistry import Ansatz
 from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
@@ -20,6 +20,7 @@ from qshard.rank.pool_model import LARGEST_AMPLITUDES, PoolModel
 from qshard.rank.requests import Grow, Outcome, Step
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
+from qshard.storage.growth import Growth
 from qshard.storage.history import Series
 from qshard.storage.manifest import PSI, RunSpec, first_entry, params_of
 from qshard.storage.state import StoredState
@@ -61,15 +62,19 @@ def trained(
                 history = Series(recent=(None,) * (run.step + is_step))  # Only its length is read.
                 run.entry = replace(run.entry, steps=history, **advance.fields_for(run.entry))
                 if advance.manifest and len(advance.manifest.params) > len(state.point):
-                    gates = _followed_by(gates, sector.pool, grown.generators, len(state.point))
+                    assert advance.growth
+                    gates = _grown_gates(sector, advance.growth, len(params))
                     state = advance.manifest.optimizer
     if run.entry.growth:
-        problem = problem.grown(run.entry.growth.chosen.tolist())
+        problem = problem.grown(run.entry.growth.chosen.tolist(), run.entry.growth.layers)
     return Ansatz(problem.circuit, params_of(run.entry))
 
 
-def _followed_by(gates: Rotations, pool: Rotations, generators: Ints, first: int) -> Rotations:
-    """The generators' parameters are numbered from `first`."""
-    numbers, members = np.nonzero(generators[:, None] == pool.owners)
+def _grown_gates(sector: SmallSector, growth: Growth, first: int) -> Rotations:
+    """Return the start and the generators after it, whose parameters are numbered from `first`."""
+    assert growth.layers
+    gates, pool, order = sector.circuit, sector.pool, np.concatenate(growth.layers)
+    places, members = np.nonzero(growth.chosen[order, None] == pool.owners)
+    numbers = order[places]
     added = pool.moves[members], first + numbers, pool.factors[members], pool.constants[members]
     return Rotations._make(map(np.concatenate, zip(gates, added, strict=True)))

@@ -148,7 +148,7 @@ class Client:
         records.require_resumable(run.name, entry)
         if replan:
             job_options = self._job_options(entry, options)
-            plan = self._planner(self._grown_problem(run, entry), job_options)
+            plan = self._replanner(run, entry, job_options)
             point = entry.manifest.optimizer.point if entry.manifest else entry.spec.initial_params
             planned = submission.plan_at(entry.spec.kind, point, plan, entry.spec.optimizer)
             new_plan = submission.arithmetic(), planned
@@ -324,8 +324,15 @@ class Client:
         return run, _required(run, entry)
 
     def _grown_problem(self, run: RunRef, entry: RunEntry) -> Problem:
-        problem = self.problem(run)
-        return problem.grown(entry.growth.chosen.tolist()) if entry.growth else problem
+        problem, growth = self.problem(run), entry.growth
+        return problem.grown(growth.chosen.tolist(), growth.layers) if growth else problem
+
+    def _replanner(self, run: RunRef, entry: RunEntry, options: JobOptions) -> submission.MakePlan:
+        """A circuit that will have gates inserted is planned from its start, as its rounds are."""
+        if entry.growth and entry.growth.layers and not entry.growth.is_last:
+            start = self.problem(run)
+            return partial(submission.regrown, self._planner(start, options), start, entry.growth)
+        return self._planner(self._grown_problem(run, entry), options)
 
     def _stored_object(self, run: str | RunRef, name: Literal["problem", "plan"]) -> bytes:
         return self._backend.read(calls.FetchObject(self._ref(run), name), calls.Blob).data

@@ -24,6 +24,7 @@ from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
 from qshard.procedures.kinds import procedure_at, procedure_of
+from qshard.storage.growth import Growth
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of
 
 MakePlan: TypeAlias = Callable[[bool, bool], bytes]
@@ -43,6 +44,15 @@ def plan_at(
         if drift is None or drift.holds_at([params]):
             return usual
     return plan(gradient, True)
+
+
+def regrown(plan: MakePlan, start: Problem, growth: Growth, gradient: bool, strict: bool) -> bytes:
+    """Make a `plan` for an adaptive run's start, and grow it as far as the run has grown."""
+    from qshard.arithmetic.plan import Plan
+    from qshard.compiler.planner import grown_plan
+
+    first = codec.decode(plan(gradient, strict), Plan)
+    return codec.encode(grown_plan(first, start, growth.chosen.tolist(), growth.layers))
 
 
 def creation_for(

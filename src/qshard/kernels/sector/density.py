@@ -33,7 +33,7 @@ from qshard.kernels.sector.outer_products import (
     with_odd_mantissa,
 )
 from qshard.kernels.sector.pauli_lanes import signed_by_parity
-from qshard.kernels.strings.numbers import list_strings, number_of
+from qshard.kernels.strings.numbers import number_of
 from qshard.kernels.team import fetch_add, finish, take
 from qshard.kernels.vector import LANES, load, splat, store
 from qshard.numerics.jit import entry, inlined, kernel
@@ -46,8 +46,8 @@ MOST_TICKET_CORES = 64
 # Entries of `sizes`. A ticket has so many cores, and so many lines of each class. Those go
 # CHUNK_LINES at a time. A panel has room for PANEL_STRIDE members. With excitations all panels
 # are kept side by side, in PANEL_LINES lines, and without them one panel follows another.
-CORES, CORE_ONES, ORDER, PLANE, PLANES, IS_EXCITED, BANDS = range(7)
-TICKET_CORES, TICKET_LINES, CHUNK_LINES, PANEL_STRIDE, PANEL_LINES, SUMS, PANELS = range(7, 14)
+ORDER, PLANE, PLANES, IS_EXCITED, BANDS = range(5)
+TICKET_CORES, TICKET_LINES, CHUNK_LINES, PANEL_STRIDE, PANEL_LINES, SUMS, PANELS = range(5, 12)
 # Columns of `members`: masks of local bits, of axes, and of the axes that give its sign.
 BITS, AXES, BELOW = range(3)
 # Columns of `strings` and `lines`. An amplitude lies at the sum of their offsets.
@@ -56,6 +56,8 @@ OCCUPIED, OFFSET, CLASS = range(3)
 
 class DensityTables(NamedTuple):
     sizes: Ints
+    cores: Ints
+    """Those that count, as masks of local bits."""
     members: Ints
     wanted: Ints
     string_table: Ints
@@ -122,9 +124,9 @@ def _parts_of(doubles: Floats, sizes: Ints) -> _DensityScratch:
 
 
 @entry(
-    "void(i8[::1], i8, f8[:, ::1], Tuple((i8[::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1],"
-    " f8[:, ::1], i8[:, ::1], i8[::1], i8[::1], i8[::1], i8[::1])), f8[::1], f8[::1], b1, f8,"
-    " i8[:, :, :, :, :, ::1], i8[::1])"
+    "void(i8[::1], i8, f8[:, ::1], Tuple((i8[::1], i8[::1], i8[:, ::1], i8[:, ::1], i8[::1],"
+    " i8[:, ::1], f8[:, ::1], i8[:, ::1], i8[::1], i8[::1], i8[::1], i8[::1])), f8[::1], f8[::1],"
+    " b1, f8, i8[:, :, :, :, :, ::1], i8[::1])"
 )
 def add_densities(
     tickets: Ints,
@@ -145,12 +147,13 @@ def add_densities(
     tables = DensityTables(*arrays)
     sizes, scratch = tables.sizes, _parts_of(scratches[thread], tables.sizes)
     scratch.sums[:] = ORIGIN
-    groups, ticket = -(-sizes[CORES] // sizes[TICKET_CORES]), take(tickets)
+    groups, ticket = -(-len(tables.cores) // sizes[TICKET_CORES]), take(tickets)
     while ticket < groups * sizes[BANDS]:
         band, group = divmod(ticket, groups)
         first = group * sizes[TICKET_CORES]
-        cores = scratch.cores[: min(sizes[TICKET_CORES], sizes[CORES] - first)]
-        list_strings(tables.string_table, sizes[CORE_ONES], 0, first, cores)
+        cores = scratch.cores[: min(sizes[TICKET_CORES], len(tables.cores) - first)]
+        for number in range(len(cores)):
+            cores[number] = tables.cores[first + number]
         while len(cores):
             taken = _take_cores(tables, scratch, cores, unit)
             own = _measure(tables, scratch, taken, band, bra, ket, differ, totals[thread])

@@ -15,7 +15,7 @@ from qshard.kernels.sector.outer_products import LINE_BITS
 from qshard.kernels.strings.tables import Labels, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.state.layout import members_of
+from qshard.state.layout import Layout, members_of
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import labels_of, strings
@@ -47,6 +47,9 @@ class SideStrings(NamedTuple):
     """Of a row in its matrix, or of a column in the rows that hold it."""
     other_labels: Ints
     """The label of the other side's strings that it has amplitudes with."""
+    local_axes: Layout
+    global_ones: int
+    """The axis at each local bit, and the global axes that all its strings have."""
 
 
 def sides_of(matrix: Matrix, binding: Binding) -> tuple[SideStrings, SideStrings]:
@@ -59,7 +62,7 @@ def sides_of(matrix: Matrix, binding: Binding) -> tuple[SideStrings, SideStrings
         bits, first = len(bit_labels), on_rows * each.column_bits
         local = strings(bits, ones)
         labels = labels_of(local, bit_labels)
-        occupied = deposit_bits(local, layout[first : first + bits])
+        axes, global_ones = layout[first : first + bits], prefix & binding.shape.sides[on_rows].axes
         offsets = np.arange(len(local)) * matrix.width
         for label in range(0 if on_rows else labelling.order):
             offsets[labels == label] = np.arange(np.count_nonzero(labels == label))
@@ -68,9 +71,11 @@ def sides_of(matrix: Matrix, binding: Binding) -> tuple[SideStrings, SideStrings
             ones,
             string_table(bit_labels, labelling.order),
             labels,
-            occupied | (prefix & binding.shape.sides[on_rows].axes),
+            deposit_bits(local, axes) | global_ones,
             offsets,
             labels ^ labelling.local_label(matrix.prefix),
+            axes,
+            global_ones,
         )
 
     columns = side(False, labelling.columns, matrix.column_ones)
@@ -140,12 +145,15 @@ class _BoundPass:
             side, other = sides[each.on_rows], sides[not each.on_rows]
             if side.ones < each.members.shape[1] or (len(each.excitations) and not other.ones):
                 continue
+            if not len(cores := self._cores(totals, side)):
+                continue
             by_class = np.argsort(other.labels.astype(np.uint8), kind="stable")
             first_lines = other.labels[by_class].searchsorted(np.arange(self._order + 1))
-            sizes = self._sizes(matrix, side, first_lines)
+            sizes = self._sizes(matrix, side, first_lines, len(cores))
             entries, bounds = self._entries(other, by_class, first_lines, sizes)
             tables = kernel.DensityTables(
                 sizes,
+                cores,
                 self._members,
                 self._wanted,
                 string_table((0,) * side.bits, 1),
@@ -157,8 +165,8 @@ class _BoundPass:
                 entries,
                 bounds,
             )
-            cores, stride = sizes[[kernel.CORES, kernel.PANEL_STRIDE]].tolist()
-            products = cores * max(len(entries), len(by_class)) * stride**2 // self._order
+            stride = int(sizes[kernel.PANEL_STRIDE])
+            products = len(cores) * max(len(entries), len(by_class)) * stride**2 // self._order
             threads = min(work.team.size, 1 + products // _PRODUCTS_A_THREAD)
             alike = int(np.diff(self._first_excitations).max())
             work.team.run(
@@ -177,15 +185,22 @@ class _BoundPass:
         self._add(totals, bra, found)
         check_added(added, found)
 
+    def _cores(self, totals: DensityTotals, side: SideStrings) -> Ints:
+        rank = self._pass.members.shape[1]
+        cores = strings(side.bits, side.ones - rank)
+        if totals.cores is None:
+            return cores.copy()
+        on_axes = deposit_bits(cores, side.local_axes) | side.global_ones
+        return cores[np.isin(on_axes, totals.cores[self._pass.on_rows][rank - 1])]
+
     def _scales(self, totals: DensityTotals, vector: int, side: SideStrings) -> Floats:
         known, scales = totals.scales[vector][self._pass.on_rows]
         return scales[known.searchsorted(side.occupied)]
 
-    def _sizes(self, matrix: Matrix, side: SideStrings, first_lines: Ints) -> Ints:
+    def _sizes(self, matrix: Matrix, side: SideStrings, first_lines: Ints, cores: int) -> Ints:
         rank, sizes = self._pass.members.shape[1], np.zeros(kernel.PANELS + 1, np.int64)
         members = min(comb(side.bits - side.ones + rank, rank), len(self._members))
-        stride, cores = members + -members % LANES, comb(side.bits, side.ones - rank)
-        sizes[[kernel.CORES, kernel.CORE_ONES, kernel.ORDER]] = cores, side.ones - rank, self._order
+        stride, sizes[kernel.ORDER] = members + -members % LANES, self._order
         sizes[[kernel.PLANE, kernel.PLANES]] = matrix.height * matrix.width, self._planes
         longest = int(np.diff(first_lines).max())
         if len(self._excitations):
