@@ -69,7 +69,7 @@ def workload(name: str, storage: Storage = "full") -> Workload:
 
     Water is too small for electron passes, so `sector-electrons` and `dense-electrons` are on a
     larger molecule. The first keeps its electron counts. `frames` is on the smallest molecule for
-    which the full vector takes frame passes.
+    which the full vector takes frame passes, and `rotated` on that for rotated bases.
 
     For sector storage every circuit keeps the counts: its layers are of Givens rotations.
     For an irrep they also keep the labels of `_labels`. So do the larger molecules' Hamiltonians,
@@ -80,6 +80,10 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     if name == "parities":
         return Workload(name, *_spins_with_parities(16))
     layers = {"full": _layers, "sector": _conserving_layers, "irrep": _symmetric_layers}[storage]
+    if name == "rotated":
+        molecule = random_molecule(storage, 12, (6, 6))
+        circuit = layers(molecule.qubits, ["ry", "ry"])
+        return Workload(name, circuit, jordan_wigner(molecule, "interleaved"), molecule)
     # On a smaller molecule a sector takes pair passes.
     if name == "frames" or (name == "dense-electrons" and storage != "full"):
         molecule = random_molecule(storage, 11, (6, 6))

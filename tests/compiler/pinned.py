@@ -111,6 +111,11 @@ def _fused():
     return Problem(builder.build(), chain(8))
 
 
+def _with_huge_integrals():
+    """They are too large for rotated bases, so blocks compete with a pair pass."""
+    return replace(excitations(14, 4, 30), hamiltonian=1024 * molecule(14))
+
+
 def _growing():
     pool = excitations(7, 0, 50).circuit
     return replace(excitations(7, 3, 4), adaptation=Adaptation(pool, AdaptLimits()))
@@ -137,7 +142,8 @@ PROBLEMS = {
     "small sector": (lambda: excitations(7, 3, 60), 1, "sector"),
     "complex sector": (lambda: excitations(9, 4, 40, phases=True), 3, "sector"),
     "irrep": (lambda: excitations(10, 5, 80, irreps=4), 4, "irrep"),
-    "dilute sector": (lambda: excitations(14, 4, 30), 1, "sector"),
+    "dilute sector": (_with_huge_integrals, 1, "sector"),
+    "rotated sector": (lambda: excitations(12, 6, 10), 1, "sector"),
     "half-filled sector": (lambda: excitations(14, 7, 100), 16, "sector"),
     "sector with Pauli terms": (
         lambda: Problem(excitations(10, 5, 40).circuit, chain(20)),

@@ -28,6 +28,7 @@ REQUIRED = {
     ("sector", "ladder"): SECTOR | {"real PairPass"},
     ("sector", "complex"): SECTOR | {"complex PairPass"},
     ("sector", "dense-electrons"): SECTOR | {"real OppositeSpinPass", "real SameSpinPass"},
+    ("sector", "rotated"): SECTOR | {"real RotatedPass", "real RotatedRowsPass"},
     ("sector", "wide"): SECTOR | {"real SectorPauliPass", "DropPass in adjoint"},
     ("sector", "excitations"): SECTOR
     | {"SectorDirectPass in gates", "SectorDirectPass in adjoint"},

@@ -24,6 +24,7 @@ from qshard.rank.program import Program
 from qshard.rank.queries import DensityMatrices, Largest
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.sweeps.gates.launch import GateSweep
+from qshard.sweeps.sector.molecular.rotated import RotatedSweep
 from tests.support.damage import (
     DAMAGE,
     KINDS,
@@ -40,7 +41,7 @@ from tests.support.random_problems import random_circuit, random_params, random_
 from tests.support.ranks import outcome_of
 from tests.support.sectors import conserving_circuit, spin_qubits
 
-each_storage = pytest.mark.parametrize("storage", ["full", "sector"])
+each_storage = pytest.mark.parametrize("storage", ["full", "sector", "rotated"])
 
 
 @each_storage
@@ -155,6 +156,29 @@ def test_damage_in_the_tile_of_a_thread_is_detected_by_a_gradient_or_the_norm(
     monkeypatch.setattr(GateSweep, "run", run_then_damage)
     with pytest.raises(CorruptionError):
         outcome_of(plan, 1, work)
+
+
+@pytest.mark.parametrize("kind", ["energy", "analysis", "growth"])
+@pytest.mark.parametrize(
+    "change", [np.flip, np.negative, lambda values: np.add(values, [3e-11, 0])]
+)
+def test_damage_that_keeps_the_checksum_of_a_turned_state_is_detected(kind, change, monkeypatch):
+    """Two values change places, or change in the panel that a thread is turning."""
+    changes = [change]
+
+    def run_then_damage(sweep, work, *arguments, run=RotatedSweep.run):
+        run(sweep, work, *arguments)
+        if changes:
+            places = np.array([np.argmax(abs(work.psi)), 0])
+            damaged = changes.pop()(work.psi[places]).copy()
+            work.checksum[:] += checksum_of(damaged)
+            work.checksum[:] -= checksum_of(work.psi[places])
+            work.psi[places] = damaged
+
+    program, (request,) = case("rotated", kind)
+    monkeypatch.setattr(RotatedSweep, "run", run_then_damage)
+    with pytest.raises(CorruptionError, match="it changed while it was measured"):
+        outcome_of(program.plan, 1, request)
 
 
 @pytest.mark.parametrize("kernel", [apply_paulis, apply_excitations, apply_opposite_spins])

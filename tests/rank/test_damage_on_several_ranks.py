@@ -30,7 +30,7 @@ from qshard.rank.worker import Worker
 from qshard.sweeps.hamiltonian.paulis import PauliSweep
 from qshard.sweeps.sector import paulis
 from qshard.sweeps.sector.borrowing import borrow
-from qshard.sweeps.sector.molecular import pairs, same_spin
+from qshard.sweeps.sector.molecular import pairs, rotated_rows, same_spin
 from tests.rank.test_overlap import planned
 from tests.rank.test_sector_sweeps import problem_of
 from tests.support import random_problems as random
@@ -48,10 +48,11 @@ from tests.support.damage import (
 from tests.support.meshes import run_on_mesh
 from tests.support.operators import random_molecule
 from tests.support.ranks import outcome_of
+from tests.support.rotating import is_rotated, rotated_plan
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 RANKS = 4
-each_storage = pytest.mark.parametrize("storage", ["full", "sector"])
+each_storage = pytest.mark.parametrize("storage", ["full", "sector", "rotated"])
 
 
 def every(moments):
@@ -172,9 +173,9 @@ def test_a_sign_that_flips_in_the_copy_of_a_partner_is_detected(kind, monkeypatc
         outcome_of(plan, RANKS, Evaluate(params))
 
 
-@pytest.mark.parametrize("kind", ["molecule", "complex sector", "sector"])
+@pytest.mark.parametrize("kind", ["molecule", "complex sector", "sector", "rotated"])
 def test_every_cache_of_tables_that_a_rank_fills_is_sealed(kind, tmp_path):
-    if kind == "sector":
+    if kind in ("sector", "rotated"):
         program, requests = case(kind, "gradient", RANKS)
     else:
         plan, params = planned(kind)
@@ -224,13 +225,19 @@ def test_damage_to_a_streamed_block_of_psi_is_detected(gradient, monkeypatch):
 
 
 @pytest.mark.parametrize("stage", ["energy", "gradient", "results"])
-@pytest.mark.parametrize("module", [same_spin, pairs, paulis], ids=lambda each: each.__name__)
+@pytest.mark.parametrize(
+    "module", [same_spin, rotated_rows, pairs, paulis], ids=lambda each: each.__name__
+)
 def test_damage_to_what_a_sector_borrows_is_detected(module, stage, monkeypatch):
     rng = np.random.default_rng(0)
     circuit = conserving_circuit(rng, spin_qubits(9), [2, 2] if module is pairs else [4, 4], 90, 9)
     molecule = jordan_wigner(random_molecule(rng, 9), "interleaved")
     operator = random.random_pauli_sum(rng, 18, 300, True) if module is paulis else molecule
-    plan = make_plan(Problem(circuit, operator), RANKS, storage="sector")
+    if module is rotated_rows:
+        plan, module = rotated_plan(Problem(circuit, operator), 2), same_spin
+        assert is_rotated(plan)
+    else:
+        plan = make_plan(Problem(circuit, operator), RANKS, storage="sector")
     request = Evaluate(random.random_params(rng, circuit), stage != "energy")
     outcome_of(plan, RANKS, request)
 

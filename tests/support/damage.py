@@ -30,6 +30,7 @@ from qshard.rank.requests import Evaluate, Grow, Prepare, Step
 from qshard.rank.worker import Worker
 from tests.support.meshes import run_on_mesh
 from tests.support.operators import random_molecule
+from tests.support.rotating import is_rotated, rotated_plan
 from tests.sweeps.hamiltonian.test_encodings import encoded, parity_rows
 
 QUBITS = 12
@@ -37,11 +38,12 @@ ADAM, SPSA, LBFGS = map(qshard.OptimizerSettings, ("adam", "spsa", "lbfgs"))
 
 
 @cache
-def problem(storage):
+def problem(storage, in_order=False):
     """The full vector's Hamiltonian needs a change of basis, and the sector's one of signs."""
     rng = np.random.default_rng(0)
     operator = jordan_wigner(random_molecule(rng, QUBITS // 2), "blocked")
     places = rng.permutation(QUBITS).tolist() if storage == "sector" else list(range(QUBITS))
+    places = sorted(places) if in_order else places
     if storage == "sector":
         masks = operator.x, operator.z
         x, z = (sum((m >> k & 1) << place for k, place in enumerate(places)) for m in masks)
@@ -63,7 +65,7 @@ PARAMS = np.random.default_rng(1).normal(size=30)
 @cache
 def case(storage, kind, ranks=1):
     """A program, and requests of which the last one is to be struck."""
-    given = problem(storage)
+    given = problem("sector", kind == "growth") if storage == "rotated" else problem(storage)
     measured = (Expectations(), *[DensityMatrices()] * bool(given.density_matrices))
     block = AmplitudeBlock(np.arange(64), np.arange(64) << 6)
     requests = {
@@ -82,7 +84,11 @@ def case(storage, kind, ranks=1):
         given = with_pool(Problem(given.circuit, given.hamiltonian), pool, None, ADAM)
         none = np.zeros(0, np.int64)
         requests = [Grow(PARAMS, codec.encode(given), none, ADAM, initial_state(ADAM, PARAMS))]
-    plan = make_plan(given, ranks, storage=storage)
+    if storage == "rotated":
+        plan = rotated_plan(given, (ranks - 1).bit_length())
+        assert is_rotated(plan)
+    else:
+        plan = make_plan(given, ranks, storage=storage)
     assert kind == "growth" or plan.phases["basis"].passes
     return Program(plan, place(plan, ranks)), requests
 

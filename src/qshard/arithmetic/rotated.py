@@ -88,7 +88,3 @@ class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
     @property
     def on_rows(self) -> bool:
         return True
-
-
-Basis = RotatedBasis
-Block = SpinBlock

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import field
 from numpy.typing import NDArray
 
+from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass
 from qshard.arrays import Floats, Ints
 from qshard.numerics.components import connected_classes
 from qshard.state.layout import Pass
@@ -103,4 +104,6 @@ class PairPass(Pass, frozen=True, kw_only=True, tag="PairPass"):
         return int(sizes @ sizes) / len(self.pairs) ** 2
 
 
-MolecularPass: TypeAlias = OppositeSpinPass | SameSpinPass | LocalSpinPass | PairPass
+MolecularPass: TypeAlias = (
+    OppositeSpinPass | SameSpinPass | LocalSpinPass | PairPass | RotatedPass | RotatedRowsPass
+)

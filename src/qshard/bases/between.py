@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from qshard.arrays import Floats
 from qshard.bases.algebra import norm_bound, product, pseudoinverse
-from qshard.bases.chains import Chain
+from qshard.bases.chains import BasisChain
 from qshard.bases.layers import number_operators, orbitals_along, pair_numbers
 
 
-def fit_between(chains: Sequence[Chain], integrals: Floats) -> tuple[list[Chain], float]:
+def fit_between(chains: Sequence[BasisChain], integrals: Floats) -> tuple[list[BasisChain], float]:
     """Give each basis its `between`, for the sum of integrals[p, q, r, s] p+ q+ s r.
 
     p and r are row orbitals, and q and s column orbitals. The chains may have older weights.

@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
-from qshard.arithmetic.rotated import Basis
+from qshard.arithmetic.rotated import RotatedBasis
 from qshard.arrays import Floats, Ints
 from qshard.bases.algebra import inner, orthonormalised, product, pseudoinverse
 from qshard.bases.layers import (
@@ -22,7 +22,7 @@ from qshard.bases.layers import (
     step_along,
 )
 
-Chain: TypeAlias = tuple[Basis, ...]
+BasisChain: TypeAlias = tuple[RotatedBasis, ...]
 
 _DRAWS, _LAST_DRAWS = 12, 96
 _SEEDS = 4
@@ -30,7 +30,9 @@ _GOOD_AMPLIFICATION, _MOST_AMPLIFICATION = 30.0, 100.0
 
 
 @lru_cache(64)
-def spanning_chains(size: int, stops: tuple[int, ...], nested: bool = False) -> tuple[Chain, ...]:
+def spanning_chains(
+    size: int, stops: tuple[int, ...], nested: bool = False
+) -> tuple[BasisChain, ...]:
     """Return a chain without weights for each stop, which is a mask of the orbitals it may turn.
 
     They span p+ q + q+ p for every two of the `size` orbitals that share a stop. If `nested`, so do
@@ -38,7 +40,7 @@ def spanning_chains(size: int, stops: tuple[int, ...], nested: bool = False) -> 
     """
     found = []
     for seed in range(_SEEDS):
-        search = _Search(size, stops, seed)
+        search = _ChainSearch(size, stops, seed)
         for last in range(0 if nested else len(stops) - 1, len(stops)):
             search.span(range(last if nested else 0, last + 1))
         growth = search.amplification()
@@ -48,7 +50,7 @@ def spanning_chains(size: int, stops: tuple[int, ...], nested: bool = False) -> 
     return tuple(map(tuple, min(found)[-1]))
 
 
-class _Candidate(NamedTuple):
+class _DrawnBasis(NamedTuple):
     dimensions: int
     volume: float
     depth: int
@@ -58,7 +60,7 @@ class _Candidate(NamedTuple):
     """Those that it adds, in the coordinates of the missing ones."""
 
 
-class _Search:
+class _ChainSearch:
     def __init__(self, size: int, stops: tuple[int, ...], seed: int) -> None:
         self._size, self._stops, self._random = size, stops, np.random.PCG64(seed)
         self._lengths = pair_lengths(size)
@@ -66,7 +68,7 @@ class _Search:
         """An orthonormal basis of the operators that are not spanned yet."""
         self._ends, self._orbitals = [np.eye(size)] * len(stops), [np.eye(size)]
         self._unused_dimensions = 0
-        self.chains: list[list[Basis]] = [[Basis()], *([] for _ in stops[1:])]
+        self.chains: list[list[RotatedBasis]] = [[RotatedBasis()], *([] for _ in stops[1:])]
 
     def span(self, stops: range) -> None:
         """Add bases at these stops, for the pairs of orbitals that no earlier stop holds."""
@@ -103,7 +105,7 @@ class _Search:
                     return self._take(*options[-1])
         return self._take(*max(options, key=lambda option: option[0][:2]))
 
-    def _take(self, chosen: _Candidate, stop: int) -> None:
+    def _take(self, chosen: _DrawnBasis, stop: int) -> None:
         self.chains[stop].append(step_along(chosen.ring, chosen.depth))
         self._ends[stop] = chosen.orbitals
         self._orbitals.append(chosen.orbitals)
@@ -111,7 +113,7 @@ class _Search:
         others = np.eye(len(self._missing)) - product(chosen.directions.T, chosen.directions)
         self._missing = product(orthonormalised(others)[0], self._missing)
 
-    def _best_of_many(self, stop: int, depth: int) -> _Candidate:
+    def _best_of_many(self, stop: int, depth: int) -> _DrawnBasis:
         """The last bases decide the amplification, and are the quickest to judge."""
         turned, size = self._stops[stop].bit_count(), self._size
         draws = _LAST_DRAWS if len(self._missing) < turned else _DRAWS
@@ -126,7 +128,7 @@ class _Search:
         added = product(operators, (self._missing * self._lengths).T).reshape(draws, size, -1)
         judged = zip(rings, orbitals, map(orthonormalised, added), strict=True)
         candidates = (
-            _Candidate(len(directions), volume, depth, ring, turned, directions)
+            _DrawnBasis(len(directions), volume, depth, ring, turned, directions)
             for ring, turned, (directions, volume) in judged
         )
         return max(candidates, key=lambda candidate: candidate[:2])

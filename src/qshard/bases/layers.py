@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from qshard.arithmetic.rotated import Basis
+from qshard.arithmetic.rotated import RotatedBasis
 from qshard.arrays import Floats, Ints
 from qshard.state.layout import members_of
 
@@ -18,17 +18,17 @@ def random_rings(orbitals: int, count: int, random: np.random.PCG64) -> Ints:
     return members[np.argsort(random.random_raw((count, len(members))), kind="stable")]
 
 
-def step_along(ring: Ints, depth: int = 2) -> Basis:
+def step_along(ring: Ints, depth: int = 2) -> RotatedBasis:
     """Make a basis by one or two layers that pair the neighbours in a ring of orbitals.
 
     Two such layers join all of the ring, so only the ring's total count stays diagonal.
     """
     paired = len(ring) - len(ring) % 2
     shifted = (np.roll(ring, -shift)[:paired] for shift in range(depth))
-    return Basis(layers=tuple(np.sort(order.reshape(-1, 2)) for order in shifted))
+    return RotatedBasis(layers=tuple(np.sort(order.reshape(-1, 2)) for order in shifted))
 
 
-def orbitals_along(chain: Iterable[Basis], size: int) -> list[Floats]:
+def orbitals_along(chain: Iterable[RotatedBasis], size: int) -> list[Floats]:
     """Return a matrix for each basis of a chain. Its row i is orbital i, in plain orbitals.
 
     An entry is a + b sqrt(2), where a and b are short binary fractions. So they are exact.

@@ -7,8 +7,8 @@ from math import comb
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.arithmetic.rotated import Basis, Block
-from qshard.bases.chains import Chain
+from qshard.arithmetic.rotated import RotatedBasis, SpinBlock
+from qshard.bases.chains import BasisChain
 from qshard.bases.layers import random_rings, step_along
 
 _UNFITTED = np.zeros(0)
@@ -39,7 +39,7 @@ _SEARCHED_PIECES = {
 """By size, the depths and the seed of the shortest chains that `benchmarks.own_bases` has found."""
 
 
-def own_blocks(size: int, in_pieces: bool = False) -> tuple[Block, ...]:
+def own_blocks(size: int, in_pieces: bool = False) -> tuple[SpinBlock, ...]:
     """Return one block of all orbitals, or five that each leave out a fifth of them."""
     if in_pieces:
         generic = ",".join(["4" * (2 if size <= 20 else 3 if size <= 29 else 4)] * _PIECES)
@@ -47,14 +47,14 @@ def own_blocks(size: int, in_pieces: bool = False) -> tuple[Block, ...]:
     return random_blocks(size, *_SEARCHED.get(size, ("0".ljust(fewest_bases(size), "4"), 0)))
 
 
-def random_blocks(size: int, depths: str, seed: int) -> tuple[Block, ...]:
+def random_blocks(size: int, depths: str, seed: int) -> tuple[SpinBlock, ...]:
     """Make one block, or five if `depths` has commas. A digit counts the layers before a basis."""
     random, masks = np.random.PCG64(seed), piece_masks(size) if "," in depths else [(1 << size) - 1]
     pieces = zip(masks, depths.split(","), strict=True)
     return tuple(random_block(mask, list(map(int, digits)), random) for mask, digits in pieces)
 
 
-def on_chain(chain: Chain, size: int) -> Block:
+def on_chain(chain: BasisChain, size: int) -> SpinBlock:
     """Mark a few bases of a chain that turns all orbitals, as far apart as they can be."""
     steps = fewest_bases(size) - 1
     marked = {(2 * step * (len(chain) - 1) + steps) // (2 * steps) for step in range(steps + 1)}
@@ -62,7 +62,7 @@ def on_chain(chain: Chain, size: int) -> Block:
         replace(basis, within=_UNFITTED) if at in marked else basis
         for at, basis in enumerate(chain)
     )
-    return Block(orbitals=(1 << size) - 1, bases=tuple(bases))
+    return SpinBlock(orbitals=(1 << size) - 1, bases=tuple(bases))
 
 
 def fewest_bases(size: int) -> int:
@@ -86,11 +86,11 @@ def piece_masks(size: int) -> list[int]:
     return [(1 << size) - 1 - (1 << bounds[k + 1]) + (1 << bounds[k]) for k in range(_PIECES)]
 
 
-def random_block(orbitals: int, depths: Sequence[int], random: np.random.PCG64) -> Block:
+def random_block(orbitals: int, depths: Sequence[int], random: np.random.PCG64) -> SpinBlock:
     """Make a chain whose bases lie so many layers apart."""
     bases = []
     for depth in depths:
         steps = map(step_along, random_rings(orbitals, (depth + 1) // 2, random))
         layers = [layer for step in steps for layer in step.layers]
-        bases.append(Basis(layers=tuple(layers[:depth]), within=_UNFITTED))
-    return Block(orbitals=orbitals, bases=tuple(bases))
+        bases.append(RotatedBasis(layers=tuple(layers[:depth]), within=_UNFITTED))
+    return SpinBlock(orbitals=orbitals, bases=tuple(bases))

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.arithmetic.rotated import Basis, Block
+from qshard.arithmetic.rotated import RotatedBasis, SpinBlock
 from qshard.arrays import Floats
 from qshard.bases.algebra import norm_bound, product
 from qshard.bases.layers import orbitals_along, pair_numbers, pairs_within
@@ -14,8 +14,8 @@ from qshard.bases.within_solver import WithinSolver
 
 
 def fit_within(
-    blocks: Sequence[Block], one_body: Floats, two_body: Floats
-) -> tuple[tuple[Block, ...], float]:
+    blocks: Sequence[SpinBlock], one_body: Floats, two_body: Floats
+) -> tuple[tuple[SpinBlock, ...], float]:
     """Give new weights to each basis that has a `within`, whatever that holds.
 
     They add up to one_body[p, r] p+ r + two_body[p, q, r, s] p+ q+ s r / 4. A chain of row bases
@@ -36,7 +36,7 @@ def fit_within(
     return tuple(filled), unit * norm_bound(missed[p, q][:, p, q]) + 2 * norm_bound(left)
 
 
-def solver_for(blocks: Sequence[Block], size: int) -> WithinSolver:
+def solver_for(blocks: Sequence[SpinBlock], size: int) -> WithinSolver:
     used = [
         (orbitals, block.orbitals)
         for block in blocks
@@ -46,7 +46,9 @@ def solver_for(blocks: Sequence[Block], size: int) -> WithinSolver:
     return WithinSolver([orbitals for orbitals, _ in used], [moved for _, moved in used])
 
 
-def _filled(chain: Sequence[Basis], tables: Iterator[Floats], one_body: Floats) -> Iterator[Basis]:
+def _filled(
+    chain: Sequence[RotatedBasis], tables: Iterator[Floats], one_body: Floats
+) -> Iterator[RotatedBasis]:
     """The first basis with weights takes the one-electron terms."""
     unplaced = [one_body]
     for basis, orbitals in zip(chain, orbitals_along(chain, len(one_body)), strict=True):

@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from qshard.arithmetic.plan import Plan
-from qshard.arithmetic.rotated import Basis
+from qshard.arithmetic.rotated import RotatedBasis
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats
 from qshard.errors import CorruptionError
@@ -79,7 +79,7 @@ class HamiltonianChecks:
     def __init__(self, plan: Plan) -> None:
         phase = plan.phases.get("hamiltonian")
         passes = phase.passes if phase else ()
-        self.weight = _total_size(_weights_in(passes, skipped=Basis))
+        self.weight = _total_size(_weights_in(passes, skipped=RotatedBasis))
         """The sizes of H's terms together, without its constant."""
         tables = [table[table != 0] for table in _weights_in(passes)]
         shape = plan.shape

@@ -46,6 +46,7 @@ _PIECE_DOUBLES = 1 << 17
 """A piece for one peer may always be so large."""
 _PIECES_IN_FLIGHT = 4
 _GROWTH = 4
+_LONG_PASS_S = 5.0
 _FEWEST_DOUBLES = 8
 _ROUND_TRIPS = 8
 _SAMPLED_AT = 1 / 2, 1 / 4, 3 / 4, 1 / 8, 5 / 8, 3 / 8, 7 / 8
@@ -113,6 +114,8 @@ def _core_speed(state: LocalState, plan: Plan, seconds: float) -> float:
 def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
     """A few passes of the job's step run on made-up amplitudes."""
     passes = list(_local_passes(state))
+    longest_s = max(seconds, _LONG_PASS_S) * state.team.size  # One pass may be all of H psi.
+    passes = [timed for timed in passes if timed[-1] <= longest_s] or passes
     ends = np.cumsum([forecast_s for _, _, forecast_s in passes])
     vectors = [each for each in (state.work.psi, state.work.lam) if each is not None]
     for vector in vectors:
@@ -122,8 +125,10 @@ def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
     for share in _SAMPLED_AT if passes else ():
         name, one, forecast_s = passes[int(ends.searchsorted(share * ends[-1]))]
         run = partial(state.program.sweeps[name].run, state.work, slice(one.start, one.stop))
-        # The first run may touch scratch memory for the first time.
-        slowness.append(min(timeit.repeat(run, repeat=2, number=1)) / forecast_s)
+        spent_s = timeit.timeit(run, number=1)
+        if spent_s < _LONG_PASS_S:  # It may have touched scratch memory for the first time.
+            spent_s = min(spent_s, timeit.timeit(run, number=1))
+        slowness.append(spent_s / forecast_s)
         if time.perf_counter() > deadline:
             break
     for vector in vectors:

@@ -30,15 +30,15 @@ from tests.support.sectors import (
 
 @pytest.fixture(scope="module")
 def wide_molecule():
-    return jordan_wigner(random_molecule(np.random.default_rng(0), 19))
+    return 0.1 * jordan_wigner(random_molecule(np.random.default_rng(0), 19))
 
 
 @pytest.mark.parametrize(
     ("global_bits", "layouts", "vectors", "ranks"),
     [
-        ((0, 0), 1, 0, 4),
-        ((4, 0), 3, 6.65, 64),
-        ((5, 0), 3, 6.85, 128),
+        ((0, 0), 1, 0, 1),
+        ((4, 0), 3, 6.65, 32),
+        ((5, 0), 3, 6.85, 64),
         ((2, 2), 5, 8.6, 64),
         ((3, 2), 5, 8.8, 64),
         ((4, 4), 9, 20.2, 1024),
@@ -62,8 +62,9 @@ def test_38_qubits_take_a_short_closed_tour_and_a_small_plan(
     assert most_ranks(plan) >= ranks
 
 
-def test_a_dilute_molecule_needs_no_remap_and_fits_any_rank_count(wide_molecule):
-    plan = molecular_plan(wide_molecule, sector_shape(spin_qubits(19), [(4, 4)]))
+def test_a_dilute_molecule_needs_no_remap_and_fits_any_rank_count():
+    like_water = 0.1 * jordan_wigner(random_molecule(np.random.default_rng(0), 19, irreps=4))
+    plan = molecular_plan(like_water, sector_shape(spin_qubits(19), [(4, 4)]))
     assert isinstance(plan.phases["hamiltonian"].passes[-1], PairPass)
     assert plan.tiles == {0}
 

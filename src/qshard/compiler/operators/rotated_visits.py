@@ -14,7 +14,7 @@ from qshard.arithmetic.rotated_full import BandPass, SpinMatrix, TurnPass, Visit
 from qshard.arithmetic.terms import Hops, Moves
 from qshard.bases.between import fit_between
 from qshard.bases.budget import is_within_budget
-from qshard.bases.chains import Chain, spanning_chains
+from qshard.bases.chains import BasisChain, spanning_chains
 from qshard.bases.own import on_chain, own_blocks
 from qshard.bases.within import fit_within
 from qshard.compiler.operators.excitations import Excitations
@@ -77,7 +77,7 @@ def _moves_of(found: Excitations, tour: RotatedTour, is_held: bool) -> Moves:
     return Moves(doubles[tour.holds(doubles.x) == is_held], own_hops)
 
 
-def _fit_between(tour: RotatedTour, integrals: Integrals) -> tuple[dict[int, Chain], float]:
+def _fit_between(tour: RotatedTour, integrals: Integrals) -> tuple[dict[int, BasisChain], float]:
     """Return the chain of each visit's stop, and a bound on the norm of the terms that they miss.
 
     The pairs of columns that a visit is the last to reach are fitted to the bases up to its own.
@@ -115,7 +115,7 @@ def _fit_within(
 
 def _passes_by_stop(
     tour: RotatedTour,
-    chains: dict[int, Chain],
+    chains: dict[int, BasisChain],
     blocks: dict[int, tuple[SpinBlock, ...]],
     extras: _Extras,
 ) -> Iterator[list[VisitPass]]:
@@ -151,7 +151,7 @@ def _ends_for(spin: int, tour: RotatedTour) -> list[tuple[int, bool]]:
 
 def _visit(
     matrix: SpinMatrix,
-    chain: Chain,
+    chain: BasisChain,
     opening: Sequence[SpinBlock],
     closing: Sequence[SpinBlock],
     extras: _Extras,

@@ -26,7 +26,7 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import echelon_form
 from qshard.placement.sector_walk import sector_layout
-from qshard.state.layout import mask_of
+from qshard.state.layout import Parities, mask_of
 
 
 def with_sector_phases(
@@ -40,7 +40,7 @@ def with_sector_phases(
     flips = echelon_form({*map(flipped_qubits, circuit.operations), *circuit.start_flips})
 
     def plan_operator(
-        operator: PauliSum, entry: int, vectors: int
+        operator: PauliSum, entry: int, vectors: int, has_exact_zeros: bool = True
     ) -> tuple[Phase, float, list[int]]:
         """The phase, the weight of the rounding residue that it leaves out, and the CZ before it.
 
@@ -53,16 +53,16 @@ def with_sector_phases(
         if exchanged := [] if problem.adaptation else exchanged_modes(terms, shape):
             terms = conjugated(terms, exchanged)
         unit *= operator_share(plan, vectors == 2)
-        molecular = plan_molecular(terms, shape, entry, flips, vectors, unit)
+        reached: Parities = ()
+        if shape.global_bits and has_exact_zeros:  # Gates and terms may share a symmetry.
+            moves = {*_flips(gates, problem), *np.unique(terms.x).tolist()}
+            reached = reached_by([*sorted(moves), shape.imaginary_mask], circuit.initial, shape)
+        molecular = plan_molecular(terms, shape, entry, flips, vectors, unit, not reached)
         is_closed = vectors == 2
         paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
         first = paulis[0] if paulis else ClearPass(tile=0)
         passes = molecular.passes or (ClearPass(tile=first.tile, global_axes=first.global_axes),)
-        every = (*passes, *paulis)
-        if shape.global_bits:  # Under a symmetry of gates and terms, psi and lam are mostly zeros.
-            moves = {*_flips(gates, problem), *np.unique(terms.x).tolist()}
-            reached = reached_by([*sorted(moves), shape.imaginary_mask], circuit.initial, shape)
-            every = tuple(replace(each, reached=reached) for each in every)
+        every = tuple(replace(stored, reached=reached) for stored in (*passes, *paulis))
         phase = Phase("operator", every, vectors, constant=operator.constant)
         return phase, molecular.cleanup, exchanged
 
@@ -86,9 +86,10 @@ def with_sector_phases(
                 )
             adjoint = *signs, *gates.adjoint
             step["backward"] = Phase("adjoint", adjoint, 2, basis_state=circuit.initial)
-    analysis, entry = {}, gates.last_global_mask
+    analysis, entry, has_exact_zeros = {}, gates.last_global_mask, True
     for number, observable in enumerate(problem.observables):
-        phase, _, exchanged = plan_operator(observable, entry, 1)
+        phase, _, exchanged = plan_operator(observable, entry, 1, has_exact_zeros)
+        has_exact_zeros &= not any(stored.turns_psi for stored in phase.passes)
         if before := sign_passes(exchanged, shape, entry):
             analysis[f"basis {number}"] = Phase("gates", before)
         analysis[f"observable {number}"] = phase

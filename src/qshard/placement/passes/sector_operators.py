@@ -19,6 +19,12 @@ from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.placement.costs import WorkCounts
+from qshard.placement.passes.borrowing import (
+    panel_scratch,
+    panel_scratch_by_rank,
+    panels_sent,
+    streamed_bits,
+)
 from qshard.placement.passes.opposite_work import Filling, TileSide, block_work
 from qshard.placement.passes.row import (
     ALL_BITS,
@@ -34,14 +40,11 @@ from qshard.placement.passes.sector_gates import largest_block
 from qshard.placement.routes import Routes, Transmission
 from qshard.placement.streaming import (
     PAULI_ROUND_DOUBLES,
-    Borrowing,
     Results,
-    borrowed_panels,
     borrowed_rows,
     local_panels,
 )
 from qshard.state.layout import bits_of, mask_of
-from qshard.state.ownership import Ownership
 from qshard.state.strings import BINOMIALS, order_of
 
 _LANE_BITS = 9
@@ -80,14 +83,6 @@ def _opposite_spin_scratch(each: OppositeSpinPass, setting: PassSetting) -> int:
     return setting.threads * ROW * largest_block(each, setting)
 
 
-def _streamed_bits(each: SameSpinPass, ownership: Ownership) -> int:
-    """The global bits of its side. A panel has a piece from each value of them."""
-    stored = ownership.sector
-    assert stored
-    bits = stored.global_row_bits if each.on_rows else stored.global_column_bits
-    return bits if ownership.ranks > 1 else 0
-
-
 def _same_spin_work(each: SameSpinPass, site: Site) -> WorkCounts:
     """If the side has global bits, its panels are dealt out evenly to all ranks."""
     held, orbitals = site.holdings, each.one_body.shape[1]
@@ -104,7 +99,7 @@ def _same_spin_work(each: SameSpinPass, site: Site) -> WorkCounts:
     products = held.by_rank(
         BINOMIALS[electrons, 2] * (orbitals - electrons + 2) * (orbitals - electrons + 1) / 2
     )
-    if _streamed_bits(each, site.ownership):
+    if streamed_bits(each, site.ownership):
         sources, products = (held.evenly(sum(k.tolist())) for k in (sources, products))
         yield "streamed panels", held.doubles
     yield "same spin trips", held.doubles
@@ -112,48 +107,9 @@ def _same_spin_work(each: SameSpinPass, site: Site) -> WorkCounts:
     yield "same spin products", density * products
 
 
-def _panels(each: SameSpinPass, ownership: Ownership) -> list[Borrowing]:
-    assert ownership.sector
-    counts = sorted({pair[not each.on_rows] for pair in ownership.sector.counts})
-    return [borrowed_panels(ownership, each.on_rows, electrons) for electrons in counts]
-
-
-def _same_spin_sent(each: SameSpinPass, site: Site, routes: Routes) -> Iterator[Transmission]:
-    if _streamed_bits(each, site.ownership):
-        for panels in _panels(each, site.ownership):
-            yield panels.transmission(routes, site.phase.vectors)
-
-
-def _same_spin_scratch(each: SameSpinPass, setting: PassSetting) -> int:
-    every = _panels(each, setting.ownership)
-    if _streamed_bits(each, setting.ownership):
-        return max(panels.buffer_doubles(Results.APART) for panels in every)
-    panel = max(panels.item_doubles for panels in every)
-    return 2 * panel * local_panels(setting.threads, panel)
-
-
-def _same_spin_scratch_by_rank(each: SameSpinPass, setting: PassSetting) -> list[int]:
-    """Panels are dealt out from rank 0 on. If they are few, the last ranks only lend pieces."""
-    ownership, most = setting.ownership, _same_spin_scratch(each, setting)
-    doubles, stored = [most] * ownership.ranks, ownership.sector
-    assert stored
-    if _streamed_bits(each, ownership):
-        order, lanes = order_of(stored.labels), PANEL_ROW // stored.planes
-        # Labels of unequal sizes may take more panels than their mean does.
-        holders = min(order, 2) * max(panels.items for panels in _panels(each, ownership))
-        for rank in range(holders, ownership.ranks):
-            sides = (
-                (comb(stored.row_bits, k.row_ones), comb(stored.column_bits, k.column_ones))
-                for k in ownership.matrices_of(rank)
-            )
-            rows = sum(k[not each.on_rows] * -(-k[each.on_rows] // (order * lanes)) for k in sides)
-            doubles[rank] = Results.APART.parts * PANEL_ROW * rows
-    return doubles
-
-
 def _same_spin_bits(each: SameSpinPass, site: Site) -> int:
     """Return the bits of its side, or all if it borrows panels."""
-    return ALL_BITS if _streamed_bits(each, site.ownership) else _side_bits(each, site)
+    return ALL_BITS if streamed_bits(each, site.ownership) else _side_bits(each, site)
 
 
 def _side_bits(each: SameSpinPass | LocalSpinPass, site: Site) -> int:
@@ -255,9 +211,9 @@ ROWS: list[Row[Any]] = [
         kind=SameSpinPass,
         sweep="qshard.sweeps.sector.molecular.same_spin:bind_same_spin",
         work=_same_spin_work,
-        sent=_same_spin_sent,
-        scratch_doubles=_same_spin_scratch,
-        scratch_by_rank=_same_spin_scratch_by_rank,
+        sent=panels_sent,
+        scratch_doubles=panel_scratch,
+        scratch_by_rank=panel_scratch_by_rank,
         coupled_bits=_same_spin_bits,
         kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
         lane_bits=_LANE_BITS,

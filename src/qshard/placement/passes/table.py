@@ -12,6 +12,7 @@ from qshard.placement.passes import (
     rotated_full,
     sector_gates,
     sector_operators,
+    sector_rotated,
 )
 from qshard.placement.passes.row import Row
 from qshard.state.layout import Pass
@@ -25,6 +26,7 @@ TABLE: dict[type[Pass], Row[Any]] = {
         rotated_full,
         sector_gates,
         sector_operators,
+        sector_rotated,
     )
     for row in family.ROWS
 }

@@ -27,9 +27,9 @@ from qshard.compiler.sector.molecular.families import partitions
 from qshard.compiler.sector.molecular.lengthening import lengthened
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.same_spin import SpinTerms
-from qshard.compiler.sector.molecular.stops import MolecularTour, avoiding, molecular_tours
+from qshard.compiler.sector.molecular.stops import MolecularTour, avoiding, home_of, molecular_tours
 from qshard.numerics.gf2 import union
-from qshard.state.layout import Shape, mask_of, members_of
+from qshard.state.layout import Shape, mask_of
 
 _CUT_SHARE = 1.0
 """About so much is added to the time of a pair of blocks that must be cut."""
@@ -77,7 +77,7 @@ class _BlockPlanner:
         self._partitions = list(partitions(terms, shape))
 
     def quickest(self, entry_global_mask: int) -> PlannedTour:
-        shape, home = self._shape, self._home(entry_global_mask)
+        shape, home = self._shape, home_of(self._shape, entry_global_mask)
         assert shape.sector
         terms, (counts, *others) = [], shape.sector.counts
         if not others and min(counts) >= 2 and all(side.global_bits for side in shape.sides):
@@ -124,16 +124,6 @@ class _BlockPlanner:
             free = stop & ~union(each.tile for each in passes)
             found += [replace(each, global_axes=free) for each in passes]
         return found
-
-    def _home(self, entry_global_mask: int) -> int:
-        """The entry's global axes, filled up with the highest ones if it leaves a choice."""
-        return mask_of(
-            axis
-            for side in self._shape.sides
-            for axis in sorted(members_of(side.axes), key=lambda k: (entry_global_mask >> k) & 1)[
-                side.local_bits :
-            ]
-        )
 
     def _plan(
         self,

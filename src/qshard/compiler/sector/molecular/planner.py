@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection, Iterator
+from functools import cache, partial
 from math import comb
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.sector_molecular import MolecularPass, PairPass
 from qshard.arithmetic.terms import Terms
+from qshard.bases.budget import is_within_budget
 from qshard.compiler.operators.integrals import Integrals, integrals_of
 from qshard.compiler.recent import remembered
 from qshard.compiler.sector.molecular.block_planner import tour_passes
@@ -22,6 +24,7 @@ from qshard.compiler.sector.molecular.pairs import (
     pair_nanoseconds,
     with_symmetry,
 )
+from qshard.compiler.sector.molecular.rotated import RotatedRowTour, can_rotate
 from qshard.compiler.sector.molecular.same_spin import same_spin_pass
 from qshard.compiler.sector.paulis import can_stay
 from qshard.placement.planned_rates import PLANNED_RATES
@@ -61,10 +64,12 @@ def plan_molecular(
     circuit_flips: Collection[int] = (),
     vectors: int = 2,
     unit: float = 1.0,
+    may_turn: bool = True,
 ) -> MolecularPlan:
-    """The quickest of three: passes for each spin, one pass for all modes, or none at all.
+    """Return the quickest of three: passes for each spin, one pass for all modes, or none at all.
 
     With two vectors the passes end in the layout of the entry, where the adjoint sweep begins.
+    Unless they `may_turn` psi, its zeros stay exact.
     """
     assert shape.sector
     terms = terms[labels_of(terms.x, shape.sector.labels) == 0]  # The others leave the irrep.
@@ -76,8 +81,7 @@ def plan_molecular(
 
     if (time := _product_nanoseconds(shape)) < _pauli_nanoseconds(terms, shape):
         integrals = integrals_of(terms, shape, shape.sides[1].axes, unit)
-        enough = 0.0 if shape.global_bits else _UNSEARCHED_NS / shape.stored_doubles
-        plan = _by_spin(integrals, shape, entry_global_mask, priced, vectors, enough)
+        plan = _by_spin(integrals, shape, entry_global_mask, priced, vectors, unit * may_turn)
         options.append((time * len(integrals.one_body), plan))
         options += _mixing_spins(terms, shape, entry_global_mask, priced, unit)
     return min(options, key=lambda each: each[0] + _pauli_nanoseconds(each[1].rest, shape))[1]
@@ -107,25 +111,33 @@ def _by_spin(
     entry_global_mask: int,
     priced: _Pricing,
     vectors: int,
-    quick_enough: float,
+    rounding_unit: float,
 ) -> MolecularPlan:
-    spins = [same_spin_pass(integrals, shape, on_rows=each) for each in (False, True)]
-    passes: list[MolecularPass | ClearPass] = [replace(spins[0], overwrites=True), spins[1]]
-    terms, last_global_mask = OppositeTerms.of(integrals, shape), entry_global_mask
-    if len(terms.axes):
-        assert shape.sector
-        pairs = opposite_spin_pairs(integrals, shape)
-        time, pairs = (math.inf, pairs) if shape.sector.labels else priced(pairs)
-        blocks_time, by_blocks, after_blocks = (
-            (math.inf, (), 0)
-            if time < quick_enough
-            else tour_passes(terms, spins, shape, entry_global_mask, vectors)
-        )
-        if time < blocks_time:
-            passes.append(pairs)
-        else:
-            passes, last_global_mask = list(by_blocks), after_blocks
-    return MolecularPlan(tuple(passes), integrals.rest, integrals.cleanup, last_global_mask)
+    """Take the quickest way between the spins: rotated bases, a pair pass, or blocks."""
+    assert shape.sector
+    spins = [same_spin_pass(integrals, shape, on_rows=on_rows) for on_rows in (False, True)]
+    own_passes = replace(spins[0], overwrites=True), spins[1]
+    plan = MolecularPlan(own_passes, integrals.rest, integrals.cleanup, entry_global_mask)
+    terms = OppositeTerms.of(integrals, shape)
+    if not len(terms.axes):
+        return plan
+    pairs = opposite_spin_pairs(integrals, shape)
+    pairs_time, pairs = (math.inf, pairs) if shape.sector.labels else priced(pairs)
+    by_pairs = plan._replace(passes=(*own_passes, pairs))
+    if not shape.global_bits and pairs_time < _UNSEARCHED_NS / shape.stored_doubles:
+        return by_pairs
+    by_blocks = cache(partial(tour_passes, terms, spins, shape, entry_global_mask, vectors))
+    if rounding_unit and can_rotate(integrals, shape):
+        tour = RotatedRowTour(spins, shape, entry_global_mask, vectors)
+        time = tour.nanoseconds()
+        if time < pairs_time and (tour.beats_any_blocks(terms) or time < by_blocks()[0]):
+            rotated, missed = tour.fit(integrals)
+            if is_within_budget(cleanup := integrals.cleanup + missed, rounding_unit):
+                return MolecularPlan(tuple(rotated), integrals.rest, cleanup, tour.layouts[-1])
+    blocks_time, blocks, last_global_mask = by_blocks()
+    if pairs_time < blocks_time:
+        return by_pairs
+    return plan._replace(passes=tuple(blocks), last_global_mask=last_global_mask)
 
 
 def _mixing_spins(

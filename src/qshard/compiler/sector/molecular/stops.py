@@ -10,7 +10,7 @@ from qshard.arrays import Ints
 from qshard.compiler.operators.tours import find_tour
 from qshard.numerics.bit_tables import bit_counts
 from qshard.numerics.gf2 import union, units
-from qshard.state.layout import Shape, members_of
+from qshard.state.layout import Shape, mask_of, members_of
 
 _LOCAL_BITS_OF_A_TERM = 4
 _MISFIT_AXES = 2
@@ -33,6 +33,15 @@ class MolecularTour(NamedTuple):
             all((stop & side.axes).bit_count() > side.global_bits for stop in self.widened)
             for side in shape.sides
         )
+
+
+def home_of(shape: Shape, entry_global_mask: int) -> int:
+    """Return the entry's global axes, filled up with the highest ones if it leaves a choice."""
+    home = 0
+    for side in shape.sides:
+        axes = sorted(members_of(side.axes), key=lambda axis: (entry_global_mask >> axis) & 1)
+        home |= mask_of(axes[side.local_bits :])
+    return home
 
 
 def molecular_tours(

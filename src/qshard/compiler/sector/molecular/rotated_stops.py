@@ -1,0 +1,41 @@
+"""The stops of a sector's tour through rotated bases."""
+
+from collections.abc import Sequence
+from itertools import combinations
+
+import numpy as np
+
+from qshard.compiler.operators.tours import find_tour
+from qshard.numerics.gf2 import union, units
+from qshard.state.layout import Side
+
+
+def row_layouts(rows: Side, home: int, closed: bool) -> list[int]:
+    """Return the global axes of each layout. Every two row orbitals are local in one of them."""
+    layouts = find_tour(np.array(_pairs(rows)), [rows], home, closed=False)
+    return layouts[::-1] if closed else layouts
+
+
+def with_room(layouts: Sequence[int], rows: Side) -> list[int]:
+    """Return stops that each leave one more orbital unturned, for twice as many ranks.
+
+    A layout takes several stops if no single further orbital leaves a stop for every pair. Three
+    always do, since no pair contains all three.
+    """
+    stops: list[int] = []
+    for number, layout in enumerate(layouts):
+        others = [*stops, *layouts[number + 1 :]]
+        own_pairs = [pair for pair in _pairs(rows) if all(pair & stop for stop in others)]
+        spares = sorted(
+            units(rows.axes & ~layout), key=lambda unit: (unit & union(others) > 0, -unit)
+        )
+        choices = (choice for count in (1, 2, 3) for choice in combinations(spares, count))
+        chosen = next(
+            choice for choice in choices if all(sum(choice) & ~pair for pair in own_pairs)
+        )
+        stops += [layout | spare for spare in chosen]
+    return stops
+
+
+def _pairs(rows: Side) -> list[int]:
+    return [first | second for first, second in combinations(units(rows.axes), 2)]

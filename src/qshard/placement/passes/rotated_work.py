@@ -1,0 +1,55 @@
+"""Counts the work of terms in rotated bases, for each double. Planner and forecast both use it."""
+
+from collections.abc import Iterator, Sequence
+from math import comb
+from typing import NamedTuple, TypeAlias
+
+from qshard.arithmetic.rotated import RotatedPass, SpinBlock
+
+WorkOfADouble: TypeAlias = Iterator[tuple[str, float]]
+
+_MOST_HELD_MEMBERS = 11
+_SPILL_FACTOR = 2.5
+"""A core with more members overflows the registers, and takes up to so many times as long."""
+
+
+class SpinFilling(NamedTuple):
+    """One side of a sector's matrix."""
+
+    orbitals: int
+    electrons: int
+
+    def hop_work(self, kind: str, moved: int, hops: int) -> WorkOfADouble:
+        """Count so many hops among so many of the orbitals, for a mean string."""
+        n, k = self
+        members = hops * k * moved / n
+        yield "rotated members", members
+        core = 1 + (n - k) * (moved - 1) / (n - 1)
+        yield kind, members * core * min(max(1, 1 + (core - _MOST_HELD_MEMBERS) / 2), _SPILL_FACTOR)
+
+
+def stop_work(
+    stop: RotatedPass, rows: SpinFilling, columns: SpinFilling, vectors: int
+) -> WorkOfADouble:
+    """Count a stop's work. Vectors that hold data go to the last basis, and all come back."""
+    bases, journeys = stop.terms.row_bases, vectors + (1 if stop.overwrites else vectors)
+    steps = sum(bool(basis.layers) for basis in bases)
+    between = sum(basis.between is not None for basis in bases)
+    within = sum(basis.within is not None for basis in bases)
+    yield "rotated ends", journeys
+    yield "rotated trips", journeys + vectors * (steps - 1) if steps else 0
+    yield "rotated layers", journeys * sum(len(basis.layers) for basis in bases)
+    yield from columns.hop_work("rotated products", columns.orbitals, between)
+    lane_weights = rows.orbitals * comb(columns.orbitals + 1, 2)
+    yield "rotated members", between * lane_weights / max(1, comb(*columns))
+    yield from rows.hop_work("rotated own products", rows.orbitals, within)
+    yield from blocks_work(stop.terms.column_blocks, columns, vectors)
+
+
+def blocks_work(blocks: Sequence[SpinBlock], spin: SpinFilling, vectors: int) -> WorkOfADouble:
+    for block in blocks:
+        layers = sum(len(basis.layers) for basis in block.bases)
+        yield "rotated layers", (2 * vectors - 1) * (1 + layers)  # A copy takes as long as a layer.
+        yield from spin.hop_work(
+            "rotated own products", block.orbitals.bit_count(), len(block.bases)
+        )

@@ -1,0 +1,30 @@
+"""Makes the planner of a sector take rotated bases also where they do not pay."""
+
+import math
+
+import pytest
+
+from qshard.compiler.planner import Planner
+from qshard.compiler.recent import recent_results
+from qshard.compiler.sector.molecular import planner, rotated
+from qshard.placement.dealing import split
+
+
+def rotated_plan(problem, row_bits, gradient=True, in_pieces=False):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rotated, "_FEWEST_STATES", 0)
+        patch.setattr(rotated, "_FEWEST_LOCAL_ORBITALS", 4)
+        patch.setattr(rotated, "_MOST_UNCUT_STRINGS", 0 if in_pieces else math.inf)
+        patch.setattr(rotated.RotatedRowTour, "nanoseconds", lambda _: -math.inf)
+        patch.setattr(rotated.RotatedRowTour, "_saving", lambda *_: 1.0)
+        patch.setattr(planner, "_UNSEARCHED_NS", 0)
+        recent_results.cache_clear()
+        try:
+            own = Planner(problem, gradient=gradient, storage="sector")
+            return own._make_plan(split(own.shapes(1)[0], row_bits, 0))
+        finally:
+            recent_results.cache_clear()
+
+
+def is_rotated(plan, phase="hamiltonian"):
+    return any(stored.turns_psi for stored in plan.phases[phase].passes)
