@@ -1,15 +1,25 @@
 """A stop's terms on one matrix, against sparse matrices of single modes."""
 
+import ctypes
+import hashlib
+import platform
 from itertools import combinations
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from qshard.errors import CorruptionError
+from qshard.kernels.rotated import tables as at
 from qshard.kernels.team import Team, allocate
+from qshard.numerics import seals
 from qshard.numerics.exact import to_float, zero_sums
+from qshard.placement.rotated_scratch import stop_doubles
 from qshard.state.layout import mask_of
+from qshard.sweeps.rotated import program, stop
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix
 from qshard.sweeps.workspace import Workspace
+from tests.support.instruction_sets import output_with_avx2
 from tests.support.rotated import Modes, image_of, random_terms
 
 TEAMS = {threads: Team(threads) for threads in (1, 3)}
@@ -90,3 +100,107 @@ def test_image_energy_and_sums_match_single_modes(shape):
         assert work.psi.tobytes() == runs[0].psi.tobytes()
         assert work.copies[0] == 0
         assert work.checksum == checksum_of(work, work.psi) - checksum_of(work, psi)
+
+
+def bits_of(work):
+    return work.psi.tobytes() + work.lam.tobytes() + to_float(work.energy_sum).hex().encode()
+
+
+@pytest.mark.parametrize("offset", range(8))
+def test_bands_that_cover_their_neighbours_rows_may_go_in_any_order(offset, monkeypatch):
+    monkeypatch.setattr(program, "_DOUBLES_FOR_A_THREAD", 1)
+    case = Case(9, [4], 7, [3], offset)
+    alone = case.run(overwrites=True)
+    assert np.linalg.norm(alone.lam[case.inside] - case.image()) < 1e-13
+    assert bits_of(case.run(overwrites=True, threads=3)) == bits_of(alone)
+
+
+def scaled(terms, factor):
+    def scale(basis):
+        tables = {name: getattr(basis, name) for name in ("between", "within", "one_body")}
+        return replace(basis, **{k: factor * own for k, own in tables.items() if own is not None})
+
+    blocks = [replace(own, bases=tuple(map(scale, own.bases))) for own in terms.column_blocks]
+    bases, constant = tuple(map(scale, terms.row_bases)), factor * terms.constant
+    return replace(terms, constant=constant, row_bases=bases, column_blocks=tuple(blocks))
+
+
+@pytest.mark.parametrize("factor", [0.0, 1e-320, 1e-150, 1e15])
+def test_weights_of_any_size_keep_their_precision(factor):
+    case = Case(6, [3], 9, [4])
+    case.stop = RotatedStop(scaled(case.terms, factor), *case.orbitals, case.columns)
+    lam = case.run(overwrites=True).lam[case.inside]
+    assert abs(lam - factor * case.image()).max() <= max(1e-15 * factor, min(factor, 1e-321))
+
+
+def test_weights_gather_no_error_over_many_cores():
+    case = Case(1, [1], 15, [8])
+    image, lam = case.image(), case.run(overwrites=True).lam[case.inside]
+    assert np.linalg.norm(lam - image) < 2e-15 * np.linalg.norm(image)
+
+
+@pytest.mark.parametrize(("has_lam", "slot"), [(True, at.PSI), (True, at.LAM), (False, at.PSI)])
+def test_a_bit_that_flips_between_any_two_trips_is_found(has_lam, slot, monkeypatch):
+    class DamagingProgram:
+        """Runs each trip alone, and flips a random bit after one of them."""
+
+        def __init__(self, trips):
+            self.programs = [program.TripProgram([trip]) for trip in trips]
+            gaps.extend(range(len(trips) - 1))
+
+        def run(self, work, scratches, matrix, items, doubles):
+            for number, single in enumerate(self.programs):
+                single.run(work, scratches, matrix, items, doubles)
+                if number == gap:
+                    place = rng.choice(items[slot]) + rng.integers(64 * matrix[at.WIDTH])
+                    ctypes.c_uint8.from_address(int(place)).value ^= 1 << int(rng.integers(8))
+
+    monkeypatch.setattr(stop, "TripProgram", DamagingProgram)
+    case, rng, gaps = Case(6, [3], 7, [4]), np.random.default_rng(slot), [None]
+    for gap in gaps:
+        assert (case.run(has_lam).copies[0] == 0) == (gap is None)
+    assert len(gaps) > 5
+
+
+def test_every_table_that_the_kernel_reads_is_sealed():
+    case = Case(5, [2], 6, [3])
+    case.run()
+    packed = case.stop._program(case.rows.tobytes(), True, False)
+    tables = [table for table in (packed._steps, *packed._tables.values()) if table.size]
+    assert len(tables) > 30
+    for table in tables:
+        byte = ctypes.c_uint8.from_address(table.ctypes.data)
+        byte.value ^= 1
+        try:
+            with pytest.raises(CorruptionError):
+                seals.check_used_tables()
+        finally:
+            byte.value ^= 1
+    seals.check_used_tables()
+
+
+@pytest.mark.parametrize("shape", [(12, [6], 5, [2]), (5, [2], 12, [6])], ids=str)
+def test_scratch_memory_is_as_counted_and_progress_shows_within_the_pass(shape, monkeypatch):
+    monkeypatch.setitem(TEAMS, 2, team := Team(2))
+    case = Case(*shape)
+    case.run(threads=2)
+    counted = stop_doubles(2, len(case.rows), len(case.columns))
+    assert counted <= team.scratch(0).size < counted + 2 * 512
+    assert team.progress > 30
+
+
+def fingerprint():
+    """The columns have cores of every size that is unrolled, and of one that is not."""
+    cases = Case(3, [1], 16, range(17)), Case(12, [6], 5, [2])
+    bits = b"".join(bits_of(case.run()) for case in cases)
+    energies = [to_float(case.run(has_lam=False).energy_sum).hex() for case in cases]
+    return [hashlib.sha256(bits).hexdigest(), *energies]
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is an x86 instruction set")
+def test_avx2_gives_the_same_bits():
+    assert output_with_avx2("tests.sweeps.rotated.test_stop") == fingerprint()
+
+
+if __name__ == "__main__":
+    print(*fingerprint())

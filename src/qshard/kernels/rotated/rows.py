@@ -66,25 +66,33 @@ def _store_lanes(builder: Any, address: Any, values: Any, lanes: Any) -> None:
 
 
 @inlined
+def _add_compensated(total: Vector, lost: Vector, part: Vector) -> tuple[Vector, Vector]:
+    """Take a step of Kahan's sum. Nearly equal amplitudes would all round the same way."""
+    addend = part + lost
+    return total + addend, addend - (total + addend - total)
+
+
+@inlined
 def load_rows(
     matrix: Ints, slot: int, band: int, panel: int, entries: int, spare: int
 ) -> tuple[int, int, Vector]:
     width, top, strings = matrix[at.WIDTH], LANES * band, matrix[at.COLUMN_STRINGS]
     start, masks = matrix[slot] + 8 * width * top, matrix[at.SIGN_MASKS] + 8 * top
     rows, head = min(LANES, matrix[at.HEIGHT] - top), matrix[at.HEADS] + LINE * (2 * band + slot)
-    written, words, total = splat(0.0), splat(0.0), splat(0.0)
+    written = words = total = lost = splat(0.0)
     clear(spare, LANES)
     for first in range(0, width, LANES):
-        left = width - first
+        left, part = width - first, splat(0.0)
         for row in range(rows):
             place = start + 8 * (width * row + first) if row or first else head
             prefetch_at(place + _BYTES_AHEAD)
             value = load_at(place) if left >= LANES else _load_lanes(place, (1 << left) - 1)
-            words, total = add_words(words, value), total + value
+            words, part = add_words(words, value), part + value
             value = with_signs(value, word_at(masks, row), strings + 8 * first)
             written = add_bits(written, value)
             store_at(spare + LINE * row, value)
         square_to_panel(spare, panel, entries + 4 * first)
+        total, lost = _add_compensated(total, lost, part)
     return sum_of_words(written), sum_of_words(words), total
 
 
@@ -95,10 +103,10 @@ def store_rows(
     width, top, strings = matrix[at.WIDTH], LANES * band, matrix[at.COLUMN_STRINGS]
     start, masks = matrix[slot] + 8 * width * top, matrix[at.SIGN_MASKS] + 8 * top
     rows, head = min(LANES, matrix[at.HEIGHT] - top), matrix[at.HEADS] + LINE * (2 * band + slot)
-    read, words, total = splat(0.0), splat(0.0), splat(0.0)
+    read = words = total = lost = splat(0.0)
     clear(panel + LINE * width, -width % LANES)
     for first in range(0, width, LANES):
-        left = width - first
+        left, part = width - first, splat(0.0)
         square_from_panel(spare, panel, entries + 4 * first)
         for row in range(LANES):
             read = add_bits(read, load_at(spare + LINE * row))
@@ -108,9 +116,10 @@ def store_rows(
             value = with_signs(
                 load_at(spare + LINE * row), word_at(masks, row), strings + 8 * first
             )
-            words, total = add_words(words, value), total + value
+            words, part = add_words(words, value), part + value
             if left >= LANES:
                 store_at(place, value)
             else:
                 _store_lanes(place, value, (1 << left) - 1)
+        total, lost = _add_compensated(total, lost, part)
     return -sum_of_words(read), sum_of_words(words), total
