@@ -42,8 +42,11 @@ stands in for the start of its first row, which the band before it may cover."""
 PIECE_STARTS, LIVE_LANES = 2, 3
 """The table of items has the rows `PSI` and `LAM` of addresses. Borrowed panels also need these."""
 
-RUN_BITS, RUN_ORBITS, RUN_ENTRIES, RUN_HALVINGS, RUN_WORDS = range(5)
-"""A turn is a list of runs of equal butterflies. A run scales by sqrt(1/2) for each halving."""
+RUN_BITS, RUN_ORBITS, RUN_ENTRIES, RUN_HALVINGS, RUN_SETTLES, RUN_FETCHES, RUN_WORDS = range(7)
+"""A turn is a list of runs of equal butterflies. A run scales by sqrt(1/2) for each halving.
+Only one that *settles* applies the signs after its butterflies."""
+TURN_AHEAD = 32
+"""A run that *fetches* asks for the string so many entries on. The table has that many to spare."""
 MOST_BUTTERFLY_BITS = 4
 SIGN_BEFORE, SIGN_AFTER = 8, 16
 """An entry is a vector's offset in a panel plus these flags. A gather has only the first."""

@@ -66,12 +66,15 @@ def _run_step(step: Ints, item: int, own: Ints, matrix: Ints, items: Ints) -> in
     kind, table, detail = step[at.KIND], step[at.TABLE], step[at.DETAIL]
     source, target = own[SLOTS_AT + step[at.SOURCE]], own[SLOTS_AT + step[at.TARGET]]
     spare, first, balance = spare_of(own), LANES * item, 0
-    if kind == at.LOAD_COLUMNS:
-        bands = address_of(items[step[at.SOURCE]])
-        load_columns(bands, items.shape[1], first, matrix[at.WIDTH], target, table, spare)
-    elif kind == at.STORE_COLUMNS:
-        bands, width = address_of(items[step[at.TARGET]]), matrix[at.WIDTH]
-        balance = store_columns(bands, items.shape[1], first, width, source, table, spare)
+    if kind in (at.LOAD_COLUMNS, at.STORE_COLUMNS):
+        first = word_at(detail, item) if detail else first  # A full vector lists its columns.
+        count, width = items.shape[1], first + LANES if detail else matrix[at.WIDTH]
+        if kind == at.LOAD_COLUMNS:
+            bands = address_of(items[step[at.SOURCE]])
+            load_columns(bands, count, first, width, target, table, spare)
+        else:
+            bands = address_of(items[step[at.TARGET]])
+            balance = store_columns(bands, count, first, width, source, table, spare)
     elif kind in (at.LOAD_ROWS, at.STORE_ROWS, at.SORT_BAND):
         if kind == at.SORT_BAND:
             slot, sign, masks = step[at.SOURCE], 2 * detail - 1, step[at.WEIGHTS] + 8 * first

@@ -7,7 +7,7 @@ import numpy as np
 from qshard.arithmetic.rotated_full import SpinMatrix
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import extract_bits, parities, subset_table
-from qshard.numerics.gf2 import units
+from qshard.numerics.gf2 import combine, units
 from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import Layout, mask_of, members_of
 from qshard.state.slices import Slice
@@ -68,9 +68,9 @@ class MatrixBits:
 
     def by_order(self, indices: Ints, side: int) -> dict[SideOrder, Ints]:
         """Split indices by the order of the side's strings there. It follows from a parity."""
-        pivots = self._occupied(indices & ~mask_of(self._bits[side])) & side
-        alike = [indices[pivots == pivot] for pivot in np.unique(pivots)]
-        return {self.order_at(int(own[0]), side): own for own in alike}
+        is_odd = parities(indices & combine(self._masks, side))
+        alike = indices[is_odd == 0], indices[is_odd == 1]
+        return {self.order_at(int(own[0]), side): own for own in alike if len(own)}
 
     def row_strings(self, indices: Ints, are_sorted: bool) -> Ints:
         """Return the occupations of all orbitals of the rows' spin, the global ones included."""

@@ -16,7 +16,7 @@ from qshard.sweeps.workspace import Workspace
 
 _DOUBLES_FOR_A_THREAD = 1 << 13
 _TICKETS_A_THREAD = 16
-_MOST_ITEMS_A_TICKET = 8
+_MOST_ITEMS_A_TICKET = 32
 """Neighbouring items go to one thread, since each prefetches for the next."""
 
 

@@ -38,7 +38,7 @@ def turn_steps(
 ) -> list[PanelStep]:
     if not layers:
         return []
-    runs, entries = turn_of(strings, layers)
+    runs, entries = turn_of(strings, layers, goes_back)
     return [PanelStep(at.TURN, slot, slot, len(runs), entries, runs, goes_back)]
 
 

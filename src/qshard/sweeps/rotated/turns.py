@@ -1,6 +1,7 @@
 """The tables by which layers turn a panel."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,10 @@ from qshard.numerics.seals import sealed_cache
 from qshard.sweeps.rotated.orders import Entries, reordering_signs
 from qshard.sweeps.tables import GrowingTable
 
+_SEGMENT_STRINGS = 1024
+"""A panel of several electron counts goes through all layers one segment at a time."""
+_MOST_CACHED_STRINGS = 6000
+"""Longer segments are prefetched, since two of them overflow L2."""
 _BATCH_STRINGS = 256
 """Orbits that take several rounds of butterflies go through them in batches that fit L1."""
 
@@ -22,27 +27,65 @@ class Turn(NamedTuple):
     entries: Entries
 
 
-def turn_of(strings: Ints, layers: Sequence[Ints]) -> Turn:
+def turn_of(strings: Ints, layers: Sequence[Ints], goes_back: bool) -> Turn:
     """Return the tables for a panel of these strings, which the layers must keep among them."""
-    return _turn_of(strings.tobytes(), tuple(tuple(layer.ravel().tolist()) for layer in layers))
+    paired = tuple(tuple(layer.ravel().tolist()) for layer in layers)
+    return _turn_of(strings.tobytes(), paired[::-1] if goes_back else paired, goes_back)
+
+
+def segment_bounds(strings: Ints, most_strings: int) -> list[int]:
+    """Cut a panel between electron counts, into segments that are short if the counts allow."""
+    starts, bounds = np.unique(bit_counts(strings), return_index=True)[1].tolist(), [0]
+    for start, end in pairwise([*starts, len(strings)]):
+        if end - bounds[-1] > most_strings and start > bounds[-1]:
+            bounds.append(start)
+    return [*bounds, len(strings)]
 
 
 @sealed_cache(1024)
-def _turn_of(panel: bytes, layers: tuple[tuple[int, ...], ...]) -> Turn:
+def _turn_of(panel: bytes, layers: tuple[tuple[int, ...], ...], goes_back: bool) -> Turn:
     strings = np.frombuffer(panel, np.int64)
     runs, entries = GrowingTable(np.int64, at.RUN_WORDS), GrowingTable(np.uint32)
-    for paired in layers:
-        order, sizes = _sort_into_orbits(strings, paired)
-        signs = reordering_signs(strings, paired)
-        for bits in range(1, len(paired) // 2 + 1):
-            orbits = order[sizes == bits].reshape(-1, 1 << bits)
-            if len(orbits):
-                runs.add(_runs_of(orbits, signs[orbits], bits, entries))
+    for start, end in pairwise(segment_bounds(strings, _SEGMENT_STRINGS)):
+        for orbits, settles in _signed_orbits(strings[start:end], layers, goes_back):
+            own = _runs_of(orbits + LINE * start, settles, entries)
+            own[..., at.RUN_FETCHES] = end - start > _MOST_CACHED_STRINGS
+            runs.add(own)
+    entries.add(np.zeros(at.TURN_AHEAD))
     return Turn(runs.whole(), entries.whole())
 
 
-def _sort_into_orbits(strings: Ints, paired: Sequence[int]) -> tuple[Ints, Ints]:
-    """Return the strings' numbers orbit by orbit, and how many pairs hold one electron in each."""
+def _signed_orbits(
+    strings: Ints, layers: Sequence[Sequence[int]], goes_back: bool
+) -> Iterator[tuple[Ints, bool]]:
+    """Yield the entries of equal orbits, a row for each, and whether they need the signs after.
+
+    The signs make each pair's modes neighbours, and turn the transform's p - q into q - p. A sign
+    after a layer is owed until the next layer that reads the string, if there is one.
+    """
+    sorted_layers = [_sort_into_orbits(strings, paired) for paired in layers]
+    visits_left = np.count_nonzero([bits for _, bits, _ in sorted_layers], axis=0)
+    owed = np.zeros_like(strings)
+    for paired, (order, bits, places) in zip(layers, sorted_layers, strict=True):
+        signs, odd = reordering_signs(strings, paired), bit_counts(places) & 1
+        before, after = (signs ^ odd, signs) if goes_back else (signs, signs ^ odd)
+        flags = at.SIGN_BEFORE * (before ^ owed) + at.SIGN_AFTER * after
+        owed, visits_left = np.where(bits, after, owed), visits_left - (bits > 0)
+        ends = np.bincount(bits).cumsum().tolist()
+        for size, (start, end) in enumerate(pairwise(ends), 1):
+            orbits = order[start:end].reshape(-1, 1 << size)
+            is_last = ~visits_left[orbits].all(axis=1)
+            owed[orbits[is_last]] = 0
+            for settles in False, True:
+                if len(own := orbits[is_last == settles]):
+                    yield LINE * own + flags[own], settles
+
+
+def _sort_into_orbits(strings: Ints, paired: Sequence[int]) -> tuple[Ints, Ints, Ints]:
+    """Return the strings' numbers, orbit by orbit and the smallest orbits first.
+
+    With them come, for each string, how many pairs hold one electron and its place in its orbit.
+    """
     lowest, place, bits = strings.copy(), np.zeros_like(strings), np.zeros_like(strings)
     for p, q in sorted(zip(paired[::2], paired[1::2], strict=True), key=max):
         is_single = (strings >> p ^ strings >> q) & 1
@@ -50,28 +93,23 @@ def _sort_into_orbits(strings: Ints, paired: Sequence[int]) -> tuple[Ints, Ints]
         lowest ^= is_upper * (1 << p | 1 << q)
         place |= is_upper << bits
         bits += is_single
-    order = np.argsort(lowest << len(paired) // 2 | place)
-    return order, bits[order]
+    return np.argsort((bits << at.MOST_ORBITALS | lowest) << len(paired) // 2 | place), bits, place
 
 
-def _runs_of(orbits: Ints, signs: Ints, bits: int, entries: GrowingTable) -> Ints:
+def _runs_of(orbits: Ints, settles: bool, entries: GrowingTable) -> Ints:
     """Add the entries of equal orbits, and return their runs, by batch and round.
 
-    The signs make each pair's modes neighbours. The first round applies them and scales, and the
-    last takes them off again. It also turns the transform's p - q into q - p.
+    The first round applies the signs before and scales, and the last applies those after.
     """
+    bits = orbits.shape[1].bit_length() - 1
     rounds = -(-bits // at.MOST_BUTTERFLY_BITS)
     batch = len(orbits) if rounds == 1 else max(1, _BATCH_STRINGS >> bits)
     firsts = np.arange(0, len(orbits), batch)
     runs = np.zeros((len(firsts), rounds, at.RUN_WORDS), np.int64)
-    runs[:, 0, at.RUN_HALVINGS] = bits
+    runs[:, 0, at.RUN_HALVINGS], runs[:, -1, at.RUN_SETTLES] = bits, settles
     for number in range(rounds):
         low, high = number * bits // rounds, (number + 1) * bits // rounds
-        own = LINE * orbits
-        if low == 0:
-            own += at.SIGN_BEFORE * signs
-        if high == bits:
-            own += at.SIGN_AFTER * (signs ^ bit_counts(np.arange(1 << bits)) & 1)
+        own = orbits & ~(at.SIGN_BEFORE * (low > 0) | at.SIGN_AFTER * (high < bits))
         start = entries.add(own.reshape(-1, 1 << high - low, 1 << low).swapaxes(1, 2))
         runs[:, number, at.RUN_BITS] = high - low
         runs[:, number, at.RUN_ORBITS] = (
