@@ -5,7 +5,7 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.totals import close_totals
 from qshard.kernels.rotated import tables as at
-from qshard.kernels.rotated.addresses import address_of
+from qshard.kernels.rotated.addresses import address_of, word_at
 from qshard.kernels.rotated.columns import load_columns, store_columns
 from qshard.kernels.rotated.panels import add_each_lane
 from qshard.kernels.rotated.rows import load_rows, store_rows
