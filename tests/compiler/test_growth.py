@@ -99,7 +99,7 @@ def test_a_queue_lists_only_the_rows_that_were_overtaken():
     rng, pending, expected = np.random.default_rng(0), Pending.all_of(3000), list(range(3000))
     while expected:
         assert pending.first(40).tolist() == expected[:40]
-        assert (len(pending), pending.row_sum()) == (len(expected), sum(expected))
+        assert pending.work_left() == (len(expected), -sum(expected))
         assert len(pending.front) <= 41
         taken = [row for row in expected[:40] if rng.random() < 0.2]
         pending = pending.without(np.array(taken, np.int64))

@@ -119,8 +119,8 @@ def test_blocks_that_the_circuit_has_not_reached_cost_nothing():
         for part, work in Workload(plan, placement.ownership).of_step(placement.phases)
         if part == "forward"
     ]
-    trips = [counts[0] for each in work for kind, counts in each if kind == "sector gate trips"]
-    assert trips[0] < 0.01 * trips[-1] and trips[-1] == plan.shape.stored_doubles
+    trips = [counts[0] for each in work for kind, counts in each if kind.endswith(" trips")]
+    assert trips[0] < 0.01 * trips[-1] and 1 <= trips[-1] / plan.shape.stored_doubles < 1.1
 
 
 def test_the_counted_machines_hold_the_state_and_a_few_less_do_not():

@@ -7,13 +7,14 @@ import numpy as np
 
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.operations import LoweredCircuit
-from qshard.arithmetic.sector_gates import SectorDirectPass
+from qshard.arithmetic.sector_gates import SectorDirectPass, SectorStripPass
 from qshard.compiler.sector.detection import find_sector
 from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import zero_sums
 from qshard.numerics.gf2 import combine, union, units
 from qshard.placement.dealing import deal, most_shards, split
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.placement.sector_walk import sector_layout
 from qshard.state.layout import Shape, bits_of, members_of
 from qshard.state.slices import Slice
@@ -46,14 +47,11 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
     vectors, sums = [each.copy() for each in vectors], zero_sums(len(angles))
     passes = [each for each in passes if not isinstance(each, DropPass)]
     while passes:
-        count, transposed = int(rng.integers(1, 4)), passes[0].transposed
-        if shape.sector.labels and any(each.lowest for each in passes[:count]):
-            count = 1  # The next may need a shuffle.
-        run = list(takewhile(lambda each, now=transposed: each.transposed == now, passes[:count]))
-        passes, oriented = passes[len(run) :], shape.oriented(transposed)
+        run = _run_from(passes[: rng.integers(1, 4)], shape)
+        passes, oriented = passes[len(run) :], shape.oriented(run[0].transposed)
         tile = union(each.tile for each in run)
         is_direct = any(isinstance(each, SectorDirectPass) for each in run)
-        lowest = run[0].lowest if shape.sector.labels else ()
+        lowest = run[0].lowest if _needs_its_lowest(run[0], shape) else ()
         binding = _random_binding(
             rng, oriented, tile, lowest, len(vectors) == 2, 1 if is_direct else 3
         )
@@ -76,6 +74,40 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
                 take(vector, stored, binding.ownership, rank, after)
                 assert not stored[len(logical_indices(binding.ownership, rank, after)) :].any()
     return vectors, sums
+
+
+def _needs_its_lowest(one, shape):
+    return isinstance(one, SectorStripPass) or bool(shape.sector.labels and one.lowest)
+
+
+def _run_from(passes, shape):
+    """Those at the front between which nothing must be moved."""
+    first = passes[0]
+
+    def follows(one):
+        if isinstance(first, SectorStripPass):
+            return type(one) is SectorStripPass and set(one.lowest) == set(first.lowest)
+        needs_shuffle = _needs_its_lowest(first, shape) or _needs_its_lowest(one, shape)
+        return one.transposed == first.transposed and not needs_shuffle
+
+    return [first, *takewhile(follows, passes[1:])]
+
+
+def use_strips(monkeypatch, longest=40):
+    """Let small sectors take strips of about this length, for all gates that can."""
+    for name, value in {
+        "sizes._FEWEST_DOUBLES": 0,
+        "sizes._FEWEST_DOUBLES_A_KEY": 0,
+        "sizes._FEWEST_TILES": 2,
+        "sizes._FEWEST_STRIPS": 1,
+        "sizes._LONGEST_STRIP": longest,
+        "sizes._SHORTEST_LIVE_PART": 1,
+        "sizes._TILE_DOUBLES": 24 * longest,
+        "choice._FEWEST_ROTATIONS": 8,
+        "choice._LEAST_GAIN": 1e9,
+    }.items():
+        monkeypatch.setattr(f"qshard.compiler.sector.strips.{name}", value)
+    monkeypatch.setitem(PLANNED_RATES, "sector strip permutations", 0.0)
 
 
 def _random_binding(rng, shape, tile, lowest, is_adjoint, most_ranks):

@@ -1,5 +1,7 @@
 """The stored passes of a forward or adjoint sweep on a sector."""
 
+from collections.abc import Iterator
+from functools import lru_cache
 from typing import ClassVar, Self, TypeAlias
 
 from msgspec import field
@@ -39,6 +41,11 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
     order_after: tuple[int, ...] = field(name="order_after", default=())
     """Column axes of the tile, which are written back to their bits in this order."""
 
+    @property
+    def idle(self) -> int:
+        """The qubits outside the tile that are still unflipped."""
+        return self.unflipped & ~self.tile
+
     def runs_in_place(self, column_axes: int) -> bool:
         """Whether its blocks are whole rows, which are not copied. That changes no bit."""
         return bool(column_axes) and not column_axes & ~self.tile and not self.order_after
@@ -54,6 +61,27 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
     def confined(self, unflipped: int, initial: int) -> Self:
         """Return the pass that acts only where the `unflipped` qubits are as in `initial`."""
         return replace(self, unflipped=unflipped, initial=initial & unflipped)
+
+
+class SectorStripPass(SectorGatePass, frozen=True, kw_only=True, tag="SectorStripPass"):
+    """Rotations that run where the amplitudes are stored. `fits_strips` holds for each.
+
+    `lowest` has the inner axes of a strip, and `order_after`, if it is given, has them all too.
+    They take that order before the first rotation runs.
+    """
+
+    parities: Parities = field(name="parities", default=())
+    """The circuit has kept these so far. Amplitudes that fail one are left alone."""
+
+    def patterns(self) -> Iterator[tuple[int, int]]:
+        """Yield each rotation's `tied_pattern`, with the tile's unflipped qubits added."""
+        unflipped = self.unflipped & self.tile
+        for rotation in self.rotations:
+            pattern = tied_pattern(rotation.x, rotation.conditions)
+            assert pattern
+            unflipped &= ~rotation.x
+            more = unflipped & ~pattern[0]
+            yield pattern[0] | more, pattern[1] | (self.initial & more)
 
 
 class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
@@ -95,7 +123,27 @@ class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
         return replace(self, fixed=self.fixed | more, ones=self.ones | (initial & more))
 
 
-SectorSweepPass: TypeAlias = SectorGatePass | SectorDirectPass
+SectorSweepPass: TypeAlias = SectorGatePass | SectorStripPass | SectorDirectPass
+
+
+@lru_cache(1 << 15)
+def tied_pattern(flip: int, conditions: Parities) -> tuple[int, int] | None:
+    """Return the axes that have one value in the first member of every pair, and the ones in them.
+
+    None unless that says all that the conditions do.
+    """
+    lowest = [(flip & -flip, 0)] if flip else []
+    solved, redundant = eliminate([*lowest, *conditions], -1)
+    fixed, ones, others = fixed_by((mask, value) for mask, value, _ in solved)
+    return None if others or any(value for _, value in redundant) else (fixed, ones)
+
+
+def fits_strips(rotation: RealRotation, imaginary_mask: int) -> bool:
+    """Say whether it is an excitation, a phase or a sign, controlled by single qubits at most."""
+    pattern, flipped = tied_pattern(rotation.x, rotation.conditions), rotation.x & ~imaginary_mask
+    if not pattern or flipped & ~pattern[0] or isinstance(rotation, PhasedRotation):
+        return False
+    return 2 * (flipped & pattern[1]).bit_count() == flipped.bit_count()
 
 
 def as_direct_pass(rotation: RealRotation, imaginary_mask: int) -> SectorDirectPass | None:
@@ -103,10 +151,9 @@ def as_direct_pass(rotation: RealRotation, imaginary_mask: int) -> SectorDirectP
     flipped = rotation.x & ~imaginary_mask
     if not flipped or isinstance(rotation, PhasedRotation):
         return None
-    solved, redundant = eliminate([(flipped & -flipped, 0), *rotation.conditions], -1)
-    fixed, ones, others = fixed_by((mask, value) for mask, value, _ in solved)
-    if others or flipped & ~fixed or any(value for _, value in redundant):
+    pattern = tied_pattern(rotation.x, rotation.conditions)
+    if not pattern or flipped & ~pattern[0]:
         return None
     return SectorDirectPass(
-        tile=0, rotation=replace(rotation, conditions=()), fixed=fixed, ones=ones
+        tile=0, rotation=replace(rotation, conditions=()), fixed=pattern[0], ones=pattern[1]
     )

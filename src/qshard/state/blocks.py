@@ -1,7 +1,9 @@
 """Blocks: the amplitudes of a sector that differ only in the qubits of a tile."""
 
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from math import comb
+from operator import mul
 from typing import NamedTuple
 
 import numpy as np
@@ -52,6 +54,18 @@ def block_classes(sector: Sector, tile_rows: int, tile_columns: int) -> tuple[Bl
         for submatrices, spectators in outside.items()
     ]
     return tuple(sorted(classes, key=lambda each: -each.size))
+
+
+def typical(classes: Sequence[BlockClass], measure: Callable[[BlockClass], int]) -> int:
+    """Return the mean measure of the block of an amplitude that is drawn at random."""
+    weights = [member.blocks * member.size for member in classes]
+    return sum(map(mul, weights, map(measure, classes))) // sum(weights)
+
+
+@lru_cache(512)
+def typical_block(sector: Sector, tile_rows: int, tile_columns: int) -> int:
+    """Return the `typical` size of a block. With labels, that of one block of each together."""
+    return typical(block_classes(sector, tile_rows, tile_columns), lambda member: member.size)
 
 
 @lru_cache(4096)

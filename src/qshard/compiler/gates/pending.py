@@ -33,6 +33,8 @@ class Pending(Struct, frozen=True):
         front = np.append(self.front[:-1], np.arange(start, rows.max(initial=start - 1) + 2))
         return Pending(np.delete(front, np.searchsorted(front, rows)), self.end)
 
-    def row_sum(self) -> int:
+    def work_left(self) -> tuple[int, int]:
+        """Return the order of a beam: the fewest rows left, and then those latest in the table."""
         start = int(self.front[-1])
-        return int(self.front[:-1].sum()) + (start + self.end - 1) * (self.end - start) // 2
+        row_sum = int(self.front[:-1].sum()) + (start + self.end - 1) * (self.end - start) // 2
+        return len(self), -row_sum

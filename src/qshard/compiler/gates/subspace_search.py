@@ -45,6 +45,12 @@ class SubspaceLimits(NamedTuple):
     seen_support: int = 0
     excess: int = 64
     """Together with `seen`, the span may touch this many more axes than it has dimensions."""
+    inside: int = 0
+    """Axes that every tile holds anyway. They count towards no limit."""
+    rows: int = 0
+    most_rows: int = 64
+    most_others: int = 64
+    """The span may touch so many of the axes in `rows`, and so many others."""
 
 
 def string_table(gates: Sequence[RealGate]) -> Ints:
@@ -74,7 +80,8 @@ def best_batches(
     for row, vectors in (1, limits.carried), (2, limits.seen):
         quotients[row, : len(vectors)] = Basis(vectors).rows
     excess = limits.excess + len(limits.seen)
-    bounds = np.array([limits.rank, limits.new_rank, excess, limits.seen_support], np.int64)
+    sides = limits.inside, limits.rows, limits.most_rows, limits.most_others
+    bounds = np.array([limits.rank, limits.new_rank, excess, limits.seen_support, *sides], np.int64)
     window = pending[:WINDOW]
     runs = np.zeros((count, len(window)), np.int64)
     found = _search(table[window], allowed[window], quotients, bounds, width, runs)
@@ -177,7 +184,9 @@ def _widen(state: Ints, flips: Ints, bounds: Ints) -> bool:
                 state[_RANKS + quotient] += 1
     excess = bit_count(state[_SUPPORT]) - state[_RANKS + 2]
     small = state[_RANKS] <= bounds[0] and state[_RANKS + 1] <= bounds[1]
-    return bool(small and excess <= bounds[2])
+    rows, others = state[_SUPPORT] & bounds[5], state[_SUPPORT] & ~bounds[5]
+    narrow = bit_count(rows) <= bounds[6] and bit_count(others) <= bounds[7]
+    return bool(small and narrow and excess <= bounds[2])
 
 
 @inlined
@@ -208,6 +217,7 @@ def _search(
     flips = np.zeros((len(table), MOST_BLOCK_BITS, 3), np.int64)
     for gate in range(len(table)):
         for flip in range(table[gate, _FLIPS]):
+            table[gate, FIRST_STRING + 2 * flip] &= ~bounds[4]
             for quotient in range(3):
                 vector = table[gate, FIRST_STRING + 2 * flip]
                 flips[gate, flip, quotient] = _reduce(vector, quotients[quotient], 0, 64)

@@ -211,8 +211,7 @@ class TileSearch:
 
 
 def _work_left(option: tuple[_TilePath, Ints, Pending]) -> tuple[int, int]:
-    """The order of the beam: the fewest gates left, and then those latest in the table."""
-    return len(option[2]), -option[2].row_sum()
+    return option[2].work_left()
 
 
 def _separated(path: _TilePath, parities: Sequence[int]) -> Basis:

@@ -1,16 +1,15 @@
 """How large the tiles of a sector's gate passes may be."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection
 from functools import partial
 from math import comb
-from operator import mul
 from statistics import fmean
 from typing import NamedTuple
 
 from qshard.compiler.gates.subset_search import SubsetRules
 from qshard.kernels.vector import LANES
 from qshard.numerics.gf2 import dot, union, units
-from qshard.state.blocks import BlockClass, block_classes
+from qshard.state.blocks import block_classes, typical, typical_block
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
 
@@ -173,17 +172,11 @@ def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: in
     )
 
 
-def _typical(classes: Sequence[BlockClass], measure: Callable[[BlockClass], int]) -> int:
-    """Of the block of an amplitude that is drawn at random."""
-    weights = [each.blocks * each.size for each in classes]
-    return sum(map(mul, weights, map(measure, classes))) // sum(weights)
-
-
 def _height(shape: Shape, rows: int, columns: int) -> int:
     """The rows that a typical block has in all its submatrices and planes."""
     assert shape.sector
     classes = block_classes(shape.sector, rows, columns)
-    height = _typical(classes, lambda each: sum(comb(rows, i) for i, _ in each.submatrices))
+    height = typical(classes, lambda each: sum(comb(rows, i) for i, _ in each.submatrices))
     return height << (not shape.real)
 
 
@@ -192,10 +185,10 @@ def _fits(
 ) -> bool:
     assert shape.sector
     largest = block_classes(shape.sector, rows, columns)[0].size
-    typical = _typical(block_classes(usual, rows, columns), lambda each: each.size)
+    common = typical_block(usual, rows, columns)
     element_bytes = 8 * LANES * (1 if shape.real else 2)
     share = element_bytes * _label_share(shape.sector, flipped, rows, columns)
-    return share * typical <= block_bytes and share * largest <= _LARGEST_BLOCK_BYTES
+    return share * common <= block_bytes and share * largest <= _LARGEST_BLOCK_BYTES
 
 
 def _label_share(sector: Sector, flipped: int, rows: int, columns: int) -> float:

@@ -1,8 +1,8 @@
 """The passes that apply a circuit to a sector."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cache
-from itertools import groupby, takewhile
+from functools import cache, partial
+from itertools import chain, groupby, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -26,8 +26,11 @@ from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotati
 from qshard.compiler.sector.skipping import with_drops, with_reach
 from qshard.compiler.sector.stages.segments import Segment, plan_segments
 from qshard.compiler.sector.stages.spin_swaps import is_transposed
+from qshard.compiler.sector.strips.choice import StripPlanner
+from qshard.compiler.sector.strips.orders import with_orders
+from qshard.compiler.sector.strips.sizes import strip_sizes
 from qshard.numerics.gf2 import union, units
-from qshard.state.layout import Shape, members_of
+from qshard.state.layout import Shape, mask_of, members_of
 
 _BLOCK_BYTES = 1600 << 10, 300 << 10
 """Large blocks need fewer passes, and small ones stay in a core's cache."""
@@ -84,28 +87,44 @@ def plan_gates(
     )
     flips = {each.x for each in rotations}
     free = ((1 << circuit.qubits) - 1) & ~sum(circuit.conserved) if circuit.conserved else 0
-    turns = sum(1 / (1 << len(each.conditions)) for each in rotations)
-    saving, in_place = _SMALL_BLOCK_SAVING * turns, in_place_limits(shape, free)
     block_bytes = _LABELLED_BLOCK_BYTES if shape.sector and shape.sector.labels else _BLOCK_BYTES
 
+    strips, sizes = None, strip_sizes(shape)
+    if sizes and rotations:
+        strips = StripPlanner(sizes, rotations, initial, spread)
+        usual = tile_limits(shape, block_bytes[0] // 2, flips, free)
+        segments = list(strips.divided(segments, partial(_greedy_batches, table, shape, usual)))
+
     @cache
-    def passes_within(limits: TileLimits) -> list[SectorSweepPass]:
-        passes = _passes(segments, rotations, table, shape, limits, free, union(spread), is_trained)
-        return list(passes if initial is None else _from_start(passes, initial, spread, shape))
+    def in_blocks(limits: TileLimits) -> list[list[SectorSweepPass]]:
+        flipped = union(spread)
+        return list(_passes(segments, rotations, table, shape, limits, free, flipped, is_trained))
+
+    def count(limits: TileLimits) -> int:
+        return sum(not each.exchanged_axes for own in in_blocks(limits) for each in own)
 
     def best_limits(vectors: int) -> TileLimits:
         large, small = (tile_limits(shape, each // vectors, flips, free) for each in block_bytes)
-        count = sum(not each.exchanged_axes for each in passes_within(large))
-        if in_place and count > _IN_PLACE_COST * turns / (1 + bool(free)):
+        numbers = (k for segment in segments if not segment.inner for k in segment.rotations)
+        turns = sum(1 / (1 << len(rotations[number].conditions)) for number in numbers)
+        saving, in_place = _SMALL_BLOCK_SAVING * turns, in_place_limits(shape, free)
+        if in_place and count(large) > _IN_PLACE_COST * turns / (1 + bool(free)):
             return in_place
         # Small blocks seldom take fewer than a third more passes.
-        pays = 3 * saving > count and len(passes_within(small)) - len(passes_within(large)) < saving
+        pays = 3 * saving > count(large) and count(small) - count(large) < saving
         return small if pays else large
 
-    one, two = best_limits(1), best_limits(2)
-    forward = list(_ordered(passes_within(one), one))
-    adjoint: Sequence[SectorSweepPass | DropPass]
-    adjoint = undone = list(_ordered(passes_within(two)[::-1], two))
+    def sweep(vectors: int) -> list[SectorSweepPass]:
+        limits, passes = best_limits(vectors), list[SectorSweepPass]()
+        for segment, own in zip(segments, in_blocks(limits), strict=True):
+            passes += (
+                strips.passes(segment, vectors, is_trained) if strips and segment.inner else own
+            )
+        passes = passes if initial is None else list(_from_start(passes, initial, spread, shape))
+        return list(_ordered(passes if vectors == 1 else passes[::-1], limits))
+
+    forward, undone = sweep(1), sweep(2)
+    adjoint: Sequence[SectorSweepPass | DropPass] = undone
     if shape.global_bits and initial is not None:
         forward = with_reach(forward, initial, spread, shape)
         adjoint = list(with_drops(undone, initial, spread, shape))
@@ -124,7 +143,7 @@ def sign_passes(exchanged: Sequence[int], shape: Shape, top: int) -> tuple[Secto
     table = footprints([_for_search(each, k, shape) for k, each in enumerate(rotations)])
     limits = tile_limits(shape, _BLOCK_BYTES[-1], set(), 0)
     segments, every = [Segment(top, np.arange(len(rotations)))], (1 << shape.qubits) - 1
-    return tuple(_passes(segments, rotations, table, shape, limits, 0, every))
+    return tuple(next(_passes(segments, rotations, table, shape, limits, 0, every)))
 
 
 def ending_with(
@@ -148,20 +167,24 @@ def _passes(
     free: int,
     flipped: int,
     is_trained: bool = True,
-) -> Iterator[SectorSweepPass]:
-    """A tile keeps the columns that it does not flip, since they lengthen its runs."""
+) -> Iterator[list[SectorSweepPass]]:
+    """Yield the passes of each segment, but none for one that takes strips.
+
+    A tile keeps the columns that it does not flip, since they lengthen its runs.
+    """
     previous = 0
     effort = is_trained * _effort(shape) // max(1, sum(not each.is_direct for each in segments))
-    for top, numbers, is_direct in segments:
-        transposed = is_transposed(top, shape)
+    for top, numbers, is_direct, inner, _ in segments:
+        transposed, passes = is_transposed(top, shape), list[SectorSweepPass]()
         sides = limits.oriented(transposed)
-        previous &= sides.column_axes
-        if is_direct:
-            for number in numbers.tolist():
-                direct = as_direct_pass(rotations[number], shape.imaginary_mask)
-                assert direct
-                flipped |= direct.rotation.x
-                yield replace(direct, global_axes=top, transposed=transposed)
+        previous &= 0 if inner else sides.column_axes
+        for number in numbers.tolist() if is_direct else ():
+            direct = as_direct_pass(rotations[number], shape.imaginary_mask)
+            assert direct
+            passes.append(replace(direct, global_axes=top, transposed=transposed))
+        if is_direct or inner:
+            flipped |= union(rotations[number].x for number in numbers.tolist())
+            yield passes
             continue
         for batch in search_subsets(table[numbers], sides.rules(top, previous), effort):
             members = [rotations[number] for number in numbers[batch.operations].tolist()]
@@ -172,14 +195,17 @@ def _passes(
                 tile = (union(each.x for each in own) & ~shape.imaginary_mask) | columns
                 spare = units(batch.inside & ~tile & flipped)
                 tile |= sum(spare[: max(0, _FEWEST_TILE_QUBITS - tile.bit_count())])
-                yield SectorGatePass(
-                    tile=tile,
-                    global_axes=top,
-                    transposed=transposed,
-                    rotations=own,
-                    free=free & ~tile,
-                )
+                found = SectorGatePass(tile=tile, rotations=own, free=free & ~tile)
+                passes.append(replace(found, global_axes=top, transposed=transposed))
                 flipped |= union(each.x for each in own)
+        yield passes
+
+
+def _greedy_batches(table: Ints, shape: Shape, limits: TileLimits, segment: Segment) -> list[Ints]:
+    """Return the rotations of each pass of blocks that the quickest search finds."""
+    top, numbers = segment.global_mask, segment.rotations
+    rules = limits.oriented(is_transposed(top, shape)).rules(top, 0)
+    return [numbers[batch.operations] for batch in search_subsets(table[numbers], rules)]
 
 
 def _from_start(
@@ -230,8 +256,13 @@ def _ordered(passes: Sequence[SectorSweepPass], limits: TileLimits) -> Iterator[
     if limits.in_place:
         yield from passes
         return
-    for transposed, alike in groupby(passes, lambda each: each.transposed):
-        yield from _with_column_orders(list(alike), limits.oriented(transposed))
+    tiled, ordered = (each for each in passes if not each.exchanged_axes), []
+    # So far only strip passes have lowest axes.
+    for (transposed, inner), run in groupby(tiled, lambda p: (p.transposed, mask_of(p.lowest))):
+        alike, sides = list(run), limits.oriented(transposed)
+        ordered.append(with_orders(alike) if inner else _with_column_orders(alike, sides))
+    coming = chain.from_iterable(ordered)
+    yield from (each if each.exchanged_axes else next(coming) for each in passes)
 
 
 def _with_column_orders(

@@ -42,11 +42,10 @@ def largest_block(each: Pass, setting: PassSetting) -> int:
 
 
 def _work(each: SectorGatePass, site: Site) -> WorkCounts:
-    vectors, pair_shares = site.phase.vectors, _pair_shares(site.holdings)
-    reached = _unskipped(each, site) * _idle_lanes(each, site.holdings)
+    vectors, shares = site.phase.vectors, pair_shares(site.holdings)
+    reached = unskipped(each, site) * _idle_lanes(each, site.holdings)
     turned = sum(
-        pair_shares[turn.x.bit_count() // 2] / (1 << len(turn.conditions))
-        for turn in each.rotations
+        shares[turn.x.bit_count() // 2] / (1 << len(turn.conditions)) for turn in each.rotations
     )
     yield "sector gate trips", vectors * reached
     yield "sector gate visits", len(each.rotations) * reached
@@ -61,7 +60,7 @@ def _idle_lanes(each: SectorGatePass, holdings: Holdings) -> float:
     return min(order_of(stored.labels), LANES, 1 + classes * LANES / 2 / 2.0**spectators)
 
 
-def _pair_shares(holdings: Holdings) -> list[float]:
+def pair_shares(holdings: Holdings) -> list[float]:
     """How much rarer than at half filling it is that so many pairs of qubits all differ."""
     stored, matrices = holdings.stored, holdings.matrices
     ones = int(matrices.doubles @ (matrices.row_ones + matrices.column_ones))
@@ -69,9 +68,9 @@ def _pair_shares(holdings: Holdings) -> list[float]:
     return list(accumulate([4 * filling * (1 - filling)] * _MOST_BITS, mul, initial=1.0))
 
 
-def _unskipped(each: SectorGatePass, site: Site) -> Floats:
+def unskipped(each: SectorGatePass, site: Site) -> Floats:
     """Blocks are skipped unless the unflipped qubits outside the tile are as at the start."""
-    fixed = tuple((axis, dot(axis, each.initial)) for axis in units(each.unflipped & ~each.tile))
+    fixed = tuple((axis, dot(axis, each.initial)) for axis in units(each.idle))
     return site.holdings.reached(conditions_at(fixed, site.layout))
 
 

@@ -13,6 +13,7 @@ from qshard.placement.passes import (
     sector_gates,
     sector_operators,
     sector_rotated,
+    sector_strips,
 )
 from qshard.placement.passes.row import Row
 from qshard.state.layout import Pass
@@ -27,6 +28,7 @@ TABLE: dict[type[Pass], Row[Any]] = {
         sector_gates,
         sector_operators,
         sector_rotated,
+        sector_strips,
     )
     for row in family.ROWS
 }

@@ -21,7 +21,7 @@ from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import Basis, dot, union, units
 from qshard.placement.costs import PLANNED
 from qshard.placement.planned_rates import PLANNED_RATES
-from qshard.state.layout import Shape
+from qshard.state.layout import Parities, Shape
 
 _CHUNK_GATES = 8192
 """So many gates are searched at a time, so that time and memory grow only with their number."""
@@ -37,6 +37,10 @@ class Segment(NamedTuple):
     rotations: Ints
     """Their numbers, in an order in which they may act."""
     is_direct: bool = False
+    inner: tuple[int, ...] = ()
+    """If the rotations take strip passes, the inner axes of those."""
+    parities: Parities = ()
+    """The parities by which the strips are sorted."""
 
 
 def plan_segments(

@@ -1,0 +1,1 @@
+"""Plans the strip passes of a sector, and chooses the gates that take them."""

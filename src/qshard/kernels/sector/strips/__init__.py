@@ -1,0 +1,1 @@
+"""Excitations that rotate the amplitudes of a sector where they are stored."""

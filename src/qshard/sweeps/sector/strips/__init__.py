@@ -1,0 +1,1 @@
+"""The tables of strip passes, and the calls that run them."""
