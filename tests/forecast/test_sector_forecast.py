@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from qshard.arithmetic.rotated import RotatedRowsPass
 from qshard.arithmetic.sector_molecular import SameSpinPass
 from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.chemistry.ansatz.builder import excitation
@@ -96,7 +97,9 @@ def test_memory_allows_for_the_scratch_of_the_sweeps(orbitals, electrons):
     asked = 8 * threads * Program(plan, placement).scratch_doubles
     # Panels are not in that figure: a sweep asks for them when it runs.
     operator = plan.phases["hamiltonian"]
-    others = tuple(each for each in operator.passes if not isinstance(each, SameSpinPass))
+    others = tuple(
+        each for each in operator.passes if not isinstance(each, SameSpinPass | RotatedRowsPass)
+    )
     plan = replace(plan, phases=plan.phases | {"hamiltonian": replace(operator, passes=others)})
     assert 0.4 < asked / (scratch_bytes(plan, placement.ownership, threads) + (threads << 20)) <= 1
 
