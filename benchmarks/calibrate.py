@@ -57,8 +57,14 @@ _CONSERVING = "uccsd", "excite", "lucj", "chain"
 _SEED = 11
 _WARM_UP_S = 10
 """A shorter first step is timed again, since it touches the scratch memory for the first time."""
-_NOT_TIMED = "plain trips", "sector remaps", "streamed panels"
-"""A rank without peers does not do this work, so its rates stay as they are."""
+_NOT_TIMED = (
+    "plain trips",
+    "sector remaps",
+    "streamed panels",
+    "density members",
+    "density products",
+)
+"""A usual step on a rank without peers does not do this work, so its rates stay as they are."""
 _PULL = 0.02
 """How strongly a rate that the runs hardly fix stays at its present value."""
 

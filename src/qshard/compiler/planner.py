@@ -16,6 +16,7 @@ from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
 from qshard.compiler.halving import CannotHalveError, Halving
+from qshard.compiler.halving_costs import half_may_pay, half_pays
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
@@ -188,6 +189,14 @@ class Planner:
 
     def plan(self, ranks: int) -> Plan:
         """Return the plan whose step is quickest at `PLANNED` and `PLANNED_RATES`."""
+        plan = self._quickest_split(ranks)
+        is_analysed = self.problem.observables or self.problem.density_matrices
+        if is_analysed or not (self.may_choose_half and half_may_pay(plan, self._own, ranks)):
+            return plan
+        half = self.halved and self.halved.plan(ranks)
+        return half if half and half_pays(half, plan, ranks) else plan
+
+    def _quickest_split(self, ranks: int) -> Plan:
         shapes = promising_splits(self.shapes(ranks), ranks, self.loaded.operations, self.vectors)
         plans = list(map(self._plan, shapes))
         if len(plans) == 1:

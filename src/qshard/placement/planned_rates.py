@@ -48,5 +48,7 @@ PLANNED_RATES = {
     "sector pauli trips": 2.1,
     "sector pauli flips": 0.529,
     "sector pauli terms": 0.0209,
+    "density members": 2.0,
+    "density products": 0.065,
 }
 """Nanoseconds for one double on one core, with all cores busy, by kind of work."""

@@ -29,7 +29,7 @@ PHASES = "forward", "save", "hamiltonian", "backward", "observables", "density m
 _SAVE_NANOSECONDS = 16.0
 """For one double."""
 _DENSITY_NANOSECONDS = 0.01
-"""For one double and one element of the two-particle matrix."""
+"""For one double of a full vector and one element of the two-particle matrix."""
 _TRUST_IN_FORECAST = 0.02
 """Once this share of a request is done, its measured pace counts as much as the forecast."""
 _TRUST_IN_FORECAST_RATE, _TRUST_IN_LAST_RATE = 0.005, 0.25
@@ -188,7 +188,7 @@ class ProgressEstimator:
             phase = plan.phases[name]
             local = (each for each in placed.actions if not isinstance(each, Remap))
             nanoseconds = sum(workload.nanoseconds(each, phase) for each in local)
-            if phase.kind == "density":
+            if phase.kind == "density" and not plan.shape.sector:
                 nanoseconds += _DENSITY_NANOSECONDS * (plan.qubits // 2) ** 4
             sent = 8 * doubles * sum(float(traffic.sent(e, phase)[rank]) for e in placed.actions)
             compute_s = 1e-9 * nanoseconds * doubles / self._threads

@@ -18,6 +18,7 @@ from qshard.arithmetic.sector_molecular import (
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
+from qshard.kernels.vector import LANES
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.borrowing import (
     panel_scratch,
@@ -32,7 +33,6 @@ from qshard.placement.passes.row import (
     Row,
     Site,
     never_sliced,
-    one_trip,
     sends_nothing,
     usual_scratch,
 )
@@ -45,6 +45,7 @@ from qshard.placement.streaming import (
     local_panels,
 )
 from qshard.state.layout import bits_of, mask_of
+from qshard.state.sector import Sector
 from qshard.state.strings import BINOMIALS, order_of
 
 _LANE_BITS = 9
@@ -195,6 +196,40 @@ def _flipped_bits(each: SectorPauliPass, site: Site) -> int:
     return flipped | site.holdings.stored.column_mask
 
 
+def density_counts(
+    measuring: SectorDensityPass, sector: Sector, order: int
+) -> list[tuple[str, float]]:
+    """Count the work for one amplitude, with a mean string of the sector's middle matrix."""
+    counts, orbitals = sector.counts[len(sector.counts) // 2], sector.row_axes.bit_count()
+    own, other = counts[:: 1 if measuring.on_rows else -1]
+    size, width = measuring.members.shape
+    share = size / comb(orbitals, width)
+    members = comb(own, width) * share
+    partners = max(LANES, comb(orbitals - own + width, width) * share / order)
+    wanted = int(measuring.wanted.sum()) / size**2
+    excited = len(measuring.excitations) * other * (orbitals - other + 2) / (orbitals**2 + orbitals)
+    products = members * partners * wanted * (excited if len(measuring.excitations) else 1)
+    return [("density members", members), ("density products", products)]
+
+
+def _density_work(measuring: SectorDensityPass, site: Site) -> WorkCounts:
+    """Count the work of both orders of the vectors, if there are two."""
+    sector = site.holdings.stored.shape_in(site.layout).sector
+    assert sector
+    for kind, count in density_counts(measuring, sector, sector.order):
+        yield kind, site.phase.vectors * count * site.holdings.doubles
+
+
+def _density_scratch(measuring: SectorDensityPass, setting: PassSetting) -> int:
+    """Count each thread's panels, which with excitations hold every string of the other side."""
+    stored = setting.ownership.sector
+    assert stored
+    bits = stored.column_bits if measuring.on_rows else stored.row_bits
+    lines = comb(bits, min(bits // 2, max(pair[measuring.on_rows] for pair in stored.counts)))
+    panels = 2 * LANES * lines * stored.planes * setting.phase.vectors * setting.threads
+    return max(usual_scratch(measuring, setting), panels * bool(len(measuring.excitations)))
+
+
 ROWS: list[Row[Any]] = [
     Row(
         kind=OppositeSpinPass,
@@ -251,9 +286,9 @@ ROWS: list[Row[Any]] = [
         kind=SectorDensityPass,
         sweep="qshard.sweeps.sector.density:SectorDensitySweep",
         shares_sweep=True,
-        work=one_trip,
+        work=_density_work,
         sent=sends_nothing,
-        scratch_doubles=usual_scratch,
+        scratch_doubles=_density_scratch,
         coupled_bits=never_sliced,
         kernels=("qshard.kernels.sector.density:add_densities",),
     ),

@@ -1,0 +1,60 @@
+"""Whether half storage is quicker than a plan that stores the whole circuit's state.
+
+It saves part of the sweeps and pays for density matrices, so it seldom wins by one parity alone.
+Planning takes seconds, so an estimate comes first. journal/last-singles.md has the times.
+"""
+
+from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.plan import Plan
+from qshard.compiler.parities import circuit_parities
+from qshard.compiler.sector.density import plan_density
+from qshard.compiler.sector.last_singles import split_last_singles
+from qshard.placement.dealing import split
+from qshard.placement.passes.sector_operators import density_counts
+from qshard.placement.placement import cost, most_ranks, place
+from qshard.placement.planned_rates import PLANNED_RATES
+from qshard.placement.timing import Workload
+
+_MOST_SHARE = 0.85
+"""Of the other plan's time. A smaller gain is within the forecast's error."""
+_LEAST_SHARE_OF_SWEEPS = 0.8
+"""What half storage still takes of the other plan's sweeps and exchanges, which skip zeros too."""
+_OPERATOR_SHARE = 0.5
+"""About what H psi takes on the half, beside its density matrices."""
+_TURNING_NS = 800
+"""For each of orbitals^5 products that turn the integrals, while 15 of 16 cores wait."""
+_FEWEST_STATES = 1 << 21
+"""With fewer, turning the integrals takes about as long as a step."""
+
+
+def half_may_pay(plan: Plan, circuit: LoweredCircuit, ranks: int) -> bool:
+    """Estimate, in its favour, whether half storage would be quicker than the plan."""
+    sector = plan.shape.sector
+    if not (sector and sector.has_two_spins and sector.size >= _FEWEST_STATES):
+        return False
+    body, _ = split_last_singles(circuit, sector)
+    if not (parities := len(circuit_parities(body, circuit_parities(circuit)))):
+        return False
+    placement = place(plan, ranks, rates=PLANNED_RATES)
+    whole_ns = cost(plan, placement, rates=PLANNED_RATES)
+    workload = Workload(plan, placement.ownership, PLANNED_RATES)
+    operator_ns = workload.nanoseconds_of({"hamiltonian": placement.phases["hamiltonian"]})
+    measuring_ns = placement.ownership.most_doubles * sum(
+        PLANNED_RATES[kind] * count
+        for density_pass in plan_density(plan.qubits // 2, split(plan.shape, 0, 0), 0, True)
+        for kind, count in density_counts(density_pass, sector, 2 * sector.order)
+    )
+    half_ns = _LEAST_SHARE_OF_SWEEPS * (whole_ns - operator_ns)
+    half_ns += (1 + _OPERATOR_SHARE) * measuring_ns
+    return half_ns < _MOST_SHARE * whole_ns * (1 << parities - 1)
+
+
+def half_pays(half: Plan, plan: Plan, ranks: int) -> bool:
+    """Tell whether a step of the `half` plan is clearly the quicker, and idles no more ranks."""
+    turning_ns = _TURNING_NS * (half.qubits // 2) ** 5
+    is_quicker = _cost(half, ranks) + turning_ns < _MOST_SHARE * _cost(plan, ranks)
+    return is_quicker and most_ranks(half) >= min(ranks, most_ranks(plan))
+
+
+def _cost(plan: Plan, ranks: int) -> float:
+    return cost(plan, place(plan, ranks, rates=PLANNED_RATES), rates=PLANNED_RATES)
