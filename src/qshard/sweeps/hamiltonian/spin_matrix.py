@@ -68,7 +68,7 @@ class MatrixBits:
 
     def by_order(self, indices: Ints, side: int) -> dict[SideOrder, Ints]:
         """Split indices by the order of the side's strings there. It follows from a parity."""
-        is_odd = parities(indices & combine(self._masks, side))
+        is_odd = parities(indices & combine(self._masks, side) & ~mask_of(self._bits[side]))
         alike = indices[is_odd == 0], indices[is_odd == 1]
         return {self.order_at(int(own[0]), side): own for own in alike if len(own)}
 
