@@ -12,6 +12,7 @@ from tests.support.clusters import (
     QUICK,
     assert_matches_reference_run,
     descendant,
+    hold,
     said,
     steps_in,
     train,
@@ -74,3 +75,12 @@ def test_cluster_down_gives_no_notice_to_nodes_that_it_can_only_signal(held_in_s
     with pytest.raises(qshard.QshardError, match="not every coordinator could be reached"):
         admin.cluster_down(cluster.path)
     assert [cluster.nodes.pop(index).wait(60) for index in (0, 1)] == [0, 0]
+
+
+def test_two_signals_that_come_together_end_a_node_quietly(standing, capfd):
+    cluster = standing()
+    cluster.start(0, slots=0)
+    hold(node := cluster.nodes.pop(0))
+    for number in signal.SIGTERM, signal.SIGINT, signal.SIGCONT:
+        node.send_signal(number)
+    assert node.wait(60) == 0 and "Traceback" not in capfd.readouterr().err

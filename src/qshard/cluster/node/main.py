@@ -22,6 +22,8 @@ from qshard.wire.addresses import exchange_address
 from qshard.wire.cluster_file import OwnEtcd, read_cluster_file
 
 _STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
+_SIGNAL_POLL_S = 0.1
+"""A signal that Linux gives to another thread does not wake the main one, which handles it."""
 _LONGEST_NOTICE_S = 1_000_000
 
 log = logging.getLogger(__name__)
@@ -86,8 +88,10 @@ def run_node(
             supervisor = Supervisor(settings)
             stack.callback(supervisor.stop)
             signal.signal(signal.SIGTERM, partial(_give_notice, supervisor))
-            supervisor.ended.wait()
+            while not supervisor.ended.wait(_SIGNAL_POLL_S):
+                pass
             _ignore_stop_signals()
+        _ignore_stop_signals()
     log.info("has ended")
     fault_point("node.ended")
 
@@ -107,7 +111,8 @@ def _give_notice(supervisor: Supervisor, *_: object) -> None:
 
 
 def _interrupt_once(*_: object) -> NoReturn:
-    _ignore_stop_signals()
+    for number in _STOP_SIGNALS:  # Python prints an error if one is pending when it gets SIG_IGN.
+        signal.signal(number, lambda *_: None)
     raise KeyboardInterrupt
 
 
