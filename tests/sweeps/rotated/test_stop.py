@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from qshard.arithmetic.rotated import RotatedBasis, RotatedTerms
 from qshard.errors import CorruptionError
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.team import Team, allocate
@@ -16,11 +17,12 @@ from qshard.numerics import seals
 from qshard.numerics.exact import to_float, zero_sums
 from qshard.placement.rotated_scratch import stop_doubles
 from qshard.state.layout import mask_of
+from qshard.state.strings import strings
 from qshard.sweeps.rotated import program, stop
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix
 from qshard.sweeps.workspace import Workspace
 from tests.support.instruction_sets import output_with_avx2
-from tests.support.rotated import Modes, image_of, random_terms
+from tests.support.rotated import Modes, along, image_of, random_layers, random_terms
 
 TEAMS = {threads: Team(threads) for threads in (1, 3)}
 MARGIN = 64
@@ -113,6 +115,30 @@ def test_bands_that_cover_their_neighbours_rows_may_go_in_any_order(offset, monk
     alone = case.run(overwrites=True)
     assert np.linalg.norm(alone.lam[case.inside] - case.image()) < 1e-13
     assert bits_of(case.run(overwrites=True, threads=3)) == bits_of(alone)
+
+
+@pytest.mark.parametrize("cached_rows", [0, 1000])
+def test_exchanging_panels_gives_the_bits_of_storing_and_loading_them(cached_rows, monkeypatch):
+    monkeypatch.setattr(program, "_MOST_CACHED_ROWS", cached_rows)
+    case = Case(7, [3], 9, [4])
+    singly = case.run()
+    monkeypatch.setattr(program, "_TICKETS_A_THREAD", 3)
+    exchanged = case.run()
+    assert bits_of(exchanged) == bits_of(singly) and exchanged.copies[0] == 0
+
+
+def test_orbits_too_large_for_the_buffer_turn_a_determinant_as_its_minors_say():
+    rng, rows = np.random.default_rng(0), strings(18, 9)
+    between = rng.normal(size=(18, 1, 1))
+    basis = RotatedBasis(layers=random_layers(rng, range(18)), between=between)
+    ((_, turned),) = along([basis], 18)
+    chosen = rng.permutation(18)[:9]
+    occupied = np.nonzero(rows[:, None] >> np.arange(18) & 1)[1].reshape(-1, 9)
+    case = Case(1, [1], 1, [1], offset=0)
+    case.stop = RotatedStop(RotatedTerms(row_bases=(basis,)), 18, 1, case.columns)
+    case.matrix = StringMatrix(0, rows, 0 * rows)
+    case.vectors = np.outer([1, 0], np.linalg.det(turned[:, chosen][occupied]))
+    assert np.linalg.norm(case.run().lam - between[chosen].sum() * case.vectors[0]) < 1e-14
 
 
 def scaled(terms, factor):

@@ -9,12 +9,13 @@ from qshard.kernels.vector import ARRAY, DOUBLES, LANES, instruction, prefetch_a
 
 LINE = 8 * LANES
 """The bytes of one vector."""
-I16, I32, I64, F64 = ir.IntType(16), ir.IntType(32), ir.IntType(64), ir.DoubleType()
+I8, I16, I32, I64 = map(ir.IntType, (8, 16, 32, 64))
+F64 = ir.DoubleType()
 
 
 def pointer_to(builder: Any, kind: Any, address: Any, *offsets: Any) -> Any:
     """Emit a pointer that lies some bytes past an address. Offsets may be Python integers."""
-    pointer = builder.inttoptr(address, ir.IntType(8).as_pointer())
+    pointer = builder.inttoptr(address, I8.as_pointer())
     for offset in offsets:
         pointer = builder.gep(pointer, [I64(offset) if isinstance(offset, int) else offset])
     return builder.bitcast(pointer, kind.as_pointer())
@@ -23,7 +24,7 @@ def pointer_to(builder: Any, kind: Any, address: Any, *offsets: Any) -> Any:
 def emit_load(builder: Any, kind: Any, address: Any, *offsets: Any) -> Any:
     """Emit a load. Short integers are widened without a sign."""
     value = builder.load(pointer_to(builder, kind, address, *offsets), align=1)
-    return builder.zext(value, I64) if kind in (I16, I32) else value
+    return builder.zext(value, I64) if kind in (I8, I16, I32) else value
 
 
 def emit_store(builder: Any, value: Any, address: Any, *offsets: Any) -> None:

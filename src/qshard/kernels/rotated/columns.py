@@ -1,9 +1,10 @@
 """Moves 8 columns of all bands to a panel of row strings, and back."""
 
-from qshard.kernels.rotated.addresses import LINE, prefetch_at, word_at
+from qshard.arrays import Ints
+from qshard.kernels.rotated.addresses import LINE, prefetch_at
 from qshard.kernels.rotated.balance import bits_of_panel
 from qshard.kernels.rotated.panels import clear, move
-from qshard.kernels.rotated.squares import square_from_panel, square_to_panel
+from qshard.kernels.rotated.squares import square_from_panel, square_to_memory, square_to_panel
 from qshard.kernels.vector import LANES
 from qshard.numerics.jit import inlined
 
@@ -11,22 +12,20 @@ _BANDS_AHEAD = 8
 
 
 @inlined
-def _prefetch_square(bands: int, band: int, count: int, first: int) -> None:
-    square = word_at(bands, min(band + _BANDS_AHEAD, count - 1)) + LINE * first
+def _prefetch_square(bands: Ints, band: int, first: int) -> None:
+    square = bands[min(band + _BANDS_AHEAD, len(bands) - 1)] + LINE * first
     for column in range(LANES):
         prefetch_at(square + LINE * column)
 
 
 @inlined
-def load_columns(
-    bands: int, count: int, first: int, width: int, panel: int, entries: int, spare: int
-) -> None:
+def load_columns(bands: Ints, first: int, width: int, panel: int, entries: int, spare: int) -> None:
     """Fill the panel from column `first` on. Lanes beyond the width are zeros."""
     live = min(LANES, width - first)
     clear(spare, LANES)
-    for band in range(count):
-        _prefetch_square(bands, band, count, first)
-        square = word_at(bands, band) + LINE * first
+    for band in range(len(bands)):
+        _prefetch_square(bands, band, first)
+        square = bands[band] + LINE * first
         if live < LANES:
             move(square, spare, live)
             square = spare
@@ -34,16 +33,30 @@ def load_columns(
 
 
 @inlined
-def store_columns(
-    bands: int, count: int, first: int, width: int, panel: int, entries: int, spare: int
-) -> int:
+def store_columns(bands: Ints, first: int, width: int, panel: int, entries: int, spare: int) -> int:
     """Undo `load_columns`, and return the balance of the lanes that are left out."""
     live, balance = min(LANES, width - first), 0
-    for band in range(count):
-        _prefetch_square(bands, band, count, first)
-        square = word_at(bands, band) + LINE * first
+    for band in range(len(bands)):
+        _prefetch_square(bands, band, first)
+        square = bands[band] + LINE * first
         square_from_panel(spare if live < LANES else square, panel, entries + 4 * LANES * band)
         if live < LANES:
             move(spare, square, live)
             balance -= bits_of_panel(spare + LINE * live, LANES - live)
     return balance
+
+
+@inlined
+def exchange_columns(
+    bands: Ints, first: int, following: int, panel: int, entries: int, skips_caches: bool
+) -> None:
+    """Store the panel and load the following columns, in one visit to each page of memory."""
+    for band in range(len(bands)):
+        square, own = bands[band] + LINE * first, entries + 4 * LANES * band
+        _prefetch_square(bands, band, following)
+        if skips_caches and square % LINE == 0:
+            square_to_memory(square, panel, own)
+        else:
+            _prefetch_square(bands, band, first)
+            square_from_panel(square, panel, own)
+        square_to_panel(bands[band] + LINE * following, panel, own)

@@ -35,6 +35,9 @@ PSI, LAM, X, Y = range(4)
 ) = range(14)
 """The kinds of step."""
 
+ONLY_STORES, EXCHANGES, EXCHANGES_PAST_CACHES = range(3)
+"""The `COUNT` of a step that stores columns. An exchange also loads the next item's."""
+
 PSI_ROWS, LAM_ROWS, HEIGHT, WIDTH, SIGN_MASKS, COLUMN_STRINGS, HEADS = range(7)
 """The words that describe a matrix. Each band has a *head* in psi and one in lam: a vector that
 stands in for the start of its first row, which the band before it may cover."""
@@ -47,9 +50,11 @@ RUN_BITS, RUN_ORBITS, RUN_ENTRIES, RUN_HALVINGS, RUN_SETTLES, RUN_FETCHES, RUN_W
 Only one that *settles* applies the signs after its butterflies."""
 TURN_AHEAD = 32
 """A run that *fetches* asks for the string so many entries on. The table has that many to spare."""
-MOST_BUTTERFLY_BITS = 4
-SIGN_BEFORE, SIGN_AFTER = 8, 16
-"""An entry is a vector's offset in a panel plus these flags. A gather has only the first."""
+MOST_BUTTERFLY_BITS = 8
+SIGN_BEFORE, SIGN_AFTER, TURN_ENTRY_BYTES = range(4, 7)
+"""A turn's entry is a vector's offset in a panel, and then a byte for each sign."""
+NEGATED = 8
+"""The byte of a minus sign. In the entries of a gather it is added to the offset."""
 
 MEMBERS, LOWER_MEMBERS, START, PAIR_BYTES, CHUNK_COUNT = range(5)
 CHUNKS, LOWER, UPPER, OPENED, SCHEDULE = range(5, 10)

@@ -5,8 +5,8 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.totals import close_totals
 from qshard.kernels.rotated import tables as at
-from qshard.kernels.rotated.addresses import address_of, word_at
-from qshard.kernels.rotated.columns import load_columns, store_columns
+from qshard.kernels.rotated.addresses import word_at
+from qshard.kernels.rotated.columns import exchange_columns, load_columns, store_columns
 from qshard.kernels.rotated.panels import add_each_lane
 from qshard.kernels.rotated.rows import load_rows, store_rows
 from qshard.kernels.rotated.sorting import sort_band
@@ -17,6 +17,8 @@ from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import entry, inlined
 
 _CHECKSUM_AT = SLOTS_AT + at.Y + 1
+_LOADED_AT = _CHECKSUM_AT + 1
+"""For each slot, whether an exchange has already loaded its next columns."""
 
 
 @entry(
@@ -47,11 +49,12 @@ def run_trips(
         while ticket < end_ticket:
             wait_until(tickets, earlier)
             first = (ticket - first_ticket) * share
-            for item in range(first, min(first + share, count)):
+            end = min(first + share, count)
+            for item in range(first, end):
                 for slot in at.PSI, at.LAM:
                     own[SLOTS_AT + slot] = items[slot, min(item, items.shape[1] - 1)]
                 for step in range(trip[at.FIRST_STEP], trip[at.END_STEP]):
-                    balance += _run_step(steps[step], item, own, matrix, items)
+                    balance += _run_step(steps[step], item, end, own, matrix, items)
             finish(tickets)
             ticket = take(tickets)
         first_ticket = end_ticket
@@ -61,20 +64,13 @@ def run_trips(
 
 
 @inlined
-def _run_step(step: Ints, item: int, own: Ints, matrix: Ints, items: Ints) -> int:
-    """Run one step on one item, and return the balance."""
+def _run_step(step: Ints, item: int, end: int, own: Ints, matrix: Ints, items: Ints) -> int:
+    """Run one step on one item, and return the balance. The ticket stops before item `end`."""
     kind, table, detail = step[at.KIND], step[at.TABLE], step[at.DETAIL]
     source, target = own[SLOTS_AT + step[at.SOURCE]], own[SLOTS_AT + step[at.TARGET]]
     spare, first, balance = spare_of(own), LANES * item, 0
     if kind in (at.LOAD_COLUMNS, at.STORE_COLUMNS):
-        first = word_at(detail, item) if detail else first  # A full vector lists its columns.
-        count, width = items.shape[1], first + LANES if detail else matrix[at.WIDTH]
-        if kind == at.LOAD_COLUMNS:
-            bands = address_of(items[step[at.SOURCE]])
-            load_columns(bands, count, first, width, target, table, spare)
-        else:
-            bands = address_of(items[step[at.TARGET]])
-            balance = store_columns(bands, count, first, width, source, table, spare)
+        balance = _move_columns(step, item, end, own, matrix[at.WIDTH], items)
     elif kind in (at.LOAD_ROWS, at.STORE_ROWS, at.SORT_BAND):
         if kind == at.SORT_BAND:
             slot, sign, masks = step[at.SOURCE], 2 * detail - 1, step[at.WEIGHTS] + 8 * first
@@ -95,3 +91,24 @@ def _run_step(step: Ints, item: int, own: Ints, matrix: Ints, items: Ints) -> in
             starts, live = items[at.PIECE_STARTS, item], items[at.LIVE_LANES, item]
         balance = run_panel_step(step, own, first, starts, live)
     return balance
+
+
+@inlined
+def _move_columns(step: Ints, item: int, end: int, own: Ints, width: int, items: Ints) -> int:
+    """Load or store an item's columns, and return the balance."""
+    first, following, listed = LANES * item, LANES * min(item + 1, end - 1), step[at.DETAIL]
+    if listed:  # by a pass of the full vector
+        first, following = word_at(listed, item), word_at(listed, following // LANES)
+        width = max(first, following) + LANES
+    source, target, table, spare = step[at.SOURCE], step[at.TARGET], step[at.TABLE], spare_of(own)
+    if step[at.KIND] == at.LOAD_COLUMNS:
+        if not own[_LOADED_AT + target]:
+            load_columns(items[source], first, width, own[SLOTS_AT + target], table, spare)
+        own[_LOADED_AT + target] = False
+        return 0
+    panel, way = own[SLOTS_AT + source], step[at.COUNT]
+    if way == at.ONLY_STORES or following == first or following + LANES > width:
+        return store_columns(items[target], first, width, panel, table, spare)
+    exchange_columns(items[target], first, following, panel, table, way == at.EXCHANGES_PAST_CACHES)
+    own[_LOADED_AT + source] = True
+    return 0

@@ -103,7 +103,7 @@ def _parts(panel: bytes, moved: tuple[int, ...], others: tuple[int, ...]) -> lis
     electrons = bit_counts(renamed & inside)
     keys = electrons << at.MOST_ORBITALS | renamed
     order = np.argsort(keys)
-    entries = LINE * order + at.SIGN_BEFORE * reordering_signs(every, moved)[order]
+    entries = LINE * order + at.NEGATED * reordering_signs(every, moved)[order]
     starts = np.flatnonzero(np.diff(keys[order] & ~inside, prepend=-1))
     return [
         _Part(int(electrons[first]), int(renamed[first]) & ~inside, own)

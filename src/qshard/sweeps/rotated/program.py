@@ -1,6 +1,6 @@
 """Packs trips into the kernel's tables, and runs them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,6 +18,8 @@ _DOUBLES_FOR_A_THREAD = 1 << 13
 _TICKETS_A_THREAD = 16
 _MOST_ITEMS_A_TICKET = 32
 """Neighbouring items go to one thread, since each prefetches for the next."""
+_MOST_CACHED_ROWS = 8192
+"""A higher panel has pushed its squares out of L2 by the time that it is stored."""
 
 
 class Trip(NamedTuple):
@@ -26,11 +28,34 @@ class Trip(NamedTuple):
     waits: bool = True
 
 
+def _pipelined(trip: Trip) -> Iterator[Trip]:
+    """Cut a trip by columns wherever no panel is held, so that each slot keeps to one vector.
+
+    Storing a panel can then load the next item's, if the rows stay in their order.
+    """
+    steps, orders = list[PanelStep](), dict[int, Word]()
+    for step in trip.steps:
+        steps.append(step)
+        if step.kind == at.LOAD_COLUMNS:
+            orders[step.target] = step.table
+        elif step.kind == at.STORE_COLUMNS:
+            if orders.pop(step.source) is step.table:
+                is_high = np.asarray(step.table).size > _MOST_CACHED_ROWS
+                way = at.EXCHANGES_PAST_CACHES if is_high else at.EXCHANGES
+                steps[-1] = step._replace(length=way)
+            if not orders:
+                yield trip._replace(steps=steps)
+                steps = []
+    if steps:
+        yield trip._replace(steps=steps)
+
+
 class TripProgram:
     """Trips in the kernel's format, and the tables whose addresses they hold."""
 
     def __init__(self, trips: Sequence[Trip]) -> None:
         self._tables: dict[int, NDArray[Any]] = {}
+        trips = [part for trip in trips for part in _pipelined(trip)]
         rows = [list(map(self._word, step)) for trip in trips for step in trip.steps]
         self._steps = np.array(rows, np.int64).reshape(-1, len(PanelStep._fields))
         self._trips = list(trips)

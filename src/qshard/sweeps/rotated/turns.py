@@ -5,26 +5,26 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.numerics.bit_tables import bit_counts
 from qshard.numerics.seals import sealed_cache
-from qshard.sweeps.rotated.orders import Entries, reordering_signs
+from qshard.sweeps.rotated.orders import reordering_signs
 from qshard.sweeps.tables import GrowingTable
 
 _SEGMENT_STRINGS = 1024
 """A panel of several electron counts goes through all layers one segment at a time."""
 _MOST_CACHED_STRINGS = 6000
 """Longer segments are prefetched, since two of them overflow L2."""
-_BATCH_STRINGS = 256
-"""Orbits that take several rounds of butterflies go through them in batches that fit L1."""
+_ENTRY = np.dtype([("offset", np.uint32), ("before", np.uint8), ("after", np.uint8)])
 
 
 class Turn(NamedTuple):
     runs: Ints
-    entries: Entries
+    entries: NDArray[np.uint8]
 
 
 def turn_of(strings: Ints, layers: Sequence[Ints], goes_back: bool) -> Turn:
@@ -45,14 +45,17 @@ def segment_bounds(strings: Ints, most_strings: int) -> list[int]:
 @sealed_cache(1024)
 def _turn_of(panel: bytes, layers: tuple[tuple[int, ...], ...], goes_back: bool) -> Turn:
     strings = np.frombuffer(panel, np.int64)
-    runs, entries = GrowingTable(np.int64, at.RUN_WORDS), GrowingTable(np.uint32)
+    runs, entries = GrowingTable(np.int64, at.RUN_WORDS), GrowingTable(np.int64)
     for start, end in pairwise(segment_bounds(strings, _SEGMENT_STRINGS)):
         for orbits, settles in _signed_orbits(strings[start:end], layers, goes_back):
             own = _runs_of(orbits + LINE * start, settles, entries)
             own[..., at.RUN_FETCHES] = end - start > _MOST_CACHED_STRINGS
             runs.add(own)
     entries.add(np.zeros(at.TURN_AHEAD))
-    return Turn(runs.whole(), entries.whole())
+    flagged, packed = entries.whole(), np.empty(entries.length, _ENTRY)
+    packed["offset"] = flagged & -LINE
+    packed["before"], packed["after"] = (at.NEGATED * (flagged >> bit & 1) for bit in (0, 1))
+    return Turn(runs.whole(), packed.view(np.uint8))
 
 
 def _signed_orbits(
@@ -69,7 +72,7 @@ def _signed_orbits(
     for paired, (order, bits, places) in zip(layers, sorted_layers, strict=True):
         signs, odd = reordering_signs(strings, paired), bit_counts(places) & 1
         before, after = (signs ^ odd, signs) if goes_back else (signs, signs ^ odd)
-        flags = at.SIGN_BEFORE * (before ^ owed) + at.SIGN_AFTER * after
+        flags = (before ^ owed) + 2 * after
         owed, visits_left = np.where(bits, after, owed), visits_left - (bits > 0)
         ends = np.bincount(bits).cumsum().tolist()
         for size, (start, end) in enumerate(pairwise(ends), 1):
@@ -97,23 +100,18 @@ def _sort_into_orbits(strings: Ints, paired: Sequence[int]) -> tuple[Ints, Ints,
 
 
 def _runs_of(orbits: Ints, settles: bool, entries: GrowingTable) -> Ints:
-    """Add the entries of equal orbits, and return their runs, by batch and round.
+    """Add the entries of equal orbits, and return a run for each round.
 
     The first round applies the signs before and scales, and the last applies those after.
     """
     bits = orbits.shape[1].bit_length() - 1
     rounds = -(-bits // at.MOST_BUTTERFLY_BITS)
-    batch = len(orbits) if rounds == 1 else max(1, _BATCH_STRINGS >> bits)
-    firsts = np.arange(0, len(orbits), batch)
-    runs = np.zeros((len(firsts), rounds, at.RUN_WORDS), np.int64)
-    runs[:, 0, at.RUN_HALVINGS], runs[:, -1, at.RUN_SETTLES] = bits, settles
-    for number in range(rounds):
+    runs = np.zeros((rounds, at.RUN_WORDS), np.int64)
+    runs[0, at.RUN_HALVINGS], runs[-1, at.RUN_SETTLES] = bits, settles
+    for number, run in enumerate(runs):
         low, high = number * bits // rounds, (number + 1) * bits // rounds
-        own = orbits & ~(at.SIGN_BEFORE * (low > 0) | at.SIGN_AFTER * (high < bits))
+        own = orbits & ~1 if number else orbits
         start = entries.add(own.reshape(-1, 1 << high - low, 1 << low).swapaxes(1, 2))
-        runs[:, number, at.RUN_BITS] = high - low
-        runs[:, number, at.RUN_ORBITS] = (
-            np.minimum(batch, len(orbits) - firsts) << bits - high + low
-        )
-        runs[:, number, at.RUN_ENTRIES] = 4 * (start + (firsts << bits))
+        run[at.RUN_BITS], run[at.RUN_ORBITS] = high - low, orbits.size >> high - low
+        run[at.RUN_ENTRIES] = at.TURN_ENTRY_BYTES * start
     return runs
