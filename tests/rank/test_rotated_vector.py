@@ -7,11 +7,12 @@ import pytest
 
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.planner import make_plan
+from qshard.forecast.measured import RankProbe
 from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
 from qshard.placement.placement import most_ranks, place
 from qshard.rank.program import Program
-from qshard.rank.requests import Evaluate
+from qshard.rank.requests import Evaluate, Probe
 from tests.support.damage import (
     DAMAGE,
     lam_by,
@@ -22,7 +23,7 @@ from tests.support.damage import (
     strike_one_of_several,
 )
 from tests.support.operators import force_rotated_bases, random_molecule
-from tests.support.ranks import run_ranks
+from tests.support.ranks import outcome_of, run_ranks
 
 QUBITS = 14
 PARAMS = np.random.default_rng(0).normal(size=2 * QUBITS)
@@ -93,3 +94,8 @@ def test_damage_on_one_rank_of_a_tour_is_detected_or_harmless(what, tmp_path):
     program, requests = Program(plan, place(plan, 4)), [Evaluate(PARAMS, gradient)]
     found = strike_one_of_several(program, requests, damage, tmp_path, (2, 2), every_third_pass)
     assert len(found) > 3 and missed(found) == []
+
+
+def test_a_probe_that_times_single_passes_of_a_visit_reports_no_damage():
+    (answer,) = outcome_of(planned(1), 1, Probe(plan=b"", seconds=60.0)).answers
+    assert RankProbe(*answer.values[0]).core_speed > 0

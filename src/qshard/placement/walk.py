@@ -107,7 +107,7 @@ def full_walk(
     layout: Layout | None,
 ) -> LayoutWalk | None:
     """For the full vector, from `layout` or the best one. None if the inner bits find no room."""
-    needs = [each.tile | shape.imaginary_mask for each in passes] or [shape.imaginary_mask]
+    needs = [member.needed_axes(shape) for member in passes] or [shape.imaginary_mask]
     start = None if layout is None else layout[ownership.shard_bits :]
     stored = [each.global_axes for each in passes]
     bits = ownership.global_bits

@@ -76,7 +76,7 @@ class Shape(Struct, frozen=True, omit_defaults=True):
 
     @property
     def imaginary_mask(self) -> int:
-        """The imaginary axis is axis `qubits`, and is never global."""
+        """The imaginary axis is axis `qubits`. Only some operators' passes let it be global."""
         return 0 if self.real else 1 << self.qubits
 
     @property
@@ -127,6 +127,10 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     reached: Parities = field(name="reached", default=())
     """When the pass starts, its vectors are zero wherever one of these fails. A sector's shuffles
     leave such rows out. The exchange finds zeros by itself, and these count what it sends."""
+
+    def needed_axes(self, shape: Shape) -> int:
+        """Return the tile and, unless it was planned to be global, the imaginary axis."""
+        return self.tile | shape.imaginary_mask & ~self.global_axes
 
     def layout_after(self, layout: Layout) -> Layout:
         """A pass may permute the axes of its tile among their bits."""

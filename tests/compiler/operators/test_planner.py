@@ -22,7 +22,7 @@ def molecule_of(orbitals, spin_order="interleaved"):
 
 def legs_of(passes, shape, start):
     """The share of a vector in each remap, from the global qubits `start` and back to them."""
-    needs = [each.tile | shape.imaginary_mask for each in passes]
+    needs = [each.needed_axes(shape) for each in passes]
     needs.append(((1 << shape.axes) - 1) & ~mask_of(start))
     stored = [each.global_axes for each in passes] + [0]
     tops = choose_global_sets(needs, shape.axes, shape.global_bits, 0, start, stored)

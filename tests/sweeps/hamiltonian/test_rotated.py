@@ -6,7 +6,7 @@ import pytest
 from qshard.arithmetic.operator_passes import ElectronPass, FramePass, PauliPass
 from qshard.arithmetic.rotated_full import BandPass, TurnPass
 from qshard.chemistry import jordan_wigner
-from qshard.compiler.operators import rotated_visits
+from qshard.compiler.operators import rotated_tours
 from qshard.model.pauli import PauliSum
 from qshard.state.layout import Shape, mask_of
 from qshard.sweeps.hamiltonian import turns
@@ -39,19 +39,30 @@ def test_molecules_match_numpy(spin_order, real, global_bits, ranks):
 
 @pytest.mark.parametrize("visits", [1, 2, 3])
 def test_electron_passes_take_what_the_visits_leave(visits, monkeypatch):
-    """Three global orbitals of seven are too many for three stops, as seven of 19 are."""
+    """Three global orbitals of eight are too many for three stops, as seven of 19 are."""
     force_rotated_bases(monkeypatch, visits)
     rng = np.random.default_rng(visits)
-    operator = jordan_wigner(random_molecule(rng, 7, restricted=False))
-    plan = check_against_numpy(operator, Shape(14, False, 5), rng, ranks=5, home=0b11111)
+    operator = jordan_wigner(random_molecule(rng, 8, restricted=False))
+    plan = check_against_numpy(operator, Shape(16, True, 5), rng, ranks=5, home=0b11111)
     assert kinds_in(plan) == {BandPass, TurnPass, FramePass, ElectronPass}
     turned = {own.matrix for own in plan.passes if isinstance(own, TurnPass)}
     assert len(turned) == visits
-    assert visits < 3 or min(matrix.columns.bit_count() for matrix in turned) < 7
+    assert visits < 3 or min(matrix.columns.bit_count() for matrix in turned) < 8
+
+
+@pytest.mark.parametrize(("global_bits", "visits"), [(3, 1), (4, 2), (5, 3)])
+def test_the_imaginary_axis_is_global_where_that_saves_bytes(global_bits, visits, monkeypatch):
+    force_rotated_bases(monkeypatch, visits)
+    rng, shape = np.random.default_rng(visits), Shape(14, False, global_bits)
+    operator, home = jordan_wigner(random_molecule(rng, 7)), (1 << global_bits) - 1
+    plan = check_against_numpy(operator, shape, rng, ranks=5, home=home)
+    applying = [own for own in plan.passes if isinstance(own, BandPass | TurnPass)]
+    assert all(own.global_axes & shape.imaginary_mask for own in applying)
+    assert (ElectronPass in kinds_in(plan)) == (visits == 2)
 
 
 def test_own_terms_in_pieces_and_rows_in_segments(monkeypatch):
-    monkeypatch.setattr(rotated_visits, "_MOST_UNCUT_ORBITALS", 0)
+    monkeypatch.setattr(rotated_tours, "_MOST_UNCUT_ORBITALS", 0)
     monkeypatch.setattr(turns, "_SEGMENT_ROWS", 30)
     rng = np.random.default_rng(4)
     plan = check_against_numpy(jordan_wigner(random_molecule(rng, 7)), Shape(14, True, 0), rng)

@@ -15,7 +15,7 @@ def ordered_for_remaps(plan: Plan) -> Plan:
     shape, phases = plan.shape, dict(plan.phases)
     names = plan.chains[0]
     step = [each for name in names for each in phases[name].passes]
-    needs = [each.tile | shape.imaginary_mask for each in step]
+    needs = [each.needed_axes(shape) for each in step]
     stored = [each.global_axes for each in step]
     start = plan.start_layout and plan.start_layout[shape.shard_bits :]
     tops = needs and choose_global_sets(needs, shape.axes, shape.global_bits, 0, start, stored)

@@ -4,7 +4,7 @@ No excitation changes the parity of either spin's electrons. So those parities c
 global bits at every stop, which leaves fewer global qubits, and needs fewer stops.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -60,7 +60,7 @@ def plan_electron_tour(found: Excitations, costs: CostModel, home: int) -> Elect
 
     def toured(parities: list[int]) -> ElectronTour | None:
         stops = usual_stops(found, spins, shape, len(parities), home)
-        return tile_tour(found, spins, stops, parities, home, costs)
+        return tile_tour(found, spins, stops, parities, home, costs, {})
 
     options = [toured([])]
     if can_hold_parities(found, home) and not costs.packed:
@@ -88,11 +88,16 @@ def tile_tour(
     parities: list[int],
     home: int,
     costs: CostModel,
-    busy: Collection[int] = (),
+    busy: Mapping[int, int],
 ) -> ElectronTour | None:
-    """Choose the tiles of each stop. One without any is left out, unless it is `busy` otherwise."""
+    """Choose the tiles of each stop. One without any is left out, unless it is `busy` otherwise.
+
+    That gives each such stop's column modes. Home then takes all that it can, so that the tiles of
+    the others leave rows by which their bands can be sliced.
+    """
     masks = [*stops, home]
-    two_spins = list(_two_spin_options(found.flips, spins, masks, costs))
+    step = -1 if busy else 1
+    two_spins = list(_two_spin_options(found.flips, spins, masks[::step], costs))[::step]
     one_spin = _one_spin_tiles(found.doubles, spins, masks, costs)
     works = zip(stops, two_spins, one_spin, strict=False)
     used = [mask for mask, *work in works if any(work) or mask in busy]
@@ -111,7 +116,7 @@ def tile_tour(
             LayoutTiles(mask, both.tiles + same, parities if number < len(stops) else ())
             for number, (mask, both, same) in enumerate(zip(masks, chosen, one_spin, strict=True))
         ]
-        parts = list(for_overlap(layouts, home, shape)) if is_sliced else layouts
+        parts = list(for_overlap(layouts, home, shape, busy)) if is_sliced else layouts
         placed = list(place_tiles(parts, shape, costs.packed))
         shuffles = sum(before.lowest != after.lowest for before, after in pairwise(placed))
         trips = shuffles + bool(parities) * (len(used) + 1) + sum(map(len, one_spin))

@@ -148,7 +148,7 @@ def _rotated_share(found: Excitations, shape: Shape, home: int, unit: float) -> 
     if not (tour and (visits := plan_visits(found, tour, shape, unit))):
         return None
     rotated = list(zip(tour.stops, visits.passes, strict=True))
-    busy = [stop for stop, passes in rotated if passes]
+    busy = {stop: passes[-1].matrix.columns for stop, passes in rotated if passes}
     costs = CostModel(shape, packed=False, widest_tile=smallest_turning_shard_bits(shape.axes))
     tiled = tile_tour(visits.left, found.spins, tour.stops[:-1], tour.parities, home, costs, busy)
     if not tiled:

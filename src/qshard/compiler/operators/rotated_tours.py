@@ -12,9 +12,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from qshard.arithmetic.rotated import SpinBlock
 from qshard.arithmetic.rotated_full import BAND_BITS
 from qshard.arrays import Ints
-from qshard.bases.own import fewest_bases
+from qshard.bases.own import own_blocks
 from qshard.compiler.operators.electron_tiles import most_tile_bits
 from qshard.compiler.operators.electron_tours import can_hold_parities, usual_stops
 from qshard.compiler.operators.excitations import Excitations
@@ -23,15 +24,18 @@ from qshard.compiler.operators.tours import vectors_sent
 from qshard.numerics.gf2 import units
 from qshard.placement.costs import PLANNED
 from qshard.placement.passes.full_operators import HOP_EXCITATIONS
-from qshard.placement.passes.rotated_full import WorkForADouble, hop_counts
+from qshard.placement.passes.rotated_full import block_counts, hop_counts
+from qshard.placement.passes.rotated_work import WorkOfADouble
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape
 
-_FEWEST_AXES, _FEWEST_SHARD_BITS = 22, 18
+_FEWEST_AXES, _FEWEST_SHARD_BITS = 24, 18
 """In a smaller state or shard, fitting the weights and starting the passes cost what they save."""
 _MOST_VECTORS_SENT = 9.0
 """By a tour, unless electron passes need more."""
-_LEFTOVER_FACTOR = 1.3
+_MOST_UNCUT_ORBITALS = 16
+"""Beyond these, the strings of one electron count overflow L2, so own terms go in pieces."""
+_LEFTOVER_FACTOR = 1.5
 """A few ragged excitations take so many times as long each as a whole molecule's."""
 _NEAR_TIE_VECTORS = 0.1
 _PARITY_MARKS = 1 << 62, 1 << 61
@@ -83,8 +87,8 @@ def choose_rotated_tour(found: Excitations, shape: Shape, home: int) -> RotatedT
 
     best, least = None, direct_nanoseconds(slice(None)) + PLANNED.sent_nanoseconds * usual_sent
     for rows, columns in spins, spins[::-1]:
-        own = _stops_of_one_spin(rows, columns, shape, len(parities), home)
-        for stops, handicap in (_shortened(own, len(parities)), 0), (usual, _NEAR_TIE_VECTORS):
+        for stops in *_own_stops(rows, columns, shape, len(parities), home), usual:
+            handicap = _NEAR_TIE_VECTORS * (stops is usual)
             if not _is_tour(stops, flips, parities, shape):
                 continue
             if (sent := _sent(stops, len(parities))) > max(usual_sent, _MOST_VECTORS_SENT):
@@ -102,23 +106,31 @@ def _sent(stops: Sequence[int], parities: int) -> float:
     return vectors_sent([*(stop | sum(_PARITY_MARKS[:parities]) for stop in away), home], home, 2)
 
 
-def _stops_of_one_spin(
+def _own_stops(
     rows: int, columns: int, shape: Shape, parities: int, home: int
-) -> list[int]:
-    """Return four stops and home, in the order that hides the remaps best.
+) -> Iterator[list[int]]:
+    """Yield stops without and with the imaginary axis, which real integrals keep as a parity."""
+    size = shape.global_bits - parities
+    for label in sorted({0, shape.imaginary_mask if size and parities else 0}):
+        away = _stops_of_one_spin(rows, columns, size - label.bit_count(), home)
+        yield _shortened([*(stop | label for stop in away), home], parities)
+
+
+def _stops_of_one_spin(rows: int, columns: int, size: int, home: int) -> list[int]:
+    """Return four stops with so many global modes, in the order that hides the remaps best.
 
     The first shares home's global rows, and fills up with columns if the rows run out. It has the
     least work to hide a remap behind, so it gets the leg that moves only psi.
     """
-    if not (size := shape.global_bits - parities):
-        return [0, home] if home else [home]
+    if not size:
+        return [0] if home else []
     row_order, column_order = (units(spin & home) + units(spin & ~home) for spin in (rows, columns))
     first, second = sum(row_order[-size:]), sum(row_order[-2 * size : -size])
     third = row_order[: -2 * size][:size]
     if lacking := size - len(third):
         column_order.reverse()
     fillers, fourth = sum(column_order[:lacking]), sum(column_order[lacking:][:size])
-    return [sum(third) | fillers, second, fourth, first, home]
+    return [sum(third) | fillers, second, fourth, first]
 
 
 def _shortened(stops: list[int], parities: int) -> list[int]:
@@ -139,10 +151,10 @@ def _is_tour(stops: list[int], flips: Ints, parities: list[int], shape: Shape) -
 
 def _with_visits(tour: RotatedTour, shape: Shape) -> Iterator[RotatedTour]:
     """Yield the tour with one visit, with two and so on. Those with the most columns come first."""
-    sides = tour.row_spin, tour.column_spin
-    if not all(_has_room(tour, number, shape) for number in range(max(1, len(tour.stops) - 1))):
+    sides, numbers = (tour.row_spin, tour.column_spin), range(max(1, len(tour.stops) - 1))
+    if not all(_has_room(tour, number, shape) for number in numbers):
         return
-    if not all(any(not stop & side for stop in tour.stops[:-1] or tour.stops) for side in sides):
+    if not all(any(not tour.stops[number] & side for number in numbers) for side in sides):
         return
     visits, reach = list[Visit](), tour.column_spin
     pairs = np.array([sum(pair) for pair in combinations(units(tour.row_spin), 2)])
@@ -151,7 +163,7 @@ def _with_visits(tour: RotatedTour, shape: Shape) -> Iterator[RotatedTour]:
         new = int(np.count_nonzero(pairs & tour.stops[number] == 0))
         return new > 0, (reach & ~tour.stops[number]).bit_count(), new
 
-    while merit(number := max(range(max(1, len(tour.stops) - 1)), key=merit))[0]:
+    while merit(number := max(reversed(numbers), key=merit))[0]:
         stop, rows = tour.stops[number], tour.row_spin & ~tour.stops[number]
         bases = -(-merit(number)[2] // (rows.bit_count() - 1))
         pairs, reach = pairs[pairs & stop != 0], reach & ~stop
@@ -173,16 +185,20 @@ def rotated_nanoseconds(tour: RotatedTour) -> float:
     return sum(PLANNED_RATES[kind] * count for kind, count in _counts(tour))
 
 
-def _counts(tour: RotatedTour) -> WorkForADouble:
+def blocks_for(spin: int) -> tuple[SpinBlock, ...]:
+    """Return the bases for the terms within a spin whose modes are columns, without weights."""
+    return own_blocks(spin.bit_count(), in_pieces=spin.bit_count() > _MOST_UNCUT_ORBITALS)
+
+
+def _counts(tour: RotatedTour) -> WorkOfADouble:
     for number, visit in enumerate(tour.visits):
-        yield "band sorts", 4
+        yield "rotated ends", 4
         yield "moves", 6
-        yield "turn trips", 2 * visit.bases + 2
-        yield "turned pairs", 8 * visit.bases * (visit.rows.bit_count() // 2)
+        yield "rotated trips", 2 * visit.bases + 2
+        yield "rotated layers", 8 * visit.bases
+        columns = tour.column_spin & ~tour.stops[visit.stop]
         for _ in range(visit.bases + (number == 0)):
             yield "band trips", 1
-            yield from hop_counts((tour.column_spin & ~tour.stops[visit.stop]).bit_count())
-    for orbitals in tour.row_spin.bit_count(), tour.column_spin.bit_count():
-        for _ in range(fewest_bases(orbitals)):
-            yield "turned pairs", 3 * orbitals
-            yield from hop_counts(orbitals)
+            yield from hop_counts("rotated products", columns.bit_count())
+    for spin in tour.row_spin, tour.column_spin:
+        yield from block_counts(blocks_for(spin), 2)

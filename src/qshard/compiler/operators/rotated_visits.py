@@ -15,15 +15,16 @@ from qshard.arithmetic.terms import Hops, Moves
 from qshard.bases.between import fit_between
 from qshard.bases.budget import is_within_budget
 from qshard.bases.chains import BasisChain, spanning_chains
-from qshard.bases.own import on_chain, own_blocks
+from qshard.bases.own import on_chain
 from qshard.bases.within import fit_within
 from qshard.compiler.operators.excitations import Excitations
 from qshard.compiler.operators.integrals import Integrals, integrals_in
-from qshard.compiler.operators.rotated_tours import RotatedTour
+from qshard.compiler.operators.rotated_tours import RotatedTour, blocks_for
+from qshard.compiler.recent import remembered
 from qshard.state.layout import Shape, bits_of, members_of
 
-_MOST_UNCUT_ORBITALS = 16
-"""Beyond these, the strings of one electron count overflow L2, so own terms go in pieces."""
+_recalled_fit = remembered(fit_within)
+"""A growing circuit is planned again in every round, with the same integrals."""
 
 
 class RotatedShare(NamedTuple):
@@ -57,8 +58,7 @@ def plan_visits(
             (whole,), residual = _fit_within([on_chain(chains[first.stop], size)], spin, integrals)
             chains[first.stop] = whole.bases
         else:
-            outline = own_blocks(size, in_pieces=size > _MOST_UNCUT_ORBITALS)
-            blocks[spin], residual = _fit_within(outline, spin, integrals)
+            blocks[spin], residual = _fit_within(blocks_for(spin), spin, integrals)
         missed += residual
     if not is_within_budget(missed, unit):
         return None
@@ -109,7 +109,7 @@ def _fit_within(
 ) -> tuple[tuple[SpinBlock, ...], float]:
     modes = members_of(spin)
     one_body = integrals.one_body[0][np.ix_(modes, modes)]
-    blocks, residual = fit_within(outline, one_body, integrals.two_body[0][np.ix_(*[modes] * 4)])
+    blocks, residual = _recalled_fit(outline, one_body, integrals.two_body[0][np.ix_(*[modes] * 4)])
     return blocks, residual * math.comb(len(modes), 2)
 
 

@@ -1,6 +1,6 @@
 """The order of a molecule's tiles, and the global axes and lanes that each runs with."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import combinations
 from typing import NamedTuple
 
@@ -72,22 +72,29 @@ def place_tiles(layouts: list[LayoutTiles], shape: Shape, packed: bool) -> Itera
             here = [tile.mask | global_mask | slices for tile in tiles]
             if not _served(lanes, here) or _lane_bits(lanes, parities) != ROW_BITS:
                 lanes = _best_lanes(here, ahead, shape, parities)
-            lowest = *members_of(shape.imaginary_mask), *members_of(lanes & ~shape.imaginary_mask)
+            lowest = (
+                *members_of(lanes & shape.imaginary_mask),
+                *members_of(lanes & ~shape.imaginary_mask),
+            )
             yield from (
                 PlacedTile(global_mask, lowest, tile) for tile in tiles if not tile.mask & lanes
             )
             tiles = [tile for tile in tiles if tile.mask & lanes]
 
 
-def for_overlap(layouts: list[LayoutTiles], home: int, shape: Shape) -> Iterator[LayoutTiles]:
+def for_overlap(
+    layouts: list[LayoutTiles], home: int, shape: Shape, held: Mapping[int, int]
+) -> Iterator[LayoutTiles]:
     """Each stop of a tour in parts whose tiles leave the same local axes alone, where they can.
 
     The first and the last part can then run in slices beside a remap. After the loss of a rank,
-    the inner bits need to change only between parts.
+    the inner bits need to change only between parts. `held` has, by stop, the modes that its other
+    passes keep from being sliced.
     """
     masks = [home, *(layout.spare for layout in layouts), home]
     for before, layout, after in zip(masks, layouts, masks[2:], strict=False):
-        opening = _sliceable(layout, layout.tiles, before, shape)
+        taken = held.get(layout.spare, 0)
+        opening = _sliceable(layout, layout.tiles, before | taken, shape, from_top=taken > 0)
         left = [tile for tile in layout.tiles if tile not in opening.tiles]
         closing = _sliceable(layout, left, after, shape)
         part, left = opening, [tile for tile in left if tile not in closing.tiles]
@@ -100,13 +107,16 @@ def for_overlap(layouts: list[LayoutTiles], home: int, shape: Shape) -> Iterator
 
 
 def _sliceable(
-    layout: LayoutTiles, tiles: list[SidedTile], swapped: int, shape: Shape
+    layout: LayoutTiles, tiles: list[SidedTile], swapped: int, shape: Shape, from_top: bool = False
 ) -> LayoutTiles:
-    """The most tiles that leave some modes alone, which the remap does not swap either."""
+    """Return the most tiles that leave some modes alone, which the remap does not swap either.
+
+    Ties go to the lowest modes, unless `from_top` leaves those to the lanes of bands.
+    """
     room = shape.shard_bits - ROW_BITS - _SLICE_BITS
     tiles = [tile for tile in tiles if tile.mask.bit_count() <= room]
     free = units(((1 << shape.qubits) - 1) & ~layout.spare & ~swapped)
-    choices = np.array([*map(sum, combinations(free, _SLICE_BITS)), -1])
+    choices = np.array([*map(sum, combinations(free[::-1] if from_top else free, _SLICE_BITS)), -1])
     masks = np.array([tile.mask for tile in tiles], np.int64)
     slices = int(choices[np.count_nonzero(choices[:, None] & masks == 0, axis=1).argmax()])
     return layout._replace(tiles=[tile for tile in tiles if not tile.mask & slices], slices=slices)
@@ -124,7 +134,7 @@ def _best_lanes(here: list[int], ahead: list[int], shape: Shape, parities: Seque
 
     options = []
     for seed in here:
-        lanes = shape.imaginary_mask
+        lanes = shape.imaginary_mask & ~seed
         while _lane_bits(lanes, parities) < ROW_BITS:
             free = members_of(mask_of(range(shape.qubits)) & ~seed & ~lanes)
             lanes = max((lanes | (1 << axis) for axis in free), key=progress)

@@ -1,49 +1,53 @@
 """The rows of the passes that apply a molecule to the full vector through rotated bases."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from math import comb
-from typing import Any, TypeAlias
+from typing import Any
 
-from qshard.arithmetic.rotated import RotatedBasis
+from qshard.arithmetic.rotated import RotatedBasis, SpinBlock
 from qshard.arithmetic.rotated_full import BandPass, TurnPass
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.full_gates import tile_bits
+from qshard.placement.passes.rotated_work import WorkOfADouble
 from qshard.placement.passes.row import Row, Site, sends_nothing
 from qshard.placement.rotated_scratch import thread_doubles
 
 _CACHED_ORBITALS = 15
 """A hop reads its band once more for every two orbitals beyond these."""
+_TRIPS_FOR_A_BLOCK = 4
+"""Copying its scattered parts out and back takes as long as so many plain trips."""
 
-WorkForADouble: TypeAlias = Iterator[tuple[str, float]]
-"""Kinds of work, each with how often it is done for one double."""
 
-
-def hop_counts(orbitals: int) -> WorkForADouble:
-    """A string with k electrons takes k (n - k + 1) products, which is n (n + 1) / 4 on average."""
-    yield "hop products", orbitals * (orbitals + 1) / 4
+def hop_counts(kind: str, orbitals: int) -> WorkOfADouble:
+    """Count a hop. A string with k electrons takes k (n - k + 1) products, and k is binomial."""
+    yield "rotated members", orbitals / 2
+    yield kind, orbitals * (orbitals + 1) / 4
     yield "band trips", max(0, orbitals - _CACHED_ORBITALS) / 2
 
 
-def _chain_counts(
-    bases: Iterable[RotatedBasis], orbitals: int, turned_vectors: int
-) -> WorkForADouble:
-    for basis in bases:
-        yield "turned pairs", turned_vectors * sum(map(len, basis.layers))
-        if basis.within is not None:
-            yield from hop_counts(orbitals)
-
-
-def _band_counts(band_pass: BandPass, vectors: int) -> WorkForADouble:
-    yield "band trips", 1 + len(band_pass.blocks)
-    yield "band sorts", vectors * (band_pass.sorts + band_pass.unsorts)
-    if band_pass.basis.between is not None:
-        yield from hop_counts(band_pass.matrix.columns.bit_count())
-    for block in band_pass.blocks:
+def block_counts(blocks: Iterable[SpinBlock], vectors: int) -> WorkOfADouble:
+    for block in blocks:
+        yield "band trips", _TRIPS_FOR_A_BLOCK
         yield from _chain_counts(block.bases, block.orbitals.bit_count(), 2 * vectors - 1)
 
 
-def _turn_counts(turn_pass: TurnPass, vectors: int) -> WorkForADouble:
-    yield "turn trips", vectors
+def _chain_counts(bases: Iterable[RotatedBasis], orbitals: int, journeys: int) -> WorkOfADouble:
+    for basis in bases:
+        yield "rotated layers", journeys * len(basis.layers)
+        if basis.within is not None:
+            yield from hop_counts("rotated own products", orbitals)
+
+
+def _band_counts(band_pass: BandPass, vectors: int) -> WorkOfADouble:
+    yield "band trips", 1
+    yield "rotated ends", vectors * (band_pass.sorts + band_pass.unsorts)
+    if band_pass.basis.between is not None:
+        yield from hop_counts("rotated products", band_pass.matrix.columns.bit_count())
+    yield from block_counts(band_pass.blocks, vectors)
+
+
+def _turn_counts(turn_pass: TurnPass, vectors: int) -> WorkOfADouble:
+    yield "rotated trips", vectors
     yield from _chain_counts(turn_pass.bases, turn_pass.matrix.rows.bit_count(), vectors)
 
 
