@@ -10,9 +10,32 @@ import numpy as np
 import qshard
 from benchmarks.workloads.spin_models import MODELS
 from qshard.api.connection import Resources
+from qshard.api.inputs import CircuitLike, OperatorLike, ParamsLike
 from qshard.state.sector import Storage
 
-_STORAGES: tuple[Storage, ...] = "auto", "full"
+
+def quickest_in_turn(
+    storages: tuple[Storage, Storage],
+    inputs: tuple[CircuitLike, OperatorLike, ParamsLike],
+    ranks: int,
+    threads: int,
+    repeats: int,
+) -> str:
+    """Return each storage's seconds, the second's ratios of time and bytes, and their difference."""
+    found: dict[Storage, list[qshard.Evaluation]] = {storage: [] for storage in storages}
+    options = Resources(ranks=ranks, threads=threads)
+    with qshard.Connection() as options["cluster"]:
+        for options["storage"] in storages * 2:
+            found[options["storage"]] += [
+                qshard.evaluate(*inputs, gradient=True, **options) for _ in range(repeats)
+            ]
+    first, second = (min(own, key=lambda one: one.seconds) for own in found.values())
+    assert first.gradient is not None and second.gradient is not None
+    error = max(abs(first.energy - second.energy), *abs(first.gradient - second.gradient))
+    return (
+        f"{first.seconds:.3f}, {second.seconds:.3f}, {second.seconds / first.seconds:.2f}, "
+        f"{second.bytes_sent / max(1, first.bytes_sent):.2f}, {error:.0e}"
+    )
 
 
 def main() -> None:
@@ -29,24 +52,13 @@ def main() -> None:
     for name in given.models:
         circuit, hamiltonian = models[name](given.qubits, given.layers)
         params = np.random.default_rng(0).uniform(-1, 1, len(circuit.parameters))
-        found: dict[Storage, list[qshard.Evaluation]] = {each: [] for each in _STORAGES}
-        options = Resources(ranks=given.ranks, threads=given.threads)
-        with qshard.Connection() as options["cluster"]:
-            for options["storage"] in _STORAGES * 2:
-                found[options["storage"]] += [
-                    qshard.evaluate(circuit, hamiltonian, params, gradient=True, **options)
-                    for _ in range(given.repeats)
-                ]
-        tapered, full = (min(each, key=lambda one: one.seconds) for each in found.values())
-        parities = qshard.plan(circuit, hamiltonian, ranks=given.ranks).parities
-        assert tapered.gradient is not None and full.gradient is not None
-        error = max(abs(tapered.energy - full.energy), *abs(tapered.gradient - full.gradient))
-        print(
-            f"{name}, {len(parities)}, {tapered.seconds:.3f}, {full.seconds:.3f}, "
-            f"{full.seconds / tapered.seconds:.2f}, "
-            f"{full.bytes_sent / max(1, tapered.bytes_sent):.2f}, {error:.0e}",
-            flush=True,
+        inputs, settings = (
+            (circuit, hamiltonian, params),
+            (given.ranks, given.threads, given.repeats),
         )
+        compared = quickest_in_turn(("auto", "full"), inputs, *settings)
+        parities = qshard.plan(circuit, hamiltonian, ranks=given.ranks).parities
+        print(f"{name}, {len(parities)}, {compared}", flush=True)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Half storage gives the whole circuit's numbers, with the same bits on any ranks."""
 
+import platform
 from functools import cache
 from itertools import count
 from unittest.mock import patch
@@ -14,7 +15,7 @@ from qshard.compiler.planner import Planner, make_plan
 from qshard.errors import CorruptionError
 from qshard.model import reference
 from qshard.model.problem import Problem
-from qshard.numerics.seals import arrays_in
+from qshard.numerics.seals import arrays_in, hash_of
 from qshard.optimizers.update import initial_state
 from qshard.placement.dealing import split
 from qshard.placement.placement import place
@@ -22,10 +23,11 @@ from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.rank import last_singles, orbital_rotation
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes, Expectations, Largest
-from qshard.rank.requests import Evaluate, Prepare, Step
+from qshard.rank.requests import Evaluate, Prepare, Probe, Step
 from tests.compiler import pinned
 from tests.support import damage
 from tests.support.halves import doubles_then_singles
+from tests.support.instruction_sets import output_with_avx2
 from tests.support.integrals import random_operator
 from tests.support.molecules import hubbard_chain
 from tests.support.ranks import outcome_of, run_ranks
@@ -103,6 +105,27 @@ def test_the_bits_are_the_same_on_any_ranks_and_threads():
     assert len({codec.encode((own.energy, own.variance, own.gradient)) for own in outcomes}) == 1
 
 
+def fingerprint():
+    rng = np.random.default_rng(0)
+    last = make_plan(pinned.coupled_cluster(9, 4), 1, storage="half").last_singles
+    rotation = orbital_rotation.SinglesRotation(last, 9 * rng.random(80))
+    integrals = orbital_rotation.turned(last.integrals, rotation.matrices)
+    gradients = orbital_rotation.orbital_gradients(integrals, *last.integrals[1:])
+    return hash_of([*integrals, rotation.derivatives(gradients)])
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is an x86 instruction set")
+def test_avx2_turns_the_integrals_alike():
+    assert output_with_avx2("tests.rank.test_half_storage") == [str(fingerprint())]
+
+
+def test_a_probe_of_the_job_s_own_passes_changes_no_later_result():
+    plan = make_plan(pinned.coupled_cluster(9, 4), 1, storage="half")
+    request = Evaluate(np.full(plan.parameter_count, 0.3), gradient=True)
+    (before,), _, (after,) = run_ranks(plan, 1, [request, Probe(b"", 1000.0), request])
+    assert codec.encode(before.outcome) == codec.encode(after.outcome)
+
+
 @cache
 def struck_case(kind):
     problem, params = problem_of(5, (2, 2))
@@ -175,3 +198,7 @@ def test_density_matrices_that_disagree_with_the_energy_are_detected(monkeypatch
     program, (request,) = struck_case("gradient")
     with pytest.raises(CorruptionError, match="density matrices"):
         outcome_of(program.plan, 1, request)
+
+
+if __name__ == "__main__":
+    print(fingerprint())

@@ -29,11 +29,13 @@ class _PlanOutline(Struct, frozen=True):
     """A stored plan of any release, reduced to its phases' outlines."""
 
     phases: dict[str, _PhaseOutline] = field(name="phases")
+    whole: "_PlanOutline | None" = field(name="whole", default=None)
 
 
 def has_retired_passes(plan: bytes) -> bool:
     """Say whether the plan has passes that no kernel runs. What is no plan at all has none."""
     with suppress(msgspec.DecodeError):
-        phases = codec.decode(plan, _PlanOutline).phases.values()
+        outline = codec.decode(plan, _PlanOutline)
+        phases = [*outline.phases.values(), *(outline.whole or outline).phases.values()]
         return any(each.is_retired for phase in phases for each in phase.passes)
     return False

@@ -172,3 +172,12 @@ def test_a_circuit_that_grows_is_never_halved():
     growing = pinned.PROBLEMS["grown sector"][0]()
     with pytest.raises(qshard.InputError, match="ADAPT"):
         Planner(growing, storage="half").plan(1)
+
+
+@pytest.mark.parametrize(("name", "layers", "order"), [("uccsd", None, 1), ("kupccgsd", 1, 16)])
+def test_with_memory_to_spare_only_several_parities_pay(name, layers, order):
+    molecule = random_molecule(np.random.default_rng(0), 14, (7, 7))
+    circuit = qshard.build_ansatz(name, molecule, layers=layers).circuit
+    planner = Planner(Problem(circuit, jordan_wigner(molecule)), storage="auto")
+    assert planner.plan(1).shape.sector.order == order
+    assert ("halved" in vars(planner)) == (order > 1), "it was planned twice in vain"

@@ -118,3 +118,9 @@ def test_many_lines_and_members_against_pyscf(orbitals, electrons, order):
     for each in shape, split(shape, 2, 1):
         for ours, theirs in zip(measured(rng, each, ket).summed(), expected, strict=True):
             np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-12)
+
+
+def test_the_layouts_between_the_spins_also_serve_within_one():
+    shape = split(shape_of(spin_qubits(19), [(9, 9)], True), 4, 0)
+    tiles = {measuring.tile & shape.sector.row_axes for measuring in plan_density(19, shape, 0)}
+    assert len(tiles - {0}) == 6

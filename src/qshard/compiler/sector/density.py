@@ -69,7 +69,8 @@ class _Spin:
         self.pair_blocks = _covering(order, self.size, 2)
         self.waiting: dict[int, list[SectorDensityPass]] = {}
         """The passes within this spin that are not yet in the plan, by block."""
-        for rank, blocks in (1, self.pair_blocks), (2, _covering(order, self.size, 4)):
+        wide_blocks = _covering(order, self.size, LOCAL_ORBITALS, self.pair_blocks)
+        for rank, blocks in (1, self.pair_blocks), (2, wide_blocks):
             for block in blocks:
                 members, wanted = _first_held(blocks, block, rank)
                 each = self.measuring(
@@ -101,14 +102,22 @@ def _opposite_spins(spin: _Spin, block: int, other: _Spin, other_block: int) -> 
     return spin.measuring(members, np.triu(wanted), orbitals[np.argwhere(pairs), 0], tile)
 
 
-def _covering(order: Sequence[int], size: int, width: int) -> list[int]:
-    """Blocks of `size` orbitals, such that any `width` lie in one. The first go global first."""
+def _covering(
+    order: Sequence[int], size: int, width: int, visited: Sequence[int] = ()
+) -> list[int]:
+    """Find blocks of `size` orbitals, such that any `width` lie in one. The first go global first.
+
+    They begin with those that are `visited` anyway, for a smaller width.
+    """
     away, every = len(order) - size, mask_of(order)
     if not away:
         return [every]
     if (width + 1) * away <= len(order):
         return [every & ~mask_of(order[k * away : (k + 1) * away]) for k in range(width + 1)]
-    return covering_design(np.array(list(map(mask_of, combinations(order, width)))), size)
+    left = np.array(list(map(mask_of, combinations(order, width))))
+    for block in visited:
+        left = left[left & ~block != 0]
+    return [*visited, *covering_design(left, size)] if len(left) else list(visited)
 
 
 def _first_held(blocks: Sequence[int], block: int, rank: int) -> tuple[Ints, NDArray[np.bool_]]:
