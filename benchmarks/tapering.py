@@ -21,7 +21,7 @@ def quickest_in_turn(
     threads: int,
     repeats: int,
 ) -> str:
-    """Return each storage's seconds, the second's ratios of time and bytes, and their difference."""
+    """Return each storage's seconds, the ratios of time and bytes, and the largest difference."""
     found: dict[Storage, list[qshard.Evaluation]] = {storage: [] for storage in storages}
     options = Resources(ranks=ranks, threads=threads)
     with qshard.Connection() as options["cluster"]:

@@ -142,7 +142,7 @@ def _local_passes(state: LocalState) -> Iterator[tuple[str, PassRange, float]]:
     """Those that need no other rank, each with its phase and its forecast seconds on one core."""
     plan, ownership = state.program.plan, state.ownership
     workload, traffic = Workload(plan, ownership), Traffic(ownership)
-    for name in plan.chains[0]:
+    for name in (name for name in plan.chains[0] if plan.phases[name].kind != "density"):
         phase, actions = plan.phases[name], state.program.placement.phases[name].actions
         for run in (each for each in actions if isinstance(each, PassRange)):
             for one in single_passes(run, phase):
