@@ -23,8 +23,8 @@ from qshard.storage.manifest import Activity, Name, RunEntry, identity_of
 from qshard.storage.names import RunName
 from qshard.storage.view import NoSuchRunError, entries_in
 
-ImportOutcome: TypeAlias = Literal["present", "copied", "advanced", "forked"]
-"""The ledger contained the run; lacked it; had an earlier part of it; or had another history."""
+ImportOutcome: TypeAlias = Literal["present", "copied", "advanced", "forked", "deleted"]
+"""The ledger contained the run; lacked it; had part of it; had another history; or deleted it."""
 
 _WAITING_STATES = "queued", "running", "refused"
 _FORK = re.compile(r"(\.fork[0-9]+)+$")
@@ -41,22 +41,30 @@ class ImportedRun(NamedTuple):
     step: int
     """The old copy's last."""
 
+    @property
+    def is_change(self) -> bool:
+        return self.outcome not in ("present", "deleted")
+
     def __str__(self) -> str:
         what = {
             "present": "the ledger has that already",
             "copied": "it was copied",
             "advanced": "the ledger had only an earlier part, and now has all of it",
             "forked": "the ledger has another history under that name, so this one is kept stopped",
+            "deleted": "the ledger has deleted a run of that name since",
         }[self.outcome]
         where = f" as {self.kept_as}" if self.kept_as != self.name else ""
         return f"{self.name} was at step {self.step}: {what}{where}"
 
 
 class RunImport:
-    """Imports runs into `ledger`. `source` says in their notices where they came from."""
+    """Imports runs into `ledger`. `source` says in their notices where they came from.
 
-    def __init__(self, ledger: Ledger, source: str) -> None:
-        self._ledger, self._source = ledger, source
+    If it `keeps_deletions`, it creates no run under a name from which one has been deleted.
+    """
+
+    def __init__(self, ledger: Ledger, source: str, keeps_deletions: bool = False) -> None:
+        self._ledger, self._source, self._keeps_deletions = ledger, source, keeps_deletions
         self._names: defaultdict[str, set[str]] = defaultdict(set)
         for name in ledger.run_logs():
             self._names[_stem(name)].add(name)
@@ -75,8 +83,15 @@ class RunImport:
             with suppress(FencedError, NoSuchRunError):
                 if behind := [kept_as for kept_as, live in kin.items() if old.contains(live)]:
                     outcome = self._advance(name, old, behind[0], kin[behind[0]])
+                elif self._keeps_deletions and (vacant.deleted or self._has_deleted(name)):
+                    return ImportedRun(name, name, "deleted", old.step)
                 else:
                     outcome = self._create(name, old, free_name, vacant)
+
+    def _has_deleted(self, name: str) -> bool:
+        with suppress(DamagedError, InputError):
+            return bool(RunName(self._ledger.run_log(name)).read().deleted)
+        return False
 
     def _kin(self, name: str) -> dict[str, RunCopy]:
         """The readable runs under this name, and under those that its forks get."""

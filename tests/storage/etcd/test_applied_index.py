@@ -1,4 +1,4 @@
-"""Cold starts at which a lagging member's database claims entries that it never applied."""
+"""Starts at which a member's database is wrong about the entries that it has applied."""
 
 import os
 import re
@@ -7,7 +7,9 @@ import signal
 
 import pytest
 
+from qshard.cluster.etcd import witness
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.names import is_taken
 from tests.storage.etcd.test_damaged_members import await_applied, overwrite
 from tests.storage.etcd.test_identity import PATIENT
@@ -19,8 +21,22 @@ from tests.support.etcd import (
     commit_steps,
     eventually,
     saved_steps,
+    stored_values,
 )
 from tests.support.runs import begun_run, delete_run
+
+
+def claim_index(disk, index):
+    for found in re.finditer(b"consistent_index", disk.database.read_bytes()):
+        overwrite(disk.database, found.end(), lambda _: index.to_bytes(8))
+    assert disk.applied_index() == index
+
+
+@pytest.fixture(params=["checked", "unchecked"])
+def either_index(request, monkeypatch):
+    """A log may not show how far its database has got, as after it was sent a snapshot."""
+    if request.param == "unchecked":
+        monkeypatch.setattr(MemberDisk, "checked_index", MemberDisk.applied_index)
 
 
 @pytest.fixture
@@ -35,14 +51,14 @@ def cluster(tmp_path):
         commit_steps(cluster, 3)
         delete_run(cluster.ledger.run_log("deleted"))
         disk = MemberDisk(cluster.folders[2])
-        for found in re.finditer(b"consistent_index", disk.database.read_bytes()):
-            overwrite(disk.database, found.end() + 5, lambda old: bytes([old[0] ^ 1]))
-        assert disk.applied_index() > 1 << 16
+        claim_index(disk, disk.applied_index() + (1 << 16))
         yield cluster
 
 
 @pytest.mark.parametrize("has_later_term", [False, True])
-def test_a_flipped_index_does_not_make_a_lagging_copy_the_newest(cluster, has_later_term):
+def test_a_flipped_index_does_not_make_a_lagging_copy_the_newest(
+    cluster, either_index, has_later_term
+):
     if has_later_term:
         disk = MemberDisk(cluster.folders[0])
         term, _ = disk.position()
@@ -54,14 +70,53 @@ def test_a_flipped_index_does_not_make_a_lagging_copy_the_newest(cluster, has_la
     assert not is_taken(cluster.ledger.run_log("deleted"))
 
 
-def test_a_flipped_index_does_not_cover_a_member_that_returns_later(cluster):
+def test_a_flipped_index_covers_no_witness_and_no_member_that_returns_later(cluster, either_index):
+    seen = witness.Testimony(cluster.ledger.position(), read_record(cluster.client).generation)
     cluster.stop(0, 1)
     shutil.rmtree(cluster.folders[0])
     cluster.start(0, 2)
     eventually(cluster.folders[0].exists)
     give_word(cluster)
     assert saved_steps(cluster) == 2
+    assert not seen.is_covered_by(read_record(cluster.client), cluster.ledger.position())
     cluster.start(1)
     cluster.await_serving(1)
     await_no_old_folders(cluster)
     assert saved_steps(cluster) == 5
+    assert seen.is_covered_by(read_record(cluster.client), cluster.ledger.position())
+
+
+def test_a_flipped_index_that_returns_late_brings_no_deleted_run_back(cluster):
+    cluster.stop(0, 1)
+    cluster.start(0, 1)
+    give_word(cluster)
+    cluster.start(2)
+    cluster.await_serving(2)
+    await_no_old_folders(cluster)
+    assert saved_steps(cluster) == 5
+    assert not is_taken(cluster.ledger.run_log("deleted"))
+
+
+@pytest.mark.parametrize("start", ["cold", "warm"])
+@pytest.mark.parametrize("claim", ["the first entry", "one more", "the whole log", "far more"])
+def test_a_lone_member_applies_its_log_whatever_its_index_claims(tmp_path, claim, start):
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as alone:
+        disk = MemberDisk(alone.folders[0])
+        commit_steps(alone, 1)
+        delete_run(alone.ledger.run_log("run"))
+        commit_steps(alone, 2)
+        await_applied(alone, 0)
+        earlier, applied = disk.database.read_bytes(), disk.applied_index()
+        commit_steps(alone, 3)
+        expected = stored_values(alone.client, 0, "/qshard")
+        os.kill(pid := alone.members[0].pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, pid, os.WSTOPPED)
+        disk.database.write_bytes(earlier)
+        claims = {"the first entry": 1, "one more": applied + 1, "far more": 1 << 16}
+        claim_index(disk, claims.get(claim, disk.position()[1]))
+        if start == "warm":
+            os.kill(pid, signal.SIGKILL)
+        elif not serves_without_a_word(alone):
+            assert claim == "far more"
+            give_word(alone)
+        assert stored_values(alone.client, 0, "/qshard") == expected

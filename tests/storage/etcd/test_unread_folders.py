@@ -18,10 +18,12 @@ from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.names import is_taken
 from qshard.storage.view import RunView
+from tests.storage.etcd.test_abandoned_folders import linked
 from tests.storage.etcd.test_damaged_members import await_applied, log_file, overwrite
 from tests.storage.etcd.test_generations import halting_at, restart
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_importing import spoil
+from tests.storage.etcd.test_offline_copy import read_offline
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
@@ -220,7 +222,9 @@ def test_a_database_that_is_read_without_its_log_claims_no_later_term(alone, mon
     assert copy.listing.position == (end_of_first_term[0], disk.applied_index()) < end_of_first_term
 
 
-def test_a_label_does_not_vouch_for_an_import_that_a_damaged_log_has_lost(alone, monkeypatch):
+def test_a_label_does_not_vouch_for_an_import_that_a_damaged_log_has_lost(
+    alone, monkeypatch, tmp_path
+):
     def keep_database(*arguments):
         eventually(disk.applied_index)
         unfilled.append(disk.database.read_bytes())
@@ -235,6 +239,7 @@ def test_a_label_does_not_vouch_for_an_import_that_a_damaged_log_has_lost(alone,
     disk.database.write_bytes(unfilled[-1])
     with (path := log_file(alone.folders[0])).open("rb") as file:
         overwrite(path, file.read(1 << 20).index(b"/qshard/runs/"), lambda _: b".")
+    assert read_offline(linked(alone.file, tmp_path / "nodes", alone.folders[0]))[0] == [1, 2, 3]
     (alone.folders[0] / SOLE_SURVIVOR_FILE).touch()
     restart(alone)
     assert saved_steps(alone) == 3
@@ -262,3 +267,23 @@ def test_a_lagging_copy_does_not_stand_in_for_the_one_that_could_mend_a_value(
         await_no_old_folders(cluster)
         kept = MemberDisk(cluster.folders[1], "superseded")
         assert b"the sound plan" in kept.database.read_bytes()
+
+
+def test_an_earlier_folder_does_not_speak_for_a_member_whose_log_is_damaged(tmp_path):
+    with EtcdCluster(tmp_path, **PATIENT) as cluster, halting_at("generation.dropping"):
+        commit_steps(cluster, 1)
+        restart(cluster)
+        eventually(lambda: all(any(folder.glob("sealed.*")) for folder in cluster.folders))
+        eventually(lambda: all(MemberDisk(folder).record for folder in cluster.folders))
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(2)
+        disk = MemberDisk(cluster.folders[0])
+        earlier = disk.database.read_bytes()
+        begun_run(cluster.ledger.run_log("confirmed"))
+        cluster.stop(0, 1)
+        disk.database.write_bytes(earlier)
+        with (path := log_file(cluster.folders[0])).open("rb") as file:
+            overwrite(path, file.read(1 << 20).index(b"/runs/confirmed"), lambda _: b".")
+        shutil.rmtree(cluster.folders[1])
+        assert not serves_without_a_word(cluster)
+        await_news(cluster, "waits: too few members .* whose log is damaged")

@@ -6,15 +6,11 @@ from pathlib import Path
 
 from qshard.cluster.etcd.importing import ImportReport, import_ledger
 from qshard.cluster.etcd.sealed import describe
-from qshard.cluster.etcd.stored_folders import StoredHistory, disks_under, in_histories
+from qshard.cluster.etcd.stored_folders import disks_under, in_histories, open_history
+from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.storage.backends import open_ledger, require_reachable
 from qshard.storage.etcd.gate import GatedClient, serving_key
-from qshard.storage.etcd.generation_record import (
-    GenerationRecord,
-    imported_as,
-    read_record,
-    update_record,
-)
+from qshard.storage.etcd.generation_record import GenerationRecord, read_record, update_record
 from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
@@ -25,10 +21,11 @@ def import_folders(cluster: ClusterFile, folders: Sequence[Path]) -> ImportRepor
     require_reachable(cluster)
     disks = {disk.data: disk for folder in folders for disk in disks_under(folder)}
     whole = ImportReport([], {})
-    for history in in_histories(list(map(describe, disks.values()))):
+    for group in in_histories(list(map(describe, disks.values()))):
         with ExitStack() as stack:
-            if old := history.open(stack, cluster.timeouts):
-                report = _import_history(cluster, history, old)
+            history = open_history(group, stack, cluster.timeouts)
+            if history.ledger and history.has_served:
+                report = _import_history(cluster, history, history.ledger)
                 whole.runs.extend(report.runs)
                 whole.unread.update(report.unread)
         whole.unread.update(history.errors)
@@ -40,12 +37,11 @@ def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger
     with closing(open_ledger(cluster)) as ledger:
         if not isinstance(cluster.ledger, OwnEtcd):
             return import_ledger(ledger, old)
-        reached = imported_as(history.generation, old.position, old.proven)
 
         def extended(record: GenerationRecord | None) -> GenerationRecord:
             if not (record and before and record.generation == before.generation):
                 raise UnavailableError("etcd was restarted during the import. Import again")
-            return record.extended(history.record.imported | reached)
+            return record.extended(history.reached()).lacking(*history.record.incomplete)
 
         with closing(GatedClient(cluster, serving_key(cluster))) as client:
             before = read_record(client)

@@ -1,6 +1,7 @@
 """The keys in etcd's database and what it says of itself, read from its bbolt file."""
 
 import struct
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -45,6 +46,23 @@ def applied_index(path: Path) -> int:
     with suppress(*_UNREADABLE), _bucket(path, b"meta") as (node, page):
         return int.from_bytes(_find(node, b"consistent_index", page).data[:8])
     return 0
+
+
+def set_applied_index(path: Path, index: int) -> None:
+    """Have the next etcd on this file apply the entries after `index`."""
+    if applied_index(path) != index:
+        with _bucket(path, b"meta") as (node, page), path.open("r+b") as file:
+            file.seek(_find(node, b"consistent_index", page).offset)
+            file.write(index.to_bytes(8))
+
+
+def last_put(path: Path) -> tuple[bytes, bytes] | None:
+    """Find the key and value that were written last. None if the file is empty or unreadable."""
+    with suppress(UnavailableError, IndexError):
+        puts = ((key, value) for key, _, value in stored_values(path) if value is not None)
+        key, value = deque(puts, maxlen=1)[0]
+        return key, bytes(value)
+    return None
 
 
 def last_revision(path: Path) -> int:

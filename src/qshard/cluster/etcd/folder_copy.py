@@ -7,7 +7,12 @@ import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from qshard.cluster.etcd.database import applied_index, last_revision, stored_values
+from qshard.cluster.etcd.database import (
+    applied_index,
+    last_revision,
+    set_applied_index,
+    stored_values,
+)
 from qshard.cluster.etcd.launch import launch
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.program import FULL_DISK, find_etcd
@@ -34,12 +39,12 @@ def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
     """
     disk = MemberDisk(data.parent, data.name)
     with disk_access("read", str(data)):
-        (term, index), applied = disk.position(), disk.applied_index()
+        (term, index), applied = disk.position(), disk.checked_index()
     if index > applied:
         try:
             with disk_access("copy", str(data)), scratch_folder() as folder:
-                database = _replayed(disk, MemberDisk(folder), timeouts)
-                return _opened(database, disk, (term, index), stack)
+                database = _replayed(disk, MemberDisk(folder), applied, timeouts)
+                return _opened(database, disk, (term, index), applied, stack)
         except UnavailableError as error:
             if FULL_DISK.search(str(error)):
                 advice = f"Make room in {tempfile.gettempdir()}, or set TMPDIR to another folder"
@@ -47,8 +52,8 @@ def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
             # A database can be read without its log and snapshots.
             if not (applied and isinstance(error, _RefusedFilesError)):
                 raise
-            term = disk.log.term_at(applied)
-    return _opened(disk.database, disk, (term, applied), stack)
+            term = disk.log.term_at(applied := min(index, disk.applied_index()))
+    return _opened(disk.database, disk, (term, applied), applied, stack)
 
 
 class _RefusedFilesError(UnavailableError):
@@ -56,7 +61,7 @@ class _RefusedFilesError(UnavailableError):
 
 
 def _opened(
-    database: Path, disk: MemberDisk, position: tuple[int, int], stack: ExitStack
+    database: Path, disk: MemberDisk, position: tuple[int, int], applied: int, stack: ExitStack
 ) -> LedgerCopy:
     """List a database's keys. Its values stay readable if the file is removed."""
     offsets: dict[bytes, int] = {}
@@ -74,23 +79,14 @@ def _opened(
         with disk_access("read", str(disk.database)):
             return [os.pread(descriptor, keys[key].size, offsets[key]) for key in wanted]
 
-    is_echo = disk.unchecked_copy() > 0
-    # A log that is lost or visibly broken explains why its database is further on.
-    log_end = disk.position()
-    is_unexplained = 0 < log_end[1] < position[1] and not disk.log.is_broken()
-    listing = Listing(
-        str(disk.data),
-        position,
-        disk.applied_index(),
-        is_echo,
-        keys,
-        revision=last_revision(database),
-        short_log=log_end if is_unexplained else None,
-    )
+    is_echo, log_end = disk.unchecked_copy() > 0, disk.position()
+    short_log = log_end if 0 < log_end[1] < applied else None
+    revision = last_revision(database)
+    listing = Listing(str(disk.data), position, applied, is_echo, keys, revision, short_log)
     return LedgerCopy(listing, values)
 
 
-def _replayed(original: MemberDisk, disk: MemberDisk, timeouts: Timeouts) -> Path:
+def _replayed(original: MemberDisk, disk: MemberDisk, applied: int, timeouts: Timeouts) -> Path:
     """Copy a member to `disk`, and have a lone etcd apply all its log. Returns the database."""
     try:
         drafts = shutil.ignore_patterns("*.tmp")
@@ -98,7 +94,8 @@ def _replayed(original: MemberDisk, disk: MemberDisk, timeouts: Timeouts) -> Pat
     finally:
         for folder, _, _ in os.walk(disk.data):  # A backup may be write-protected.
             Path(folder).chmod(0o700)
-    disk.log.finish(commits_all=True)
+    disk.log.finish()
+    set_applied_index(disk.database, applied)
     last_index = disk.position()[1]
     if (error := _run_alone(disk, last_index, timeouts)) is not None:
         raise _RefusedFilesError(f"etcd cannot read {original.data}: {error}")

@@ -38,21 +38,34 @@ class ImportReport(NamedTuple):
 
     @property
     def notices(self) -> list[str]:
-        changes = [str(run) for run in self.runs if run.outcome != "present"]
+        changes = [str(run) for run in self.runs if run.is_change]
         return changes + [f"{name} was not imported: {why}" for name, why in self.unread.items()]
 
 
 def found_ledger(client: EtcdClient, old: OldLedger) -> ImportReport:
     """Fill an etcd that no coordinator uses yet. If it is empty, the keys are copied in bulk."""
-    ledger, names = EtcdLedger(client, OWN_PREFIX), old.names()
+    names = old.names()
     if copy_into_empty(client, old.agreed):
         names = [name for name in names if old.dissenters(name)]
-    return _import_names(ledger, old, names)
+    return import_ledger(EtcdLedger(client, OWN_PREFIX), old, names)
 
 
-def import_ledger(ledger: Ledger, old: OldLedger) -> ImportReport:
-    """Add an old ledger's runs to one that may be in use. No deletion of either is applied."""
-    return _import_names(ledger, old, old.names())
+def import_ledger(
+    ledger: Ledger, old: OldLedger, names: list[str] | None = None, is_covered: bool = False
+) -> ImportReport:
+    """Add an old ledger's runs to one that may be in use. No deletion of either is applied.
+
+    If the old one `is_covered`, it is part of this ledger's own past, and deletions hold.
+    """
+    report, runs = ImportReport([], {}), RunImport(ledger, old.folder, is_covered)
+    for name in old.names() if names is None else names:
+        imported = [runs.add(name, run) for run in readable_copies(old, name)]
+        report.runs.extend([run for run in imported if run.is_change] or imported[:1])
+        if not imported and (damage := _damage_of(old, name)):
+            report.unread[name] = damage
+    fault_point("import.queueing")
+    _merge_lease(ledger, old, [run for run in report.runs if run.is_change or not is_covered])
+    return report
 
 
 def readable_copies(old: OldLedger, name: str) -> Iterator[RunCopy]:
@@ -68,18 +81,6 @@ def readable_copies(old: OldLedger, name: str) -> Iterator[RunCopy]:
             run = RunCopy(keys.run_log(name))
             if keys is old.agreed or not {run.spec.identity, identity_of(run.spec)} & {*deleted}:
                 yield run
-
-
-def _import_names(ledger: Ledger, old: OldLedger, names: list[str]) -> ImportReport:
-    report, runs = ImportReport([], {}), RunImport(ledger, old.folder)
-    for name in names:
-        imported = [runs.add(name, run) for run in readable_copies(old, name)]
-        report.runs.extend([run for run in imported if run.outcome != "present"] or imported[:1])
-        if not imported and (damage := _damage_of(old, name)):
-            report.unread[name] = damage
-    fault_point("import.queueing")
-    _merge_lease(ledger, old, report.runs)
-    return report
 
 
 def _damage_of(old: OldLedger, name: str) -> str:

@@ -11,6 +11,8 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from qshard.cluster.etcd import advice, rejoin, sources
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.folder_import import FolderImport, ShortfallError
@@ -148,10 +150,15 @@ class FolderKeeper:
     ) -> None:
         """The member's database must first be found like the others', after `record` was noted."""
         for folder in await asyncio.to_thread(self.sealed.covered, disk, record):
-            is_kept = folder.is_damaged or folder.generation in record.incomplete
             if auditor.sound_at < noted_at:
                 auditor.hasten()
-            elif kept := await asyncio.to_thread(self.sealed.give_up, folder, disk, is_kept):
+                return
+            is_kept = folder.is_damaged or folder.generation in record.incomplete
+            if folder.may_mend(record):
+                with closing(self._attempt(record.generation)) as attempt:
+                    mine = replace(folder, holder=self._index)
+                    is_kept |= not await asyncio.to_thread(attempt.mend_from, mine)
+            if kept := await asyncio.to_thread(self.sealed.give_up, folder, disk, is_kept):
                 self._say(f"has moved its old files to {kept}")
 
     def _attempt(self, generation: str) -> FolderImport:

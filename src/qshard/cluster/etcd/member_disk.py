@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, field
 
-from qshard.cluster.etcd.database import applied_index
+from qshard.cluster.etcd.database import applied_index, last_put
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.labels import Seat, read_label, write_label
 from qshard.cluster.etcd.wal import WriteAheadLog
@@ -181,6 +181,17 @@ class MemberDisk:
 
     def applied_index(self) -> int:
         return applied_index(self.database)
+
+    def checked_index(self) -> int:
+        """Find how far the log shows the database to have got, since its index has no checksum.
+
+        That is the entry which wrote its last value. Any later ones that it has applied have at
+        most deleted something, and may be repeated. If the log lacks that entry, the index stands.
+        """
+        applied, log = self.applied_index(), WriteAheadLog(self._log_folder)
+        writes = log.find_puts(*put) if (put := last_put(self.database)) else []
+        written = max((index for index in writes if index <= applied), default=applied)
+        return max(written, min(applied, log.snapshot[1]))
 
     def _has_copy_with(self, label: str) -> bool:
         found = read_label(self.data / label, _CheckedCopy)

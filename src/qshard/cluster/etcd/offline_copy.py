@@ -14,7 +14,8 @@ from qshard.cluster.etcd.launch import AUTHORITY_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.sealed import describe, held_folders
 from qshard.cluster.etcd.sources import Folder, furthest, ledgers_in
-from qshard.cluster.etcd.stored_folders import StoredHistory, in_histories
+from qshard.cluster.etcd.stored_folders import in_histories, open_history
+from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.cluster.node.identity import living_nodes
 from qshard.errors import InputError
 from qshard.storage.containment import RunCopy
@@ -37,11 +38,12 @@ class StoppedLedger:
         self._opened: dict[StoredHistory, OldLedger] = {}
         self.find = cache(self._find)
         errors: list[str] = []
-        for history in in_histories(_members_of(cluster)):
-            if any(later.has_imported(history) for later in self._opened):
+        for folders in in_histories(_members_of(cluster)):
+            if any(_has_imported(later, folders) for later in self._opened):
                 continue
-            if old := history.open(stack, cluster.timeouts):
-                self._opened[history] = old
+            history = open_history(folders, stack, cluster.timeouts)
+            if history.ledger and history.has_served:
+                self._opened[history] = history.ledger
             else:
                 errors += history.errors.values()
         if not self._opened:
@@ -93,6 +95,12 @@ class StoppedLedger:
         return ""
 
 
+def _has_imported(history: StoredHistory, folders: list[Folder]) -> bool:
+    """Tell whether a history holds all that these folders of another generation do."""
+    is_named = folders[0].generation in history.record.imported
+    return is_named and all(folder.is_held_by(history.record) for folder in folders)
+
+
 def _members_of(cluster: ClusterFile) -> list[Folder]:
     """The folders of the members that last ran with its secret, or else at its addresses."""
     data_folder, addresses = Path(cluster.data_folder), peer_urls(cluster)
@@ -135,8 +143,9 @@ def _has_secret(disk: MemberDisk, cluster: ClusterFile) -> bool:
 def _cause_for_doubt(cluster: ClusterFile, history: StoredHistory, old: OldLedger) -> str:
     """Why these files may be behind. A member cannot know what the others did after it stopped."""
     newest, errors = furthest(history.folders), list(history.errors.values())
+    shown = old.proven if old.position >= newest.position else newest.position
     for path in sorted(Path(cluster.data_folder).glob(f"*/{witness.POSITION_FILE}")):
-        if not witness.recall(path).is_covered_by(history.record, newest.position):
+        if not witness.recall(path).is_covered_by(history.record, shown):
             return f"the node {path.parent.name} has seen later entries"
     here, voters = len(history.folders), len(newest.members or cluster.coordinators)
     if here < voters:

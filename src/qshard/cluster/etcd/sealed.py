@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from qshard.cluster.etcd.database import lone_member, stored_values
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import IN_USE, SEALED, MemberDisk
-from qshard.cluster.etcd.sources import Folder, uncovered
+from qshard.cluster.etcd.sources import Folder
 from qshard.faults import fault_point
 from qshard.storage.disk import sync_folder
 from qshard.storage.etcd.gate import SERVING_PREFIX
@@ -34,7 +34,7 @@ def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
     seat = disk.seat or _seat_of_early_release(disk)
     is_damaged = is_at_rest and (disk.applied_index() > position[1] or disk.log.is_broken())
     if is_damaged:  # Files that hold anything never pass for empty.
-        position = position[0], max(position[1], disk.applied_index(), 1)
+        position = position[0], max(position[1], disk.checked_index(), 1)
     folder = Folder(
         str(disk.data),
         generation.token,
@@ -141,7 +141,8 @@ class SealedFolders:
     def make_room(self, disk: MemberDisk, record: GenerationRecord, is_spare: bool) -> Path | None:
         """Seal the files in use, or set them aside if the quorum that has `record` covers them."""
         with self._lock:
-            if not uncovered([describe(disk)], record):
+            mine = describe(disk)
+            if mine.is_held_by(record) and not mine.may_mend(record):
                 return disk.set_aside(is_spare)
             self.seal(disk)
             return None

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
-from qshard.storage.etcd.generation_record import GenerationRecord
+from qshard.storage.etcd.generation_record import GenerationRecord, unread_name
 from qshard.storage.ledger import NOWHERE, Position
 
 
@@ -43,6 +43,10 @@ class Folder(Struct, frozen=True):
         """Whether it is of `record`'s own generation, or has been imported there."""
         proven = NOWHERE if self.is_damaged else self.position
         return record.holds_files(self.generation, self.position, proven)
+
+    def may_mend(self, record: GenerationRecord) -> bool:
+        """Tell whether its generation was imported from other members, who may have had damage."""
+        return unread_name(self.generation, self.address) in record.imported
 
 
 def uncovered(folders: Sequence[Folder], record: GenerationRecord) -> list[list[Folder]]:
@@ -83,15 +87,17 @@ def has_majority(
     """Whether most members of `group`'s generation still have sound files, of it or of another.
 
     Each confirmed entry was on a majority, so it is then in `group`, unless disks were rolled back.
+    Other files do not speak for a member whose own are damaged, or were left out of `group`.
     `addresses` are those of the cluster file.
     """
-    members = set(group[0].members or addresses)
-    kept = {
-        folder.address or addresses[folder.holder]
-        for folder in folders
-        if not folder.is_damaged and (folder.has_served or folder in group)
-    }
-    return 2 * len(kept & members) > len(members)
+    members, kept, spoiled = set(group[0].members or addresses), set(), set()
+    for folder in folders:
+        address = folder.address or addresses[folder.holder]
+        if folder.generation == group[0].generation and (folder.is_damaged or folder not in group):
+            spoiled.add(address)
+        elif not folder.is_damaged and (folder.has_served or folder in group):
+            kept.add(address)
+    return 2 * len((kept - spoiled) & members) > len(members)
 
 
 def _ancestors(folders: Iterable[Folder]) -> set[str]:

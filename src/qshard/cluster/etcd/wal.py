@@ -36,6 +36,7 @@ class WriteAheadLog:
         self._offset = self._crc = self._last_index = self._term = self._commit = 0
         self._position = self.snapshot = NOWHERE
         self._first_index_by_term: dict[int, int] = {}
+        self._sought, self._found = b"", list[int]()
         self.member_id = 0
         self.copied_index = 0
         """Of the last snapshot that came from another member, whose database it brought."""
@@ -61,6 +62,12 @@ class WriteAheadLog:
         begun = (term for term, first in self._first_index_by_term.items() if first <= index)
         return max(begun, default=0)
 
+    def find_puts(self, key: bytes, value: bytes) -> list[int]:
+        """List the entries that ask to store this value. Call it before any other reading."""
+        self._sought = _bytes_field(1, key) + _bytes_field(2, value)
+        self.position()
+        return self._found
+
     def is_broken(self) -> bool:
         """Whether records lie beyond a bad one. A power cut tears only the last."""
         self.position()
@@ -77,7 +84,7 @@ class WriteAheadLog:
             return any(block != bytes(len(block)) for block in blocks)
         return True
 
-    def finish(self, commits_all: bool) -> None:
+    def finish(self) -> None:
         """End a copy at its last sound record. etcd's own record of what is committed lags."""
         term, index = self.position()
         if not self._segment:
@@ -85,10 +92,9 @@ class WriteAheadLog:
         for later in self._folder.glob("*.wal"):
             if later > self._segment:
                 later.unlink()
-        commit = index if commits_all else min(index, self._commit)
-        state = b"\x08" + _varint(max(term, self._term)) + b"\x18" + _varint(commit)
+        state = b"\x08" + _varint(max(term, self._term)) + b"\x18" + _varint(index)
         head = b"\x08" + _varint(_STATE) + b"\x10" + _varint(crc32c(state, self._crc))
-        record = head + b"\x1a" + _varint(len(state)) + state
+        record = head + _bytes_field(3, state)
         padding = -len(record) % _FRAME_BYTES
         frame = len(record) | ((0x80 | padding) << 56 if padding else 0)
         with self._segment.open("r+b") as file:
@@ -128,22 +134,34 @@ class WriteAheadLog:
             term, index = fields.get(2, 0), fields.get(3, 0)
             if 0 < self._last_index < index - 1:
                 return False
-            self._position, self._last_index = max(self._position, (term, index)), index
+            if index <= self._last_index:
+                self._overwrite(term, index)
+            self._position, self._last_index = (term, index), index
             self._first_index_by_term.setdefault(term, index)
+            if self._sought and self._sought in record:
+                self._found.append(index)
         elif kind == _SNAPSHOT:
             self.snapshot = fields.get(2, 0), fields.get(1, 0)
-            self._first_index_by_term.setdefault(*self.snapshot)
             if self.snapshot[1] > self._last_index or self.snapshot > self._position:
                 self.copied_index = self._last_index = self.snapshot[1]
+                self._first_index_by_term = {}
+            self._first_index_by_term.setdefault(*self.snapshot)
         elif kind == _METADATA:
             self.member_id = fields.get(1, 0)
         elif kind == _STATE:
             self._term, self._commit = fields.get(1, 0), fields.get(3, 0)
         # etcd ignores a snapshot until a later record says that it is committed.
         if self.snapshot[1] <= self._commit:
-            self._position = max(self._position, self.snapshot)
+            is_end = self.snapshot[1] == self._last_index
+            self._position = self.snapshot if is_end else max(self._position, self.snapshot)
         self._crc = crc
         return True
+
+    def _overwrite(self, term: int, index: int) -> None:
+        """Forget the entries that a new leader replaces. Its own may be of an earlier term."""
+        terms = self._first_index_by_term.items()
+        self._first_index_by_term = {begun: first for begun, first in terms if begun <= term}
+        self._found = [found for found in self._found if found < index]
 
 
 def crc32c(data: bytes | memoryview, crc: int = 0) -> int:
@@ -176,6 +194,11 @@ def _read_frame(file: BinaryIO) -> tuple[int, int]:
 
 def _varint(value: int) -> bytes:
     return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _varint(value >> 7)
+
+
+def _bytes_field(number: int, data: bytes) -> bytes:
+    """Encode a field of a protobuf message, which leaves out an empty one."""
+    return bytes([number << 3 | 2]) + _varint(len(data)) + data if data else b""
 
 
 def _leading_integers(message: memoryview) -> tuple[dict[int, int], memoryview]:

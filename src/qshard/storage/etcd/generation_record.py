@@ -25,9 +25,9 @@ RECORD_KEY = b"/generation"
 """Written once the first import is complete. Until then the generation serves nobody."""
 FORMER_LEDGER = "ledger "
 """With a ledger's identity, it names all its generations of release 0.3.0, which shared one log."""
+CLAIMED = "claimed "
+"""With a generation's name: how far an imported database said it went, if no log went as far."""
 
-_PROVEN = "proven "
-"""With a generation's name: how far a log bears out its imported position, if not all the way."""
 _HEAD_BYTES = 20
 """As before the ledger's values: a hash, and the number of parts."""
 
@@ -54,8 +54,8 @@ class GenerationRecord(Struct, frozen=True):
 
     def holds_files(self, generation: str, position: Position, proven: Position) -> bool:
         """Whether files at `position`, whose log bears out `proven`, need no import."""
-        is_proven = proven <= self.imported.get(_PROVEN + generation, proven)
-        return is_proven and self.covers(generation, position, own_position=position)
+        is_claimed = self.covers(generation, proven) and self.covers(CLAIMED + generation, position)
+        return is_claimed or self.covers(generation, position, own_position=position)
 
     def covers_former(self, ledger: str | None, position: Position) -> bool:
         """`covers`, for a position that release 0.3.0 recorded. None stands for any ledger."""
@@ -68,9 +68,6 @@ class GenerationRecord(Struct, frozen=True):
         """This record, with these positions wherever they are further on."""
         further = {name: end for name, end in imported.items() if not self.covers(name, end)}
         further.pop(self.generation, None)
-        for name, end in imported.items():  # Sound files raise what had been proven before.
-            if _PROVEN + name not in imported and end > self.imported.get(_PROVEN + name, end):
-                further[_PROVEN + name] = end
         return replace(self, imported=self.imported | further)
 
     def lacking(self, *generations: str) -> GenerationRecord:
@@ -79,11 +76,9 @@ class GenerationRecord(Struct, frozen=True):
         return replace(self, incomplete=tuple(sorted(others)))
 
 
-def imported_as(generation: str, position: Position, proven: Position) -> dict[str, Position]:
-    """Make the entries of `GenerationRecord.imported` for one import."""
-    if proven < position:
-        return {generation: position, _PROVEN + generation: proven}
-    return {generation: position}
+def unread_name(generation: str, address: str) -> str:
+    """Name the entry of `imported` that says: the member at this address gave no copy."""
+    return f"unread {generation} {address}"
 
 
 def read_record(client: EtcdClient) -> GenerationRecord | None:

@@ -43,7 +43,7 @@ class Listing(Struct, frozen=True):
     revision: int = 0
     """etcd's number of the last write that it holds."""
     short_log: Position | None = None
-    """The end of its log, if that looks whole and yet ends before `applied_index`."""
+    """The end of its log, if that is before `applied_index`."""
 
     def is_refuted_by(self, other: "Listing") -> bool:
         """Whether it claims entries beyond its log, and `other` holds more with no more entries."""
