@@ -64,13 +64,31 @@ a majority that goes back while one member is cut off. On eight seeds that had f
 [one did not start](bugs/ledger-starved-members-found-no-generation.md). No seed has found a loss. The one that we found came from reading: a leader of an earlier generation could append to another history that had reached the same entry number.
 Random histories have no such leader, so that one is scripted.
 
-## What is not settled
+## Damage that meets an import
 
 Two independent tests, by models, found eleven bugs in the new code, most of them where damaged bytes meet an import. The random histories damage no bytes, so they found none of those.
-These leads are left. Each needs damage, and all but the last a second fault too. Only the first was seen. The others come from reading, and have no test.
+Reading left five more leads. We forced each in a test, and all five were real.
 
-- A member with a damaged log counts as sound while it still has the sealed folder of the generation before, so no operator is asked.
-- A late import takes the first copy that returns. If its plan is damaged, a sound copy that returns later may be removed unread.
-- The alarm trusts a claimed applied index, so a flip in it could hide a rollback of all other members in the same term.
-- `term_at` overstates if entries were overwritten by ones of an earlier term.
-- A lone member's applied index that flips to a value inside its log makes etcd skip or repeat entries.
+| Fault | Rule now |
+| --- | --- |
+| [An earlier sealed folder spoke for a damaged log](bugs/ledger-earlier-folder-speaks-for-damaged-log.md) | A member counts only if all its files of that generation are sound |
+| [A sound copy returned after a damaged one, and was not read](bugs/ledger-sound-copy-returns-unread.md) | The record names the members that gave no copy, and each mends the ledger when it returns |
+| [The alarm believed a claimed index](bugs/ledger-flipped-applied-index.md) | The record's position is what logs bear out. The claim has an entry of its own |
+| [Replaced entries lent their term](bugs/ledger-replaced-entries-lend-their-term.md) | They are forgotten, as etcd forgets them |
+| [A lone member skipped entries](bugs/ledger-lone-member-skips-entries.md) | The applied index is that of the entry which wrote the last value |
+
+Two of them had other options, which we rejected without building them.
+
+| Option | Why not |
+| --- | --- |
+| Verify a lone copy, and read later ones only if it fails | A flipped key can hide a whole run, and leave nothing to fail |
+| Import every returning folder as a fork | Each member that returns after `sole-survivor` would bring back the runs deleted since |
+| Have every node mend from its folder after every start | Each would read the whole ledger again, though the import has compared them all |
+| Always apply the log from its last snapshot | A write that once failed its comparison could pass against the later database. From the last value on, only deletions are repeated |
+
+An index that flips downwards is left alone. etcd then repeats entries, but appends fail their comparisons, and the rest are repeated in order. In the test, a whole log applied twice leaves every value as it was.
+
+A name remembers only its last deletion. So a mending folder creates no run under a name that has had one, and is then kept as `superseded`.
+
+What remains: a returning folder mends a few seconds after its member serves. If the log lacks the entry that wrote the last value, as just after a member was sent a database, the index is believed
+unless another copy refutes it. The random histories still damage no bytes.

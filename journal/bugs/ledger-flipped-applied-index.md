@@ -12,10 +12,11 @@ State: fixed
 
 **Cause.** The applied index has no checksum. One beyond the log was believed, since a log can lose its end. It ranked the copies, and became the position in the generation's record.
 
-**Fix.** A database that claims more than a whole-looking log ranks last if another copy has as high a revision. The record also says how far the logs went, and a sound folder beyond that is imported.
+**Fix.** The index is [checked against the log](ledger-lone-member-skips-entries.md). Where the log cannot tell, a database that claims more ranks last if another copy has as high a revision.
+The record says how far the logs went, and sound folders and witnesses are compared with that. The claim covers only damaged folders.
+
+Our first fix left two cases: the claim hid a rollback from the alarm, and a flipped laggard that returned late still brought deleted runs back.
 
 Trusting only logs would skip a late folder whose log had really lost its end. Letting a majority of logs outvote the index would fail once one disk is lost.
-
-**Left.** The alarm still compares witnesses with the claimed position, so this flip hides a simultaneous rollback of all other members within the same term.
 
 **Test.** `tests/storage/etcd/test_applied_index.py`.

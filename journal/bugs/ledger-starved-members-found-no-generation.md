@@ -14,3 +14,4 @@ Doubling the limit at each timeout would be simpler, but would slow every round 
 
 **Test.** `test_members_whose_every_handshake_is_late_still_found_a_generation`, `test_a_member_that_never_answers_earns_no_patience` and `test_a_caller_that_is_dropped_as_its_handshake_ends_logs_no_error`.
 The original load was not repeated, and the probes of etcd itself keep their fixed 1 s.
+Another model tried cold starts with every handshake 3, 6 and 11 s late. The last did not serve within 150 s, and is beyond `connect_s`. A new member and `sole-survivor` worked at 3 s.

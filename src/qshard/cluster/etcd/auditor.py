@@ -127,5 +127,5 @@ class Auditor:
 
 
 def _reject_copy(disk: MemberDisk) -> str:
-    disk.reject_copy()
+    disk.mark_copy("rejected")
     return "it has copied a database that another disputes"

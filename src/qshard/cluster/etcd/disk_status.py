@@ -12,7 +12,7 @@ def status_of(
 ) -> MemberStatus:
     """What the files say of the member at `address`."""
     position, seat, failure = disk.position(), disk.seat, ""
-    if disk.has_rejected_copy():
+    if disk.has_copy("rejected"):
         failure = "has a copy of a database that another member disputes"
     if error := disk.log.read_error:
         failure = f"cannot read its log in {disk.data}: {error}"
@@ -25,7 +25,7 @@ def status_of(
         is_intact=is_own and position != NOWHERE and not failure,
         snapshot=disk.log.snapshot[1],
         is_echo=disk.unchecked_copy() > 0,
-        is_trusted=not disk.unchecked_copy() or disk.has_vouched_copy(),
+        is_trusted=not disk.unchecked_copy() or disk.has_copy("vouched"),
         folders=tuple(sealed.beside(disk, is_running)),
         sole_survivor=(disk.folder / SOLE_SURVIVOR_FILE).exists(),
         failure=failure,

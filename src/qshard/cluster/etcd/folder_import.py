@@ -111,8 +111,7 @@ class FolderImport:
         elif not old or old.position < longest.position or old.proven < sound:
             lack = f"{self._name(longest)} cannot be read to its end{cause}"
         elif old.unmended and history.errors:
-            unopened = (folder for folder in group if folder not in history.opened)
-            lack = f"a run is damaged, and {self._name(*unopened)} cannot be read{cause}"
+            lack = f"a run is damaged, and {self._name(*history.unopened)} cannot be read{cause}"
         else:
             return ""
         self._record = self._record.lacking(history.generation)
@@ -121,8 +120,9 @@ class FolderImport:
     def _lack_of_majority(self, history: StoredHistory, folders: Sequence[Folder]) -> str:
         """Say so if too few of the generation's members have sound files among `folders`."""
         may_have_served = history.has_served or any(one.is_damaged for one in history.folders)
+        folders = [*folders, *(replace(one, is_damaged=True) for one in history.unopened)]
         addresses = peer_urls(self._cluster)
-        if not may_have_served or sources.has_majority(history.opened, folders, addresses):
+        if not may_have_served or sources.has_majority(history.folders, folders, addresses):
             return ""
         if history.errors:
             self._record = self._record.lacking(history.generation)

@@ -4,6 +4,7 @@ import shutil
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from typing import Literal, TypeAlias
 
 import msgspec
 from msgspec import Struct, field
@@ -19,6 +20,9 @@ from qshard.storage.ledger import NOWHERE, Position
 IN_USE = "data"
 SEALED = "sealed."
 """The names of a member's files in its folder. A sealed one's ends at random."""
+
+CopyVerdict: TypeAlias = Literal["vouched", "rejected"]
+"""The ledger goes on with an unchecked copy of a database, or another member disputes it."""
 
 _COPIED = "copied"
 """An empty file in a sealed folder that is no original, whatever the anchor has become since."""
@@ -93,19 +97,13 @@ class MemberDisk:
     def note_checked(self, index: int) -> None:
         write_label(self.data / "checked", _CheckedCopy(index))
 
-    def vouch_for_copy(self) -> None:
-        """The ledger goes on with it, though it could not be compared with every member."""
+    def mark_copy(self, verdict: CopyVerdict) -> None:
         if index := self.unchecked_copy():
-            write_label(self.data / "vouched", _CheckedCopy(index))
+            write_label(self.data / verdict, _CheckedCopy(index))
 
-    def has_vouched_copy(self) -> bool:
-        return self._has_copy_with("vouched")
-
-    def reject_copy(self) -> None:
-        write_label(self.data / "rejected", _CheckedCopy(self.unchecked_copy()))
-
-    def has_rejected_copy(self) -> bool:
-        return self._has_copy_with("rejected")
+    def has_copy(self, verdict: CopyVerdict) -> bool:
+        found = read_label(self.data / verdict, _CheckedCopy)
+        return found is not None and 0 < found.index == self.unchecked_copy()
 
     def is_original(self) -> bool:
         """False for files put back from a copy."""
@@ -192,10 +190,6 @@ class MemberDisk:
         writes = log.find_puts(*put) if (put := last_put(self.database)) else []
         written = max((index for index in writes if index <= applied), default=applied)
         return max(written, min(applied, log.snapshot[1]))
-
-    def _has_copy_with(self, label: str) -> bool:
-        found = read_label(self.data / label, _CheckedCopy)
-        return found is not None and 0 < found.index == self.unchecked_copy()
 
     def _forget(self) -> None:
         self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE

@@ -151,7 +151,7 @@ class SealedFolders:
         """The sealed folders of which the files in use hold everything."""
         own = disk.position()
         held = (old for old in self.listed() if old.is_held_by(record))
-        return [old for old in held if record.covers(old.generation, old.position, own)]
+        return [old for old in held if old.generation != record.generation or old.position <= own]
 
     def give_up(self, folder: Folder, disk: MemberDisk, is_kept: bool) -> Path | None:
         """Remove a folder that `disk` covers, or supersede it and return its new place."""

@@ -87,13 +87,13 @@ def has_majority(
     """Whether most members of `group`'s generation still have sound files, of it or of another.
 
     Each confirmed entry was on a majority, so it is then in `group`, unless disks were rolled back.
-    Other files do not speak for a member whose own are damaged, or were left out of `group`.
+    Other files do not speak for a member whose own are damaged.
     `addresses` are those of the cluster file.
     """
     members, kept, spoiled = set(group[0].members or addresses), set(), set()
     for folder in folders:
         address = folder.address or addresses[folder.holder]
-        if folder.generation == group[0].generation and (folder.is_damaged or folder not in group):
+        if folder.generation == group[0].generation and folder.is_damaged:
             spoiled.add(address)
         elif not folder.is_damaged and (folder.has_served or folder in group):
             kept.add(address)

@@ -39,6 +39,7 @@ class StoredHistory:
         with ThreadPoolExecutor(len(folders)) as readers:
             copies = list(readers.map(try_to_open, folders))
         self.opened = [folder for folder, copy in zip(folders, copies, strict=True) if copy]
+        self.unopened = [folder for folder in folders if folder not in self.opened]
         self._members = len(folders[0].members) or members or len(folders)
         self.ledger = OldLedger([*filter(None, copies)], self._members) if self.opened else None
         stored_record = self.ledger and self.ledger.get(RECORD_KEY)

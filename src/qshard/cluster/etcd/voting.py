@@ -32,7 +32,7 @@ class MemberVote:
         if self.awaits_copy:
             self._trusted_copy = disk.unchecked_copy()
             with suppress(OSError):
-                disk.vouch_for_copy()
+                disk.mark_copy("vouched")
 
     def trusts(self, disk: MemberDisk) -> bool:
         """Whether its database says more than that of the member from which it came."""
