@@ -55,13 +55,37 @@ From `ledger-generations/measure.py`, with three members and their supervisors o
 
 ## Wrong guesses
 
-- We expected the code to shrink by some 650 lines. With the import, the alarm and the shards' owner, it grew from 3,920 lines to about 5,200. The decisions did shrink, with `rejoin.py` going from 302 lines to 135. But reading, comparing and merging stopped databases took far more than the 400 that we had guessed.
+- We expected the code to shrink by some 650 lines. With the import, the alarm and the shards' owner, it grew from 3,920 lines to [well over 5,000](#trying-to-shrink-it). The decisions did shrink, with `rejoin.py` going from 302 lines to 135. But reading, comparing and merging stopped databases took far more than the 400 that we had guessed.
 - We meant to hold coordinators back by having members abstain. Only reads ask for votes, and a lone member is never asked.
 - Wrapping each request in an outer transaction looked simplest. As far as we know etcd, it then counts nested reads as writes, and nested puts as free of the quota. We did not try it, and add to the request's own comparisons instead.
 - A ticket was first renewed when its member next stopped. A running member was then invited under a ticket that it dropped on the way in, and two members proposed generations to each other for ever.
 - A member without a ticket did not seal its files, while the founder waited for all seals. The random faults on five members found that.
 - A member that kept restarting on a full disk never sealed its files, and one on a read-only disk could not. The first now looks at the others after a failure, and the second is read in place.
 - First members trusted the next database that they were sent. One that was paused at once then vouched for a damaged copy.
+
+## Trying to shrink it
+
+We count all lines of `cluster/etcd/` and `storage/etcd/`, with `alarm.py`, `witnesses.py`, `run_import.py`, `containment.py`, `shard_owner.py` and `backups.py`.
+The same parts of 0.3.0, with `folder_users.py`, have 3,920. We began at 5,420, and ended at 5,525: the attempt failed.
+
+| Attempt | Outcome |
+| --- | --- |
+| One class opens a generation's folders for cold starts, late imports, `cluster import` and `--offline`. Two import functions became one, and the rule for unopened folders, the merging of proven positions and an unused way to end a log went | Kept. It also gave the last two a fix that only the first had. Together with the [five fixes](ledger-import.md#damage-that-meets-an-import), 5,527 |
+| One check of a value's hash, for the audit and the import | Built and dropped: 12 lines went, and 12 came |
+| One pair of methods for the labels of a copied database | Kept: 5,521. Finishing the fixes added the rest |
+| A search for repeats of three lines or more, and for unused names | One true repeat, the six lines that address a supervisor. One unused field, which old labels have |
+
+These were only read and counted.
+
+| Candidate | Lines | Why it stays |
+| --- | --- | --- |
+| The bulk copy, beside the import by runs | 70 | Only it keeps entry numbers, tombstones and unreadable runs |
+| Refuting an index by another copy's revision | About 25 | A member that was just sent a database has no log to check it by |
+| Remote copies | 68 | Without them no two databases are compared |
+| Majority reads, votes and audits | 496 | Generations deal with stopped members. These deal with damage in running ones |
+| Two pools of idle connections, and two small readers of protobuf | About 60 | A shared pool needs as many lines. One reader must stop at damage, and the other must raise |
+
+Generations replaced the choice between histories, which was a small part of the code. Getting back to 3,920 would mean giving up the defence against damaged databases.
 
 ## What it costs
 

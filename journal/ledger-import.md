@@ -89,6 +89,7 @@ Two of them had other options, which we rejected without building them.
 An index that flips downwards is left alone. etcd then repeats entries, but appends fail their comparisons, and the rest are repeated in order. In the test, a whole log applied twice leaves every value as it was.
 
 A name remembers only its last deletion. So a mending folder creates no run under a name that has had one, and is then kept as `superseded`.
+As in any import, the unconfirmed end of its log counts too.
 
 What remains: a returning folder mends a few seconds after its member serves. If the log lacks the entry that wrote the last value, as just after a member was sent a database, the index is believed
 unless another copy refutes it. The random histories still damage no bytes.

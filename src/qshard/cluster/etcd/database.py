@@ -1,7 +1,6 @@
 """The keys in etcd's database and what it says of itself, read from its bbolt file."""
 
 import struct
-from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -58,10 +57,10 @@ def set_applied_index(path: Path, index: int) -> None:
 
 def last_put(path: Path) -> tuple[bytes, bytes] | None:
     """Find the key and value that were written last. None if the file is empty or unreadable."""
-    with suppress(UnavailableError, IndexError):
-        puts = ((key, value) for key, _, value in stored_values(path) if value is not None)
-        key, value = deque(puts, maxlen=1)[0]
-        return key, bytes(value)
+    with suppress(UnavailableError):
+        for key, _, value in stored_values(path, order=-1):
+            if value is not None:
+                return key, bytes(value)
     return None
 
 
@@ -80,14 +79,15 @@ def lone_member(path: Path) -> tuple[str, ...]:
     return ()
 
 
-def stored_values(path: Path) -> Iterator[tuple[bytes, int, memoryview | None]]:
+def stored_values(path: Path, order: int = 1) -> Iterator[tuple[bytes, int, memoryview | None]]:
     """Each revision's key, and its value with its offset in the file. None is a deletion.
 
-    They come oldest first. Raises `UnavailableError` if a page or a record cannot be read.
+    They come oldest first, or newest first if `order` is -1. Raises `UnavailableError` if a page or
+    a record cannot be read.
     """
     try:
         with _bucket(path, b"key") as (node, page):
-            for revision, record in _leaves(node, page, set()):
+            for revision, record in _leaves(node, page, set(), order):
                 fields = dict(_byte_fields(record))
                 value = fields.get(_VALUE_FIELD, _Bytes(0, memoryview(b"")))
                 is_deletion = len(revision) > _REVISION_BYTES
@@ -137,15 +137,17 @@ def _find(node: _Bytes, key: bytes, page: _PageReader) -> _Bytes:
     raise KeyError(key)
 
 
-def _leaves(node: _Bytes, page: _PageReader, seen: set[int]) -> Iterator[tuple[bytes, _Bytes]]:
+def _leaves(
+    node: _Bytes, page: _PageReader, seen: set[int], order: int = 1
+) -> Iterator[tuple[bytes, _Bytes]]:
     """The keys and values under a node of the tree, in order."""
     _, flags, count, _ = _PAGE.unpack_from(node.data)
     if node.offset in seen or flags not in (_IS_BRANCH, _IS_LEAF):
         raise ValueError(f"the page at byte {node.offset} is damaged")
     seen.add(node.offset)
-    for at in range(_PAGE.size, _PAGE.size + count * _LEAF.size, _LEAF.size):
+    for at in range(_PAGE.size, _PAGE.size + count * _LEAF.size, _LEAF.size)[::order]:
         if flags == _IS_BRANCH:
-            yield from _leaves(page(*_BRANCH.unpack_from(node.data, at)), page, seen)
+            yield from _leaves(page(*_BRANCH.unpack_from(node.data, at)), page, seen, order)
         else:
             offset, key_bytes, value_bytes = _LEAF.unpack_from(node.data, at)
             key = node.part(at + offset, key_bytes)

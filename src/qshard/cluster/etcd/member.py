@@ -17,7 +17,6 @@ from msgspec.structs import replace
 from qshard.cluster.etcd import advice, launch, maintenance, rejoin, wal
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.auditor import Auditor
-from qshard.cluster.etcd.database import set_applied_index
 from qshard.cluster.etcd.disk_status import status_of
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.keeper import FolderKeeper
@@ -194,8 +193,7 @@ class EtcdMember:
         elif self._was_interrupted and is_whole and not await self._is_left_behind():
             self._say(MemberAction.RESTART.value)
             if not self._others:  # No audit would notice entries that it skips.
-                applied = await asyncio.to_thread(self._disk.checked_index)
-                set_applied_index(self._disk.database, applied)
+                await asyncio.to_thread(self._disk.correct_index)
             return {}
         self._was_interrupted = False
         try:

@@ -9,7 +9,7 @@ from typing import Literal, TypeAlias
 import msgspec
 from msgspec import Struct, field
 
-from qshard.cluster.etcd.database import applied_index, last_put
+from qshard.cluster.etcd.database import applied_index, last_put, set_applied_index
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.labels import Seat, read_label, write_label
 from qshard.cluster.etcd.wal import WriteAheadLog
@@ -190,6 +190,9 @@ class MemberDisk:
         writes = log.find_puts(*put) if (put := last_put(self.database)) else []
         written = max((index for index in writes if index <= applied), default=applied)
         return max(written, min(applied, log.snapshot[1]))
+
+    def correct_index(self) -> None:
+        set_applied_index(self.database, self.checked_index())
 
     def _forget(self) -> None:
         self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE
