@@ -16,7 +16,8 @@ from qshard.model.builder import CircuitBuilder
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 
-Storage: TypeAlias = Literal["full", "sector", "irrep"]
+Storage: TypeAlias = Literal["full", "sector", "irrep", "half"]
+"""Only the workloads of UCCSD, `conserving` and `sector-electrons`, can use half storage."""
 
 ELECTRON_WORKLOADS = "sector-electrons", "dense-electrons"
 
@@ -79,7 +80,7 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     """
     if name == "parities":
         return Workload(name, *_spins_with_parities(16))
-    layers = {"full": _layers, "sector": _conserving_layers, "irrep": _symmetric_layers}[storage]
+    layers = {"full": _layers, "irrep": _symmetric_layers}.get(storage, _conserving_layers)
     if name == "rotated":
         molecule = random_molecule(storage, 12, (6, 6))
         circuit = layers(molecule.qubits, ["ry", "ry"])
