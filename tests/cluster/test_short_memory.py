@@ -48,7 +48,9 @@ def test_a_cluster_takes_half_storage_only_if_nothing_else_fits(
 
 def test_a_run_keeps_its_bits_through_deaths_and_damage_and_on_fewer_ranks(client, arm, tmp_path):
     def outcome(run):
-        return fingerprint(client, run), client.status(str(run)).manifest["state"]["digest"]
+        manifest = client.status(str(run)).manifest
+        digests = [own["state"]["digest"] for own in (manifest, manifest["whole"]) if own]
+        return fingerprint(client, run), *digests
 
     train(client, twin := tmp_path / "twin", 6, 6, 2, ranks=4, storage="half")
     faults = [
@@ -61,3 +63,5 @@ def test_a_run_keeps_its_bits_through_deaths_and_damage_and_on_fewer_ranks(clien
     assert [step.retries for step in steps_in(events)] == [1, 1, 1, 0]
     assert steps_in(train(client, run, 6, 6, ranks=3))[-1].active_ranks == 3
     assert outcome(run) == outcome(twin)
+    train(client, unsaved := tmp_path / "unsaved", 6, 6, "never", ranks=4, storage="half")
+    assert outcome(unsaved) == outcome(twin)[:-1]

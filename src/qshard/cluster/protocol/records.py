@@ -306,22 +306,31 @@ def _expected_end(entry: RunEntry, live: calls.Description) -> float | None:
 def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, object]:
     """Every shard gets a record of its own. Digests are text, as JSON's readers round them."""
     fields = msgspec.to_builtins(manifest, enc_hook=lambda array: array.tolist())
-    state = manifest.state
-    if saved and saved.step == manifest.step:
-        state = saved.state  # A repair, or a save after the step, has other files.
-    else:  # Any that it had are removed.
-        state = msgspec.structs.replace(state, attempt=None, file_hashes=b"")
     for point in fields["result"], fields["best"]:
         point["digest"] = f"{point['digest']:016x}"
-    fields["half_storage"] = manifest.state.shape.is_half
-    fields["state"] = {"shape": msgspec.to_builtins(state.shape), "digest": f"{state.digest:016x}"}
+    # Files that the step had may be removed. A repair, or a save after the step, has other ones.
+    state = msgspec.structs.replace(manifest.state, attempt=None, file_hashes=b"")
+    with_files = saved.state if saved and saved.step == manifest.step else None
+    fields["half_storage"] = state.shape.is_half
+    if state.shape.is_half:
+        fields["whole"] = with_files and _state_fields(with_files)
+    else:
+        state = with_files or state
+    return cast(dict[str, object], fields | _state_fields(state))
+
+
+def _state_fields(state: StoredState) -> dict[str, object]:
+    summary = {"shape": msgspec.to_builtins(state.shape), "digest": f"{state.digest:016x}"}
     if (stored := state.ownership.sector) and stored.labels:
-        fields["state"]["widths"] = list(stored.widths)
-    fields["storage"], fields["layout"] = state.shape.storage, list(state.layout)
+        summary["widths"] = list(stored.widths)
     qubits = stored_qubits(state.shape.tapering, state.shape.axes)
-    fields["global_qubits"] = [qubits[axis] for axis in state.layout[state.ownership.shard_bits :]]
-    fields["shards"] = [
-        msgspec.structs.asdict(record) | {"digest": f"{record.digest:016x}"}
-        for record in state.records()
-    ]
-    return cast(dict[str, object], fields)
+    return {
+        "state": summary,
+        "storage": state.shape.storage,
+        "layout": list(state.layout),
+        "global_qubits": [qubits[axis] for axis in state.layout[state.ownership.shard_bits :]],
+        "shards": [
+            msgspec.structs.asdict(record) | {"digest": f"{record.digest:016x}"}
+            for record in state.records()
+        ],
+    }
