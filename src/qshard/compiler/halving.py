@@ -12,17 +12,19 @@ from msgspec.structs import replace
 from qshard.arithmetic.integrals import LastSingles, SpinIntegrals
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.arithmetic.terms import is_real, terms_of
+from qshard.arithmetic.terms import Terms, is_real, terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.starts.loading import with_loaded_start
-from qshard.compiler.operators.excitations import noise_unit
-from qshard.compiler.operators.integrals import integrals_of
+from qshard.compiler.operators.excitations import find_excitations, noise_unit
+from qshard.compiler.operators.integrals import integrals_in, integrals_of
 from qshard.compiler.parities import flips_of
 from qshard.compiler.sector.density import LOCAL_ORBITALS, plan_density
 from qshard.compiler.sector.gates import plan_gates, sign_passes
 from qshard.compiler.sector.last_singles import split_last_singles
+from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
 from qshard.compiler.sector.molecular.turned import by_spin, mixed_orbitals, plan_turned
+from qshard.compiler.sector.paulis import can_stay
 from qshard.compiler.sector.planner import start_global_mask
 from qshard.compiler.sector.subgroups import MOST_PARITIES, padded_size, subgroups
 from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
@@ -34,10 +36,15 @@ from qshard.compiler.storage import (
     splits_of,
     with_group,
 )
-from qshard.errors import InputError
+from qshard.errors import InputError, RefusedError
 from qshard.model.problem import Problem
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
+
+NO_VARIANCE = (
+    "half storage cannot give the variance of a Hamiltonian that changes a spin's electrons. "
+    "Use --storage sector"
+)
 
 
 class CannotHalveError(InputError):
@@ -75,7 +82,11 @@ class Halving:
             raise CannotHalveError("it does not end with fermionic single excitations")
         self.sector = self._find_sector(counted, problem)
         self.whole_sector = with_group(counted, problem, circuit, "auto")
-        self._integrals, self._cleanup = self._find_integrals()
+        self.leaving: Terms | None = None
+        """The Hamiltonian's terms that change a spin's count enough to show in the variance."""
+        self._integrals, self._cleanup = self._find_integrals(counted)
+        if self.leaving and problem.observables:
+            raise RefusedError(f"refused: {NO_VARIANCE}")
 
     @cached_property
     def body(self) -> LoweredCircuit:
@@ -104,10 +115,11 @@ class Halving:
         passes = plan_turned(
             integrals, mixed_orbitals(self.singles, orbitals), shape, home, vectors
         )
+        operator = Phase("operator", passes, vectors, constant=self._operator.constant)
         phases = {
             "forward": Phase("gates", gates.forward, basis_state=circuit.initial),
             "basis": Phase("gates", signs),
-            "hamiltonian": Phase("operator", passes, vectors, constant=self._operator.constant),
+            "hamiltonian": replace(operator, leaving=self.leaving),
         }
         if gradient:
             adjoint = *signs, *gates.adjoint
@@ -136,17 +148,20 @@ class Halving:
             raise CannotHalveError("the gates before its last singles keep no further parity")
         return sector
 
-    def _find_integrals(self) -> tuple[SpinIntegrals, float]:
+    def _find_integrals(self, counted: Sector) -> tuple[SpinIntegrals, float]:
         """Return the Hamiltonian's, and the weight of the rounding residue that they leave out."""
         unit = noise_unit(self._operator)
         terms = without_symmetry_noise(self._terms, self._full, self._flips, unit)
         terms = conjugated(terms, self._exchanged)
-        over_axes = integrals_of(terms, self._full, self.sector.row_axes, unit * self._share)
+        full, spin_up, unit = self._full, counted.row_axes, unit * self._share
+        over_axes = integrals_of(terms, full, spin_up, unit)
+        if len(over_axes.rest):  # Coefficients that were rounded or cut off no longer cancel.
+            self.leaving = leaving_terms(terms, counted) or None
+            staying = terms[can_stay(terms.x, counted)]
+            projected = find_excitations(staying, full, [spin_up], unit, projects=True)
+            over_axes = integrals_in(projected, full, unit)
         if len(over_axes.rest):
-            raise CannotHalveError(
-                "its Hamiltonian has terms that are no integrals of one or two electrons, or that "
-                "change their spins"
-            )
+            raise CannotHalveError("its Hamiltonian has terms of more than two electrons")
         return by_spin(over_axes, self.sector), over_axes.cleanup
 
     def _leaves(self, sector: Sector) -> bool:

@@ -35,7 +35,7 @@ from qshard.compiler.storage import LEAST_GAIN_OF_A_PARITY, sector_shapes, worth
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
 from qshard.compiler.tapering.search import find_tapering
-from qshard.errors import InputError
+from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import Layers
 from qshard.model.problem import Problem
 from qshard.placement.placement import cost, place, quickest
@@ -130,7 +130,7 @@ class Planner:
             return None
         other = copy.copy(self)
         other.storage, other._plan = "half", cache(other._make_plan)
-        with suppress(CannotHalveError):
+        with suppress(CannotHalveError, RefusedError):
             return (
                 other
                 if LEAST_GAIN_OF_A_PARITY * other.state_bytes(1) <= self.state_bytes(1)
@@ -193,8 +193,10 @@ class Planner:
         is_analysed = self.problem.observables or self.problem.density_matrices
         if is_analysed or not (self.may_choose_half and half_may_pay(plan, self._own, ranks)):
             return plan
-        half = self.halved and self.halved.plan(ranks)
-        return half if half and half_pays(half, plan, ranks) else plan
+        if not self.halved or self.halved.halving.leaving:
+            return plan
+        half = self.halved.plan(ranks)
+        return half if half_pays(half, plan, ranks) else plan
 
     def _quickest_split(self, ranks: int) -> Plan:
         shapes = promising_splits(self.shapes(ranks), ranks, self.loaded.operations, self.vectors)

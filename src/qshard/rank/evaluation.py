@@ -7,7 +7,8 @@ import numpy as np
 
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats, Ints
-from qshard.errors import CorruptionError
+from qshard.compiler.halving import NO_VARIANCE
+from qshard.errors import CorruptionError, InputError
 from qshard.faults import fault_context
 from qshard.numerics.exact import (
     accumulate_all,
@@ -90,6 +91,8 @@ def evaluate_gradient(
     """
     plan, work = state.program.plan, state.work
     assert work.lam is not None
+    if variance and plan.last_singles and plan.phases["hamiltonian"].leaving:
+        raise InputError(NO_VARIANCE)
     factor = _variance_factor(state) if variance else 1.0
     checks, outside, of_images = state.program.checks, zero_sums(), tuple[Discrepancy, ...]()
     if variance:

@@ -156,8 +156,7 @@ def test_qubits_that_were_renamed():
         (("fermionic_single", 0, 5), "Z0", "each spin's electrons"),
         (("fermionic_single", 0, 2), "Z0", "no further parity"),
         (("fermionic_single_imag", 0, 4), "Z0", "complex"),
-        (("fermionic_single", 0, 4), "Z0 Z1 Z2", "no integrals"),
-        (("fermionic_single", 0, 4), "X0", "no integrals"),
+        (("fermionic_single", 0, 4), "Z0 Z1 Z2", "more than two electrons"),
     ],
 )
 def test_a_refusal_names_its_reason(last_gate, extra_term, reason):
@@ -166,6 +165,28 @@ def test_a_refusal_names_its_reason(last_gate, extra_term, reason):
     with pytest.raises(qshard.InputError, match=f"cannot use half storage: .*{reason}"):
         Planner(problem, storage="half").plan(1)
     assert Planner(problem, storage="auto").halved is None
+
+
+def test_coefficients_with_few_digits_no_longer_cancel_outside_the_sector():
+    rounded = qshard.PauliSum.from_masks(
+        HAMILTONIAN.x, HAMILTONIAN.z, HAMILTONIAN.coefficients.round(10)
+    )
+    assert_absorbs(1, circuit_of(("fermionic_single", 0, 4)), rounded)
+
+
+def test_a_hamiltonian_that_leaves_the_sector_has_a_gradient_but_no_variance():
+    operator = HAMILTONIAN + qshard.PauliSum.from_terms([(0.1, "X0"), (0.2, "X0 X1 Y4 Y5")])
+    circuit = circuit_of(("fermionic_single", 0, 4))
+    plan = Planner(Problem(circuit, operator), storage="half").plan(1)
+    params = np.linspace(-1, 1, plan.parameter_count)
+    found = outcome_of(plan, 1, Evaluate(params, gradient=True)).gradient
+    np.testing.assert_allclose(
+        found, reference.gradient(circuit, operator, params), rtol=0, atol=1e-12
+    )
+    with pytest.raises(qshard.InputError, match="cannot give the variance"):
+        outcome_of(plan, 1, Evaluate(params, variance=True))
+    with pytest.raises(qshard.RefusedError, match="cannot give the variance"):
+        Planner(Problem(circuit, operator, (operator,)), storage="half").plan(1)
 
 
 def test_a_circuit_that_grows_is_never_halved():

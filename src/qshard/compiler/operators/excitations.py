@@ -93,18 +93,19 @@ def inverted_modes(terms: Terms) -> int:
 
 
 def find_excitations(
-    terms: Terms, shape: Shape, spin_choices: list[int], unit: float = 1.0
+    terms: Terms, shape: Shape, spin_choices: list[int], unit: float = 1.0, projects: bool = False
 ) -> Excitations:
     """Split the terms, under the choice of spins for which most of them qualify.
 
     The choice 0 gives all modes one spin, so that only the total count must be kept.
+    If it `projects`, an excitation's elements that change a count are left out, however large.
     """
     imaginary = shape.imaginary_mask
-    real = _find_part(terms[terms.x & imaginary == 0], shape, spin_choices, unit)
+    real = _find_part(terms[terms.x & imaginary == 0], shape, spin_choices, unit, projects)
     odd = terms[terms.x & imaginary != 0]
     if not len(odd):
         return real
-    found = _find_part(_toggled(odd, imaginary), shape, [real.spin_up], unit)
+    found = _find_part(_toggled(odd, imaginary), shape, [real.spin_up], unit, projects)
     rest = real.rest.joined(_toggled(found.rest, imaginary))
     parts = *real.parts, *filter(len, found.parts)
     return Excitations(real.spin_up, parts, rest, real.cleanup + found.cleanup)
@@ -115,14 +116,16 @@ def _toggled(terms: Terms, imaginary_mask: int) -> Terms:
     return Terms(terms.x ^ imaginary_mask, terms.z ^ imaginary_mask, terms.coefficients)
 
 
-def _find_part(terms: Terms, shape: Shape, spin_choices: list[int], unit: float) -> Excitations:
+def _find_part(
+    terms: Terms, shape: Shape, spin_choices: list[int], unit: float, projects: bool
+) -> Excitations:
     chosen = np.flatnonzero(has_fermion_shape(terms))
     keys, group, members, tables = _tabulate(terms[chosen])
     x = keys >> 6
     options = [(_conserving(members, spins), spins) for spins in spin_choices]
     allowed, spin_up = max(options, key=lambda option: _clean(tables, option[0], unit)[0].sum())
     accepted, residue = _clean(tables, allowed, unit)
-    tables = np.where(allowed, tables, 0.0)
+    tables, accepted = np.where(allowed, tables, 0.0), accepted | projects
     negligible, dropped = _within_budget(np.abs(tables).max(axis=1, initial=0.0), _NEGLIGIBLE, unit)
     taken = np.zeros(len(terms), bool)
     taken[chosen] = accepted[group]
