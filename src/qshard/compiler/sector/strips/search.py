@@ -14,18 +14,18 @@ _NARROWEST_WINDOW = 96
 """A search looks at so many rotations, or at four times as many as the last pass took."""
 
 
-class _Path(NamedTuple):
+class _StripPath(NamedTuple):
     """A candidate in the beam: the rotations that are left, and a linked list of passes."""
 
     pending: Pending
     ran: Ints
-    before: "_Path | None"
+    before: "_StripPath | None"
 
 
 def cut_into_tiles(table: Ints, limits: SubspaceLimits, paths: int) -> list[Ints]:
     """Return the rows of a `string_table` that each pass runs. The beam has so many `paths`."""
     allowed = np.ones(len(table), np.int64)
-    beam = [_Path(Pending.all_of(len(table)), np.arange(0), None)]
+    beam = [_StripPath(Pending.all_of(len(table)), np.arange(0), None)]
     while beam[0].pending:
         options = (option for path in beam for option in _next(table, allowed, limits, path, paths))
         distinct = {option.pending.front.tobytes(): option for option in options}
@@ -38,11 +38,11 @@ def cut_into_tiles(table: Ints, limits: SubspaceLimits, paths: int) -> list[Ints
 
 
 def _next(
-    table: Ints, allowed: Ints, limits: SubspaceLimits, path: _Path, count: int
-) -> Iterator[_Path]:
+    table: Ints, allowed: Ints, limits: SubspaceLimits, path: _StripPath, count: int
+) -> Iterator[_StripPath]:
     """Yield ways to go on. A rotation that flips too many axes gets a tile that it alone spans."""
     window = path.pending.first(min(WINDOW, max(_NARROWEST_WINDOW, 4 * len(path.ran))))
     batches = best_batches(table, window, allowed, limits, 2 + 2 * count, count)
     alone = SubspaceLimits(1, inside=limits.inside)
     for ran in batches or best_batches(table, window, allowed, alone, 1):
-        yield _Path(path.pending.without(ran), ran, path)
+        yield _StripPath(path.pending.without(ran), ran, path)
