@@ -72,13 +72,14 @@ def test_a_start_without_parameters_is_not_given_another(start, rest, form):
 
 @pytest.mark.parametrize("order", ["interleaved", "blocked"])
 @pytest.mark.parametrize("name", ["uccsd", "kupccgsd", "givens", "lucj"])
-def test_bound_excitations_stay_behind_the_start_only_without_x_gates(name, order):
+def test_bound_excitations_stay_behind_the_start(name, order):
     molecule = qshard.load_molecule("lih", active_space=(2, 3))
     circuit = exported(bound(qshard.build_ansatz(name, molecule, spin_order=order).circuit))
     rest = circuit.gates[2:]
-    with pytest.raises(qshard.InputError, match="leave out the X gates"):
-        qshard.start_from(START, circuit, order)
-    circuit = replace(circuit, gates=rest)
+    if (name, order) == ("givens", "blocked"):  # Its first rotation has the gates of a start.
+        with pytest.raises(qshard.InputError, match="leave out the X gates"):
+            qshard.start_from(START, circuit, order)
+        circuit = replace(circuit, gates=rest)
     assert qshard.start_from(START, circuit, order).gates[-len(rest) :] == rest
 
 
@@ -210,8 +211,12 @@ def ansatz_in_qiskit(kind):
 @pytest.mark.parametrize("kind", ["exported", "amplitudes", "ry and cx", "singlet", "xx+yy"])
 def test_no_ansatz_hides_the_start_before_it(kind, ansatz, level):
     circuit = transpiled(foreign_start(kind).compose(ansatz_in_qiskit(ansatz)), level)
+    start = START
+    if (kind, ansatz) == ("xx+yy", "bound excitations"):
+        # Eleven gates of one kind are an ansatz, unless the first makes the given start.
+        start = {0b0011: np.cos(0.25), 0b1001: np.sin(0.25)}
     with pytest.raises(qshard.InputError, match="determinants"):
-        qshard.start_from(START, to_circuit(circuit))
+        qshard.start_from(start, to_circuit(circuit))
 
 
 @pytest.mark.parametrize("kind", ["singlet", "xx+yy"])

@@ -7,7 +7,7 @@ import numpy as np
 
 from qshard.api.inputs import CircuitLike, load_circuit
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
-from qshard.chemistry.determinants import Determinants, reference_flips
+from qshard.chemistry.determinants import Determinants, reference_flips, without_reference
 from qshard.errors import InputError
 from qshard.formats import parse_qasm, write_qasm
 from qshard.formats.determinants import DeterminantsLike, load_determinants
@@ -63,7 +63,7 @@ def start_for(
             return loaded
         if _has_move_of_a_start(loaded.gates):
             raise InputError(_OTHER_START)
-    _refuse_a_prepared_start(loaded)
+    _refuse_a_prepared_start(loaded, start)
     if isinstance(hamiltonian, Molecule) and not is_trial:
         from qshard.api.circuit_fit import check_order_without_start  # It needs Numba.
 
@@ -142,10 +142,17 @@ def _refuse_a_hidden_reference(circuit: Circuit, electrons: int) -> None:
         )
 
 
-def _refuse_a_prepared_start(circuit: Circuit) -> None:
-    from qshard.compiler.prepared_start import may_prepare_determinants  # It needs Numba.
+def _refuse_a_prepared_start(circuit: Circuit, start: Determinants) -> None:
+    from qshard.compiler.lowering.starts.sparse_state import SparseState
+    from qshard.compiler.prepared_start import (  # It needs Numba.
+        is_bound_ansatz,
+        may_prepare_determinants,
+    )
 
-    if may_prepare_determinants(circuit):
+    if not may_prepare_determinants(circuit):
+        return
+    state = SparseState(np.array(start.states), np.array(start.amplitudes, complex))
+    if not is_bound_ansatz(circuit, without_reference(circuit), state):
         raise InputError(_OTHER_START)
 
 

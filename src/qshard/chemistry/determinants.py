@@ -46,8 +46,14 @@ class Determinants(Struct, frozen=True):
                 "electrons. They take the place of those gates, so give as many, or none"
             )
         start = superposition_gates(np.array(self.states), self.amplitudes, range(circuit.qubits))
-        rest = [gate for place, gate in enumerate(circuit.gates) if place not in flips]
-        return replace(circuit, gates=[*start, *rest])
+        return replace(circuit, gates=[*start, *without_reference(circuit).gates])
+
+
+def without_reference(circuit: Circuit) -> Circuit:
+    """Leave out the X gates with which a circuit begins."""
+    flips = _reference_places(circuit)
+    rest = [gate for place, gate in enumerate(circuit.gates) if place not in flips]
+    return replace(circuit, gates=rest)
 
 
 def reference_flips(circuit: Circuit) -> list[Gate]:

@@ -1,7 +1,9 @@
 """Recognises what may be a start of several determinants by its state, in whatever gates."""
 
 from collections.abc import Iterable, Iterator
+from itertools import takewhile
 
+import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Rotation
@@ -16,13 +18,14 @@ from qshard.model.circuit import Circuit, Gate
 
 _CLASSICAL_GATES = "x", "cx", "ccx", "swap", "z", "cz", "p", "cp", "rz", "gphase", "id"
 """They take each basis state to a single one."""
+_SAME_WEIGHT = 1e-6
+"""An export may have rounded a start's angles."""
 
 
 def may_prepare_determinants(circuit: Circuit) -> bool:
     """Tell whether the gates before a circuit's parameters may hold a start of determinants.
 
-    Nothing shows where a start ends and a bound ansatz begins, so both count. Fixed gates that
-    conserve nothing can hide a start's determinants, but not that they are entangled.
+    Fixed gates that conserve nothing can hide the determinants, but not that they are entangled.
     """
     fixed = [circuit.gates[place] for place in sorted(constant_gates(circuit))]
     if all(gate.name in _CLASSICAL_GATES for gate in fixed):
@@ -35,6 +38,44 @@ def may_prepare_determinants(circuit: Circuit) -> bool:
         return _superposes(whole)
     state = ProductState.of(whole.qubits, SparseState.basis(whole.initial))
     return _entangles(state, _untrained_gates(whole)) or _disentangles(circuit.qubits, fixed)
+
+
+def is_bound_ansatz(circuit: Circuit, without_reference: Circuit, start: SparseState) -> bool:
+    """Tell whether a circuit is X gates and then bound excitations, which may follow this start.
+
+    They conserve electrons from any state, add more than one determinant at a time, and do not
+    make this start on their way. `without_reference` is the circuit without those X gates.
+    """
+    if not all(gate.is_constant for gate in circuit.gates):
+        return False
+    whole, excitations = lower(circuit), lower(without_reference)
+    if excitations.initial or min(whole.counted_qubits, excitations.counted_qubits) < whole.qubits:
+        return False
+    return not _adds_one_at_a_time(whole) and not _passes_through(whole, start)
+
+
+def _states(lowered: LoweredCircuit) -> Iterator[SparseState]:
+    """Yield the state after each rotation that flips qubits."""
+    state = SparseState.basis(lowered.initial)
+    for op in lowered.operations:
+        for gate in of_operation(op, lowered.angles):
+            state, _ = state.after(gate, NEGLIGIBLE)
+        if isinstance(op, Rotation) and op.x:
+            yield state
+
+
+def _adds_one_at_a_time(lowered: LoweredCircuit) -> bool:
+    return all(state.size == size for size, state in enumerate(_states(lowered), 2))
+
+
+def _passes_through(lowered: LoweredCircuit, start: SparseState) -> bool:
+    """Tell whether its first rotations give the start's determinants their weights."""
+    for state in takewhile(lambda state: state.size <= 2 * start.size, _states(lowered)):
+        _, made, wanted = np.intersect1d(state.states, start.states, return_indices=True)
+        misses = np.abs(state.weights[made] - start.weights[wanted])
+        if len(made) == start.size > 1 and misses.max() < _SAME_WEIGHT:
+            return True
+    return False
 
 
 def _superposes(lowered: LoweredCircuit) -> bool:
