@@ -96,6 +96,12 @@ def _scripts() -> dict[str, Trial]:
         workload="frames",
         disk_mib=128,
     )
+    found["script/rotated-sector/local/tcp"] = partial(
+        scripts.on_one_machine,
+        faults=(*scripts.BETWEEN_FRAMES, *processes.IN_STREAMS),
+        transport="tcp",
+        workload="rotated",
+    )
     found["script/overlap/local/tcp"] = partial(
         scripts.in_small_pieces, faults=processes.IN_OVERLAPS
     )

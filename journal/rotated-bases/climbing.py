@@ -1,10 +1,8 @@
-"""Searches for chains with few layers that hold the terms within one spin.
+"""The hill climb for short chains within a spin, which lost to random seeds.
 
-    python -m benchmarks.own_bases 17,02222 19,22,22,22,22,22 [--trials 600]
+    python journal/rotated-bases/climbing.py 17,02222 19,2,22,22,22,22 [--trials 600]
 
-An argument gives the number of orbitals, and then for one block or for five the layers before each
-basis. Each line printed is a row for the table in `qshard/bases/searched.py`, with the solver's
-rounds and the share of random integrals that it misses.
+Arguments are as for `benchmarks.own_bases`.
 """
 
 import argparse

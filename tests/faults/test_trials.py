@@ -37,6 +37,8 @@ def test_promises_hold(name, storage, tmp_path):
         pytest.skip("only the full vector has frame passes")
     if name.startswith(("script/frames", "script/spin-swap")) and storage == "irrep":
         pytest.skip("an irrep has neither frame passes nor spin swaps")
+    if name.startswith("script/rotated-sector") and storage != "sector":
+        pytest.skip("it is about a sector's tour")
     if "tapered" in name and storage != "full":
         pytest.skip("only the full vector is tapered")
     record = kept_promises(SHORT[name], tmp_path, storage)

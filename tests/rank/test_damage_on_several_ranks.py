@@ -28,6 +28,7 @@ from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
 from qshard.rank.worker import Worker
 from qshard.sweeps.hamiltonian.paulis import PauliSweep
+from qshard.sweeps.rotated import borrowed
 from qshard.sweeps.sector import paulis
 from qshard.sweeps.sector.borrowing import borrow
 from qshard.sweeps.sector.molecular import pairs, rotated_rows, same_spin
@@ -48,7 +49,7 @@ from tests.support.damage import (
 from tests.support.meshes import run_on_mesh
 from tests.support.operators import random_molecule
 from tests.support.ranks import outcome_of
-from tests.support.rotating import is_rotated, rotated_plan
+from tests.support.rotating import is_rotated, with_narrow_gates
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 RANKS = 4
@@ -226,15 +227,16 @@ def test_damage_to_a_streamed_block_of_psi_is_detected(gradient, monkeypatch):
 
 @pytest.mark.parametrize("stage", ["energy", "gradient", "results"])
 @pytest.mark.parametrize(
-    "module", [same_spin, rotated_rows, pairs, paulis], ids=lambda each: each.__name__
+    "module", [same_spin, rotated_rows, borrowed, pairs, paulis], ids=lambda each: each.__name__
 )
 def test_damage_to_what_a_sector_borrows_is_detected(module, stage, monkeypatch):
     rng = np.random.default_rng(0)
     circuit = conserving_circuit(rng, spin_qubits(9), [2, 2] if module is pairs else [4, 4], 90, 9)
     molecule = jordan_wigner(random_molecule(rng, 9), "interleaved")
     operator = random.random_pauli_sum(rng, 18, 300, True) if module is paulis else molecule
-    if module is rotated_rows:
-        plan, module = rotated_plan(Problem(circuit, operator), 2), same_spin
+    if module in (rotated_rows, borrowed):
+        plan = with_narrow_gates(Problem(circuit, operator), 0 if module is borrowed else 2, 2)
+        module = same_spin if module is rotated_rows else module
         assert is_rotated(plan)
     else:
         plan = make_plan(Problem(circuit, operator), RANKS, storage="sector")

@@ -11,12 +11,15 @@ from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.placement import lent_columns
+from qshard.placement.placement import place
+from qshard.placement.traffic import Traffic
 from qshard.rank.queries import Amplitudes, DensityMatrices, Expectations
 from qshard.rank.requests import Evaluate, Prepare
 from tests.support.instruction_sets import output_with_avx2
 from tests.support.operators import random_molecule, random_paulis
-from tests.support.ranks import run_ranks, state_digest
-from tests.support.rotating import is_rotated, rotated_plan
+from tests.support.ranks import outcome_of, run_ranks, state_digest
+from tests.support.rotating import is_rotated, rotated_plan, with_narrow_gates
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 PARAMS = np.linspace(0.3, 1.9, 9)
@@ -56,19 +59,36 @@ def fingerprint(plan, ranks, requests, threads=1):
 REQUESTS = Evaluate(PARAMS, True, True), Evaluate(PARAMS), Prepare(PARAMS, None, (Expectations(),))
 
 
-@pytest.mark.parametrize("row_bits", [0, 2])
+@pytest.mark.parametrize("row_bits", [0, 1, 2])
 @pytest.mark.parametrize("kind", KINDS)
-def test_answers_are_right_and_the_same_on_fewer_ranks_and_on_twice_as_many(kind, row_bits):
+def test_answers_are_right_and_the_same_on_fewer_ranks_and_on_more(kind, row_bits):
     problem, ranks = problem_of(kind), 1 << row_bits
-    plan = rotated_plan(problem, row_bits, in_pieces=kind == "in pieces")
+    plan = with_narrow_gates(problem, row_bits, 3, in_pieces=kind == "in pieces")
     assert is_rotated(plan) and is_rotated(plan, "observable 2")
     (trained, measured, analysed), _ = outcomes(plan, ranks, REQUESTS)
     energy, gradient = reference.energy_and_gradient(problem.circuit, problem.hamiltonian, PARAMS)
     found = trained.energy, measured.energy, *analysed.answers[0].values[::2], *trained.gradient
     np.testing.assert_allclose(found, [*[energy] * 4, *gradient], rtol=0, atol=1e-12)
     expected = fingerprint(plan, ranks, REQUESTS)
-    for others, threads in [(1, 3), (3, 2), (8, 1)][: 3 if row_bits else 1]:
+    for others, threads in (1, 3), (3, 2), (2 * ranks, 1), (7, 1):
         assert fingerprint(plan, others, REQUESTS, threads) == expected
+
+
+@pytest.mark.parametrize("machines", [(4,), (1, 1, 2)])
+def test_a_plan_for_one_rank_borrows_in_rounds_and_sends_what_was_forecast(machines, monkeypatch):
+    monkeypatch.setattr(lent_columns, "ROUND_DOUBLES", 1)
+    rng = np.random.default_rng(0)
+    circuit = conserving_circuit(rng, spin_qubits(10), [5, 4], 300, len(PARAMS))
+    plan = with_narrow_gates(Problem(circuit, 0.1 * jordan_wigner(random_molecule(rng, 10))), 0, 2)
+    assert is_rotated(plan)
+    (reports,) = run_ranks(plan, 4, REQUESTS[:1], machines=machines)
+    alone, found = outcome_of(plan, 1, REQUESTS[0]), reports[0].outcome
+    assert (found.energy, *found.gradient) == (alone.energy, *alone.gradient)
+    placement = place(plan, 4)
+    traffic, phases = Traffic(placement.ownership), placement.phases.items()
+    sent = [traffic.sent(k, plan.phases[name]) for name, placed in phases for k in placed.actions]
+    forecast = 8 * placement.ownership.most_doubles * np.sum(sent)
+    assert sum(report.bytes_sent for report in reports) == pytest.approx(forecast, rel=0.15)
 
 
 def test_a_plan_for_the_energy_alone_starts_at_home():

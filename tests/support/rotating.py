@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from qshard.compiler.planner import Planner
 from qshard.compiler.recent import recent_results
@@ -24,6 +25,14 @@ def rotated_plan(problem, row_bits, gradient=True, in_pieces=False):
             return own._make_plan(split(own.shapes(1)[0], row_bits, 0))
         finally:
             recent_results.cache_clear()
+
+
+def with_narrow_gates(problem, row_bits, gate_bits, in_pieces=False):
+    """Its gates are planned for more global bits, since a tiny circuit's tiles leave no room."""
+    wide, narrow = (rotated_plan(problem, bits, True, in_pieces) for bits in (row_bits, gate_bits))
+    turning = {name: phase for name, phase in wide.phases.items() if is_rotated(wide, name)}
+    assert turning
+    return replace(narrow, phases=narrow.phases | turning)
 
 
 def is_rotated(plan, phase="hamiltonian"):

@@ -14,7 +14,7 @@ Only the entries [..., r, s] with r >= s are read.
 from msgspec import Struct, field
 
 from qshard.arrays import Floats, Ints
-from qshard.state.layout import Pass
+from qshard.state.layout import Pass, mask_of
 
 
 class RotatedBasis(Struct, frozen=True, kw_only=True):
@@ -47,8 +47,8 @@ class SpinBlock(Struct, frozen=True, kw_only=True):
 class RotatedTerms(Struct, frozen=True, kw_only=True):
     """The terms of one stop of a tour: the sum of a constant, all bases and all blocks.
 
-    All column orbitals must be local, and so must the row orbitals that a layer pairs. If one of
-    `row_bases` has `within`, all row orbitals must be.
+    All column orbitals must be local. If one of the `moved_rows` is not, columns are borrowed for
+    each basis, which gives the same bits and sends far more.
 
     psi is turned to the last of `row_bases` in place, and back. That changes its last bits, in the
     same way with and without lam, and leaves rounding noise where it was exactly zero.
@@ -59,6 +59,14 @@ class RotatedTerms(Struct, frozen=True, kw_only=True):
     column_blocks: tuple[SpinBlock, ...] = field(name="column_blocks", default=())
     weight: float = field(name="weight", default=0.0)
     """All stops' weights add up to the sizes of the integrals that their bases stand for."""
+
+    @property
+    def moved_rows(self) -> int:
+        """The mask of the row orbitals whose occupations change. All bits are set by `within`."""
+        if any(basis.within is not None for basis in self.row_bases):
+            return -1
+        layers = (layer.ravel().tolist() for basis in self.row_bases for layer in basis.layers)
+        return mask_of(orbital for layer in layers for orbital in layer)
 
 
 class RotatedPass(Pass, frozen=True, kw_only=True, tag="RotatedPass"):

@@ -5,12 +5,13 @@ from math import comb
 from typing import NamedTuple, TypeAlias
 
 from qshard.arithmetic.rotated import RotatedPass, SpinBlock
+from qshard.kernels.rotated.tables import MOST_UNROLLED
 
 WorkOfADouble: TypeAlias = Iterator[tuple[str, float]]
 
-_MOST_HELD_MEMBERS = 11
-_SPILL_FACTOR = 2.5
-"""A core with more members overflows the registers, and takes up to so many times as long."""
+_MOST_HELD_MEMBERS = 10
+_SPILL_SHARE, _LOOP_FACTOR = 0.08, 4.0
+"""A core's products take longer for each member beyond the registers, and far longer in a loop."""
 
 
 class SpinFilling(NamedTuple):
@@ -25,7 +26,8 @@ class SpinFilling(NamedTuple):
         members = hops * k * moved / n
         yield "rotated members", members
         core = 1 + (n - k) * (moved - 1) / (n - 1)
-        yield kind, members * core * min(max(1, 1 + (core - _MOST_HELD_MEMBERS) / 2), _SPILL_FACTOR)
+        factor = 1 + _SPILL_SHARE * max(0, core - _MOST_HELD_MEMBERS)
+        yield kind, members * core * (_LOOP_FACTOR if core > MOST_UNROLLED else factor)
 
 
 def stop_work(

@@ -8,7 +8,9 @@ import numpy as np
 
 from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass
 from qshard.arrays import Floats
+from qshard.kernels.vector import LANES
 from qshard.placement.costs import WorkCounts
+from qshard.placement.lent_columns import columns_a_round, must_borrow
 from qshard.placement.passes.borrowing import panel_scratch, panels_sent, streamed_bits
 from qshard.placement.passes.rotated_work import SpinFilling, blocks_work, stop_work
 from qshard.placement.passes.row import (
@@ -17,9 +19,11 @@ from qshard.placement.passes.row import (
     Row,
     Site,
     never_sliced,
-    sends_nothing,
 )
 from qshard.placement.rotated_scratch import borrower_doubles, stop_doubles
+from qshard.placement.routes import Routes, Transmission
+from qshard.placement.streaming import Results
+from qshard.state.sector_format import SectorFormat
 
 _KERNEL = "qshard.kernels.rotated.trips:run_trips"
 
@@ -41,15 +45,43 @@ def _stop_work(stop: RotatedPass, site: Site) -> WorkCounts:
     for rows, columns, doubles in _by_counts(site.holdings):
         for kind, count in stop_work(stop, rows, columns, site.phase.vectors):
             yield kind, count * doubles
+    if trips := _borrowed_trips(stop, site):
+        yield "streamed panels", trips * site.holdings.doubles
+
+
+def _borrowed_trips(stop: RotatedPass, site: Site) -> int:
+    """Count how often a vector is lent and given back."""
+    if not must_borrow(stop.terms, site.holdings.stored, site.layout):
+        return 0
+    steps = sum(bool(basis.layers) or basis.within is not None for basis in stop.terms.row_bases)
+    return site.phase.vectors * steps + (1 if stop.overwrites else site.phase.vectors)
+
+
+def _largest_matrix(stored: SectorFormat) -> tuple[int, int]:
+    """Return the most rows, in all shards together, and the most columns."""
+    height = max(comb(stored.row_bits + stored.global_row_bits, up) for up, _ in stored.counts)
+    return height, max(comb(stored.column_bits, down) for _, down in stored.counts)
+
+
+def _stop_sent(stop: RotatedPass, site: Site, routes: Routes) -> Iterator[Transmission]:
+    ranks, (height, width) = site.ownership.ranks, _largest_matrix(site.holdings.stored)
+    if ranks > 1 and (trips := _borrowed_trips(stop, site)):
+        rounds = -(-width // (ranks * columns_a_round(height, width, ranks)))
+        yield Transmission(trips * routes.lent(2), routes.others, 2 * trips * rounds)
 
 
 def _stop_scratch(stop: RotatedPass, setting: PassSetting) -> int:
-    stored = setting.ownership.sector
-    assert stored
-    matrices = Holdings(setting.ownership).matrices
-    height = max(comb(stored.row_bits, ones) for ones in set(matrices.row_ones.tolist()))
-    width = max(comb(stored.column_bits, ones) for _, ones in stored.counts)
-    return stop_doubles(setting.threads, height, width)
+    ownership, held = setting.ownership, Holdings(setting.ownership)
+    stored, (height, width) = held.stored, _largest_matrix(held.stored)
+    if stored.global_row_bits <= stop.global_axes.bit_count():
+        height = max(comb(stored.row_bits, ones) for ones in set(held.matrices.row_ones.tolist()))
+        return stop_doubles(setting.threads, height, width)
+    height += LANES * ownership.shards
+    columns = columns_a_round(height, width, ownership.ranks)
+    buffers = Results.IN_PLACE.buffers(-(-width // (ownership.ranks * columns)), overlaps=True)
+    spare_bands = 2 * LANES * width * int(np.diff(ownership.bounds).max())
+    lent = round(2 * buffers * columns * height * ownership.fullest_share)
+    return stop_doubles(setting.threads, height, width) + spare_bands + lent
 
 
 def _rows_work(own: RotatedRowsPass, site: Site) -> WorkCounts:
@@ -76,7 +108,7 @@ ROWS: list[Row[Any]] = [
         kind=RotatedPass,
         sweep="qshard.sweeps.sector.molecular.rotated:RotatedSweep",
         work=_stop_work,
-        sent=sends_nothing,
+        sent=_stop_sent,
         scratch_doubles=_stop_scratch,
         coupled_bits=never_sliced,
         kernels=(_KERNEL,),

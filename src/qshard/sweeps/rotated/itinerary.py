@@ -7,7 +7,7 @@ the rows' own terms and the turn. The last trip applies the columns' own terms, 
 With two vectors, the energy is the change of their overlap. With one, each hop gives its own.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,12 +15,15 @@ import numpy as np
 from qshard.arithmetic.rotated import RotatedTerms
 from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
+from qshard.kernels.vector import LANES
 from qshard.sweeps.rotated.blocks import block_steps
 from qshard.sweeps.rotated.fetches import fetches_of
 from qshard.sweeps.rotated.orders import Entries, padded, sort_for_panel
 from qshard.sweeps.rotated.program import Trip
 from qshard.sweeps.rotated.steps import PanelStep, energy_steps, groups_of, hop_step, turn_steps
 from qshard.sweeps.rotated.weights import triangles, weights_within
+
+_NO_ROW = (1 << 62) - 1
 
 
 class _RowBasis(NamedTuple):
@@ -43,6 +46,13 @@ class _MatrixRows(NamedTuple):
 
     def store(self, slot: int, vector: int) -> PanelStep:
         return PanelStep(at.STORE_COLUMNS, slot, vector, table=self.entries)
+
+
+def _panel_of(shards: Sequence[Ints]) -> tuple[Ints, Entries]:
+    """Sort the rows of all bands. Lanes without a row get places behind the panel."""
+    lanes = [np.append(rows, np.full(-len(rows) % LANES, _NO_ROW)) for rows in shards]
+    panel, entries = sort_for_panel(np.concatenate(lanes))
+    return panel[panel != _NO_ROW], entries
 
 
 class Itinerary:
@@ -71,9 +81,14 @@ class Itinerary:
             for basis in terms.row_bases
         ]
 
-    def trips(self, row_strings: Ints, has_lam: bool, overwrites: bool) -> list[Trip]:
-        """Return the trips. Neighbours that have the same items are joined."""
-        rows = _MatrixRows(padded(row_strings), *sort_for_panel(row_strings))
+    def trips(
+        self, row_strings: Ints, has_lam: bool, overwrites: bool, every_shard: Sequence[Ints] = ()
+    ) -> list[Trip]:
+        """Return the trips. Neighbours that have the same items are joined.
+
+        With `every_shard`, those by columns go through the bands of all these rows in turn.
+        """
+        rows = _MatrixRows(padded(row_strings), *_panel_of(every_shard or [row_strings]))
         after = [at.PSI, at.LAM] if has_lam else [at.PSI]
         before = [at.PSI] if overwrites else after
         parts = [Trip(list(self._way_out(rows, before)), by_columns=True)]

@@ -1,6 +1,7 @@
 """Applies the terms of one stop of a tour to matrices of row strings by column strings."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -36,27 +37,34 @@ class RotatedStop:
     def __init__(
         self, terms: RotatedTerms, row_orbitals: int, column_orbitals: int, column_strings: Ints
     ) -> None:
-        self._itinerary = Itinerary(terms, row_orbitals, column_orbitals, column_strings)
-        self._width, self._columns = len(column_strings), padded(column_strings)
+        self.itinerary = Itinerary(terms, row_orbitals, column_orbitals, column_strings)
+        self.width, self._columns = len(column_strings), padded(column_strings)
         self._program = sealed_cache()(self._make_program)
-        self.scratch_doubles = thread_doubles(self._width)
+        self.scratch_doubles = thread_doubles(self.width)
         """A run takes more if a matrix is higher than wide: see `placement.rotated_scratch`."""
 
     def run(self, work: Workspace, matrices: Iterable[StringMatrix], overwrites: bool) -> None:
         """Add the terms times psi to lam, if there is one, and keep up all sums and checksums."""
         for matrix in matrices:
-            if len(matrix.row_strings) and self._width:
+            if len(matrix.row_strings) and self.width:
                 self._run_matrix(work, matrix, overwrites)
 
     def _make_program(self, rows: bytes, has_lam: bool, overwrites: bool) -> TripProgram:
-        return TripProgram(
-            self._itinerary.trips(np.frombuffer(rows, np.int64), has_lam, overwrites)
-        )
+        return TripProgram(self.itinerary.trips(np.frombuffer(rows, np.int64), has_lam, overwrites))
 
     def _run_matrix(self, work: Workspace, matrix: StringMatrix, overwrites: bool) -> None:
-        height, width = len(matrix.row_strings), self._width
+        height, width = len(matrix.row_strings), self.width
         program = self._program(matrix.row_strings.tobytes(), work.lam is not None, overwrites)
         memory = team_memory(work.team, thread_doubles(max(height, width)), 2, LANES * width)
+        with self.in_bands(work, matrix, memory.buffers) as (words, items):
+            program.run(work, memory.scratches, words, items, height * width)
+
+    @contextmanager
+    def in_bands(
+        self, work: Workspace, matrix: StringMatrix, spare_bands: Floats
+    ) -> Iterator[tuple[Ints, Ints]]:
+        """Yield the kernel's words for a matrix and its bands' addresses, for all of its trips."""
+        height, width = len(matrix.row_strings), self.width
         items = np.zeros((2, -(-height // LANES)), np.int64)
         heads = np.zeros((items.shape[1], 2, LANES))[..., :width]
         held = [
@@ -65,12 +73,12 @@ class RotatedStop:
             if vector is not None
         ]
         for slot, rows in enumerate(held):
-            items[slot] = _band_addresses(rows, memory.buffers[slot])
+            items[slot] = _band_addresses(rows, spare_bands[slot])
             heads[:, slot] = rows[::LANES, :LANES]
         with unchanged("signs of a pass", padded(matrix.sign_masks)) as masks:
             addresses = [array.ctypes.data for array in (masks, self._columns, heads)]
             words = np.array([held[0].ctypes.data, held[-1].ctypes.data, height, width, *addresses])
-            program.run(work, memory.scratches, words, items, height * width)
+            yield words, items
         for slot, rows in enumerate(held):
             rows[::LANES, :LANES] = heads[:, slot]
 

@@ -128,9 +128,9 @@ def _by_spin(
         return by_pairs
     by_blocks = cache(partial(tour_passes, terms, spins, shape, entry_global_mask, vectors))
     if rounding_unit and can_rotate(integrals, shape):
-        tour = RotatedRowTour(spins, shape, entry_global_mask, vectors)
+        tour = RotatedRowTour(terms, spins, shape, entry_global_mask, vectors)
         time = tour.nanoseconds()
-        if time < pairs_time and (tour.beats_any_blocks(terms) or time < by_blocks()[0]):
+        if time < pairs_time and (tour.beats_any_blocks() or time < by_blocks()[0]):
             rotated, missed = tour.fit(integrals)
             if is_within_budget(cleanup := integrals.cleanup + missed, rounding_unit):
                 return MolecularPlan(tuple(rotated), integrals.rest, cleanup, tour.layouts[-1])

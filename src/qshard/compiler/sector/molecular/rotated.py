@@ -15,6 +15,7 @@ from qshard.arithmetic.rotated import (
     SpinBlock,
 )
 from qshard.arithmetic.sector_molecular import MolecularPass, SameSpinPass, multiplied_share
+from qshard.arrays import Floats
 from qshard.bases.between import fit_between
 from qshard.bases.chains import BasisChain, spanning_chains
 from qshard.bases.layers import step_along
@@ -40,11 +41,11 @@ _SHARD_DOUBLES_A_STRING = 1 << 12
 """A thread holds 128 bytes for each string of a side. So they must be few, or shards large."""
 _MOST_UNCUT_STRINGS = 1 << 17
 """With more, a spin's own terms are cut into pieces that fit the cache."""
+_SYMMETRIC_DENSITY, _SYMMETRY_PENALTY = 0.4, 1.4
+"""With a point group, other passes also skip a state's zeros, which their rates leave out."""
 _STOP_CALL_NS = 150_000
 _SOME = np.zeros(0)
 _TYPICAL_STEP = replace(step_along(np.arange(0)), between=_SOME)
-
-_fit_within = remembered(fit_within)
 
 
 def can_rotate(integrals: Integrals, shape: Shape) -> bool:
@@ -71,10 +72,16 @@ class RotatedRowTour:
     """
 
     def __init__(
-        self, spins: list[SameSpinPass], shape: Shape, entry_global_mask: int, vectors: int
+        self,
+        terms: OppositeTerms,
+        spins: list[SameSpinPass],
+        shape: Shape,
+        entry_global_mask: int,
+        vectors: int,
     ) -> None:
         assert shape.sector
         self._shape, self._sector, self._spins, self._vectors = shape, shape.sector, spins, vectors
+        self._terms = terms
         self._sizes = [side.axes.bit_count() for side in shape.sides]
         self._home, rows = home_of(shape, entry_global_mask), shape.sides[1]
         self.layouts = row_layouts(rows, self._home, closed=vectors == 2)
@@ -96,11 +103,12 @@ class RotatedRowTour:
 
         savings = math.fsum(map(self._saving, self._blocks, (False, True)))
         calls = count * _STOP_CALL_NS / self._costs.amplitudes
-        return self._mean(work) + self._moves + calls - savings
+        penalty = _SYMMETRY_PENALTY if self._terms.density < _SYMMETRIC_DENSITY else 1.0
+        return penalty * self._mean(work) + self._moves + calls - savings
 
-    def beats_any_blocks(self, terms: OppositeTerms) -> bool:
+    def beats_any_blocks(self) -> bool:
         """Say whether the products of blocks alone take longer, so that none need be sought."""
-        pairs = comb(self._sizes[1] + 1, 2)
+        terms, pairs = self._terms, comb(self._sizes[1] + 1, 2)
         singles = math.prod(
             k * (n - k) for n, k in zip(self._sizes, self._costs.electrons, strict=True)
         )
@@ -120,10 +128,9 @@ class RotatedRowTour:
         sizes, blocks = [between], list(self._blocks)
         if joins_chain := bool(blocks[1]) and self._stops == [0]:
             blocks[1] = (on_chain(chains[0], len(rows)),)
-        for on_rows, axes in enumerate((columns, rows)):
+        for on_rows, spin in enumerate(self._spins):
             if blocks[on_rows]:
-                spin, two_body = self._spins[on_rows], integrals.two_body[0][np.ix_(*[axes] * 4)]
-                blocks[on_rows], residual = _fit_within(blocks[on_rows], spin.one_body[0], two_body)
+                blocks[on_rows], residual = _fit_own(blocks[on_rows], spin.one_body, spin.two_body)
                 electrons = max(counts[not on_rows] for counts in self._sector.counts)
                 missed.append(residual * comb(electrons, 2))
                 sizes += spin.one_body, spin.two_body
@@ -138,10 +145,9 @@ class RotatedRowTour:
         return [replace(first, terms=terms), *later, *own], math.fsum(missed)
 
     def _passes_of(self, chains: list[BasisChain]) -> list[RotatedPass]:
-        every = self._sector.row_axes | self._sector.column_axes
         return [
             RotatedPass(
-                tile=every & ~stop,
+                tile=self._sector.column_axes,
                 global_axes=stop if self._shape.global_bits else 0,
                 terms=RotatedTerms(row_bases=chain),
                 overwrites=not number,
@@ -189,3 +195,15 @@ class RotatedRowTour:
             share = comb(*rows) * comb(*columns) / self._sector.size
             times += [share * PLANNED_RATES[kind] * count for kind, count in work(rows, columns)]
         return math.fsum(times)
+
+
+@remembered
+def _fit_own(
+    blocks: tuple[SpinBlock, ...], one_body: Floats, by_pairs: Floats
+) -> tuple[tuple[SpinBlock, ...], float]:
+    """Fit the tables of a `SameSpinPass`, which are small enough to be remembered."""
+    two_body = np.zeros(2 * one_body.shape[1:])
+    q, p = np.tril_indices(len(two_body), -1)
+    two_body[p[:, None], q[:, None], p, q] = by_pairs[0]
+    two_body = two_body - two_body.swapaxes(0, 1)
+    return fit_within(blocks, one_body[0], two_body - two_body.swapaxes(2, 3))

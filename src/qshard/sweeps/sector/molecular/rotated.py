@@ -1,14 +1,17 @@
 """The sweep that runs one stop of a tour through rotated bases on a sector."""
 
 from collections.abc import Sequence
+from itertools import product
 
 from qshard.arithmetic.rotated import RotatedPass
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import deposit_bits
 from qshard.numerics.seals import sealed_cache
+from qshard.placement.lent_columns import must_borrow
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
+from qshard.sweeps.rotated.borrowed import ShardedMatrix
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix, sign_masks
 from qshard.sweeps.sector.molecular.sides import bound_sides
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
@@ -32,24 +35,38 @@ class RotatedSweep:
             for ones in sorted({ones for _, ones in binding.format.counts})
         }
         self._matrices = sealed_cache()(self._list_matrices)
+        self._borrows = must_borrow(stored.terms, binding.format, binding.layout)
+        self._sharded = sealed_cache()(self._join_shards)
         self.scratch_doubles = max(stop.scratch_doubles for stop in self._stops.values())
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         assert part == WHOLE
-        for column_ones, stop in self._stops.items():
-            stop.run(work, self._matrices(work.rank, column_ones), self._overwrites)
+        stored = self._binding.format
+        for counts, plane in product(stored.counts, range(stored.planes)):
+            if self._borrows:
+                self._sharded(work.rank, counts, plane, work.lam is not None).run(work)
+            else:
+                own = self._matrices(work.rank, counts, plane)
+                self._stops[counts[1]].run(work, own, self._overwrites)
 
-    def _list_matrices(self, rank: int, column_ones: int) -> list[StringMatrix]:
+    def _join_shards(
+        self, rank: int, counts: tuple[int, int], plane: int, has_lam: bool
+    ) -> ShardedMatrix:
+        ranks = range(self._binding.ownership.ranks)
+        by_rank = [self._list_matrices(owner, counts, plane) for owner in ranks]
+        return ShardedMatrix(self._stops[counts[1]], by_rank, rank, has_lam, self._overwrites)
+
+    def _list_matrices(self, rank: int, counts: tuple[int, int], plane: int) -> list[StringMatrix]:
+        """List a rank's shards of the real or imaginary part of one of the sector's matrices."""
         stored, found = self._binding.format, []
         for matrix in self._binding.ownership.matrices_of(rank):
-            if matrix.column_ones != column_ones:
+            if (matrix.row_ones + matrix.prefix.bit_count(), matrix.column_ones) != counts:
                 continue
             placed = strings(stored.row_bits, matrix.row_ones) | matrix.prefix << stored.row_bits
             rows = _occupied(placed, self._row_axes)
             masks = sign_masks(rows, sorted(self._row_axes), sorted(self._column_axes))
-            for plane in range(stored.planes):
-                offset = matrix.offset + plane * matrix.height * matrix.width
-                found.append(StringMatrix(offset, rows, masks))
+            offset = matrix.offset + plane * matrix.height * matrix.width
+            found.append(StringMatrix(offset, rows, masks))
         return found
 
 
