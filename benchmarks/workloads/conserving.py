@@ -38,7 +38,7 @@ from qshard.model.circuit import Gate
 _EXCITATIONS, _ADAPT_EXCITATIONS, _CHAIN_LAYERS = 1200, 3000, 12
 
 
-def _singles_and_doubles(
+def singles_and_doubles(
     molecule: Integrals, most: int = _EXCITATIONS
 ) -> tuple[list[Excitation], list[Excitation]]:
     """All singles, and the doubles with the largest MP2 amplitudes, the largest last."""
@@ -60,7 +60,7 @@ def _singles_and_doubles(
 
 
 def _strongest(molecule: Integrals, most: int = _EXCITATIONS) -> list[Excitation]:
-    return UCCSD_ORDERS["pennylane"](*_singles_and_doubles(molecule, most))
+    return UCCSD_ORDERS["pennylane"](*singles_and_doubles(molecule, most))
 
 
 def _fermionic(moves: list[tuple[int, ...]]) -> Iterator[Op]:
@@ -82,7 +82,7 @@ def uccsd(molecule: Integrals, rng: Generator) -> Iterator[Op]:
 
 
 def ordered_uccsd(order: str, molecule: Integrals, rng: Generator) -> Iterator[Op]:
-    return _fermionic(UCCSD_ORDERS[order](*_singles_and_doubles(molecule)))
+    return _fermionic(UCCSD_ORDERS[order](*singles_and_doubles(molecule)))
 
 
 def adapt(molecule: Integrals, rng: Generator) -> Iterator[Op]:
