@@ -37,7 +37,7 @@ _MOST_HELD_BITS = 4
 _SIGNS_AT, _BUFFER_AT = LINE, 2 * LINE
 
 
-class _Run:
+class _OrbitLoop:
     """Emits the transforms of a run's orbits. `spare` starts with its scale and minus that."""
 
     def __init__(self, builder: Any, panel: Any, spare: Any, fetches: Any) -> None:
@@ -143,7 +143,7 @@ def _transform(builder: Any, run: Any, panel: Any, entries: Any, spare: Any) -> 
     wanted = at.RUN_BITS, at.RUN_SETTLES, at.RUN_ORBITS, at.RUN_FETCHES
     size, settles, orbits, fetches = (emit_load(builder, I64, run, 8 * word) for word in wanted)
     kind = builder.add(builder.add(size, size), settles)
-    emitter = _Run(builder, panel, spare, fetches)
+    emitter = _OrbitLoop(builder, panel, spare, fetches)
     for known in cases(builder, kind, range(2, 2 * at.MOST_BUTTERFLY_BITS + 2)):
         with cgutils.for_range(builder, orbits) as orbit:
             offset = builder.mul(orbit.index, I64(at.TURN_ENTRY_BYTES << known // 2))

@@ -1,0 +1,124 @@
+# The kernel for rotated bases
+
+**Problem.** Rotated bases need a fifth of the multiply-adds of H psi, but a prototype gained only 2.0 to 2.7 times. It reached a third of
+the peak, and spent up to 45% of its time in copies. We wanted 3 times, with the same bits everywhere and no weaker check of memory.
+
+Times are nanoseconds of one thread for each *vector* of 8 amplitudes, at half filling. The machine was a virtual Emerald Rapids at 2.5 GHz
+whose cores had other work on their second hardware threads, so medians were 1.1 to 1.4 times the best runs. Variants therefore ran at the
+same time, changing cores twice a second, and the tables give the best 2 to 5% of their samples. [steps.py](rotated-kernel/steps.py) times a
+whole stop by kind of step.
+
+## Roofline
+
+| Measured, for one vector | ns |
+| --- | --- |
+| A multiply-add | 0.2 |
+| A load from L1. A scalar load beside those takes 0.3 | 0.2 |
+| Reading and writing in L2 | 1.7 |
+| The same in L3 | 3 to 5 |
+| The same in memory: in runs with prefetches, without them, and at random | 5.6, 8 to 11, 14 |
+
+| 16 orbitals, one rank | Count | Floor | Alone | In a stop on 8 threads |
+| --- | --- | --- | --- | --- |
+| Hop between the spins | 9 | 14.4 (multiply-adds) | 22 | 29 |
+| Hop within a spin | 10 | 14.4 | 30 | 38 |
+| Layer on one vector | 70 | 1.7 (L2) | 2.2 | 4.0 |
+| A vector's columns, in and out | 17 | 5.6 (memory) | 14 | 17 |
+| First and last trips | | 25 | | 70 |
+| All | | 515 | 960 | 1,300 |
+
+The last column was taken before the last changes to layers and columns. Release 0.3.0 took 3,500 to 3,900 on the same cores.
+
+## One kernel that runs programs
+
+A stop has about 20 trips, which differ with the number of vectors, the sharding and the storage. Python lists their steps, and one kernel
+runs the list, with tickets for barriers. A call for each trip would wake 32 threads 20 times in a pass of 30 ms. The full vector's passes
+and borrowed panels are other lists for the same kernel, which compiles in about 18 s.
+
+Steps name tables by address. Tables of indices are cached by their strings and layers, so new integrals rebuild only the weights.
+
+**Bands or plain rows.** Hops between the spins need 8 rows in a vector, and layers need 8 columns. With plain rows a basis would take two
+transpositions for four. But a panel of columns would take parts of two cache lines from every row, and at 19 orbitals the copy of 8 rows
+leaves the cache: we counted 120 bytes of traffic for each amplitude and basis, against 88. So rows are interleaved in place during a stop.
+
+The last band lies in spare memory, which lets the others move up to a cache line. Each then covers the first doubles of the next one's rows.
+Threads first waited for their neighbours there, which cost 40 to 70 of 2,000. Now those doubles are set aside beforehand.
+
+## Hops
+
+We expected memory to bound them. It does not: with prefetches, a hop from memory takes only 3 to 4 more than one in the cache. Loads from L1
+bound them, and above all scalar ones. With constant addresses a core of 9 members took 42 cycles. Real weights added 9, and real members 12.
+
+| Each row adds to the one above | Between, 16 orbitals | Within | Between, 19 | Within | AVX2, between, 16 | Within |
+| --- | --- | --- | --- | --- | --- | --- |
+| Each core's list of members is a chunk's part plus a low part, added as vectors (`0f5a020f`) | 32 | 42 | | | | |
+| Empty `asm` statements pin the order. LLVM had sorted the multiply-adds into chains, and spilled | 25 | 34 | | | | |
+| Hops within a spin prefetch too | 26 | 37 | 38 | 52 | 57 | 59 |
+| AVX2 takes 4 lanes at a time, and uses each weight twice | | | | | 45 | 55 |
+| A chunk shares its upper empty orbitals: no lists, and exact steps of the weights | 24 | 31 | 33 | 46 | 37 | 45 |
+| Spare registers hold weights | 22 | 30 | 33 | 46 | | |
+
+| No gain | Between, 16 orbitals |
+| --- | --- |
+| Lists stored in halves, since integers are not forwarded from the upper half of a 64-byte store | 25 against 25 |
+| Only 5 members in registers with AVX-512 | 31 against 26 |
+| One or two more lower members, for longer chunks | 23 and 24 against 22 |
+| 2, 4 or 5 prefetched strings for each core, or four times the distance | 26 to 27 against 26 |
+| The diagonal left out. A pass over the strings would have to add it, so this was not built | 23.6 against 25 |
+
+**Weights within a spin** are a sum over the core's electrons. Two tables added at each use take 45 additions for 81 multiply-adds. We keep one
+triangle and add a tabled step from core to core, which takes 17. The same step recurs thousands of times, so its rounding would add up. All
+weights are therefore rounded once, to the last place of their largest possible sum. Every sum is then exact, and the order of cores cannot matter to it.
+This costs about 4 bits of each weight, as one rounded sum would.
+
+**Prefetches** follow a schedule. In ascending order, the last 44% of the cores meet no new string, so the memory would idle. Strings are asked for at an
+even pace, each as late as that allows, and on into the next band.
+
+**Five blocks of 15 orbitals** fit L2 where 19 orbitals do not, but take ten hops for five, and more copies. They took 900 for one spin. One block is counted at 400 to 500.
+
+## Layers
+
+A layer in L2 is within a quarter of its floor. In a stop it took twice as long, from L3 and from the second hardware thread, so instructions count.
+
+| Two layers, best and median | 16 orbitals | 17 | 19 |
+| --- | --- | --- | --- |
+| Orbits of more than 16 strings go through the table twice | 4.5, 6.5 | 6.5, 9.2 | 10.6, 16.0 |
+| A sign after a layer is owed to the next, and long panels are prefetched | 4.5, 7.1 | 5.0, 7.7 | 9.1, 12.6 |
+| Large orbits wait in a buffer, and signs have their own bytes: 13 instructions a string for 23 | 4.4, 6.0 | 4.7, 6.5 | 8.2, 10.5 |
+
+The first row is from another sitting. Signs and the scale share one factor, which enters the first butterfly as a multiply-add.
+
+## Columns
+
+| A trip of both vectors, without and with a hop | 14 orbitals | 16 | 17 |
+| --- | --- | --- | --- |
+| Load, turn, store | 28, 54 | 42, 82 | 58, 99 |
+| Storing a panel loads the next one, from the same pages | 26, 54 | 41, 76 | 49, 91 |
+| And stores past the caches, which we do above 8,192 rows | 31, 57 | 35, 71 | 42, 83 |
+| Prefetching two panels ahead, in place of that | 26, 56 | 44, 79 | 50, 96 |
+
+Neighbouring panels must go to one thread: with single tickets a trip took 63 against 49.
+
+We expected much from prefetching the next panel during a turn ([patch](rotated-kernel/prefetch_in_turns.patch)), since a test loop hid memory
+behind work in L2 completely. It only moved the time: the loads of a stop fell from 67 to 37, and its turns rose from 192 to 220. A turn misses L1 at every
+string, and probably needs all the fill buffers itself.
+
+## Rounding and damage
+
+A butterfly cannot be undone exactly without a further bit for each layer. So psi returns with errors near 1e-16, which are the same with one vector and with two.
+The way out uses the double above sqrt(1/2) and the way back the one below, so that a layer there and back changes the norm by 2e-17, and not by 1.4e-16.
+
+With two vectors the energy is the change of their overlap. An energy from each hop would take 22% more operations, so only a lone vector has that, and the
+two energies differ in their last bits. Lanes are added to exact sums one by one, since layouts put other rows side by side.
+
+Neither the sum of lam nor the digest of psi survives a turn. Both are taken in the first and last trips. In between, each step adds the bits that it writes
+and subtracts those that it replaces. psi's own checksum takes 6 operations a vector, which we counted at half a hop for each basis, so this one is a plain
+integer sum. It finds any one changed value, but not two flips of the same bit that cancel within one stop. It costs 1 in a hop.
+
+## Not built
+
+| Idea | Counted |
+| --- | --- |
+| The columns' own hops merged with those between the spins | Each weight needs an addition again, so 38 for 52. That is 6% of a stop, for a third set of unrolled cores |
+| No weights within a spin for the three lowest orbitals, so that half of the steps go | 3%, and the fit has few unknowns to spare |
+| 16 lanes that share the weights | Two panels already fill L2 at 16 orbitals |
