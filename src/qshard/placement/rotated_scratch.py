@@ -5,6 +5,7 @@ from math import comb
 
 from qshard.arithmetic.rotated import SpinBlock
 from qshard.kernels.rotated.tables import OWN_DOUBLES
+from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.vector import LANES
 
 
@@ -22,6 +23,11 @@ def borrower_doubles(blocks: Sequence[SpinBlock], orbitals: int, electrons: int)
         for outside in range(min(electrons, orbitals - size) + 1)
     )
     return thread_doubles(max(parts, default=0))
+
+
+def panel_batch(threads: int) -> int:
+    """Return how many borrowed panels give each thread 8 lanes of its own."""
+    return -(-threads * LANES // PANEL_ROW)
 
 
 def stop_doubles(threads: int, height: int, width: int) -> int:

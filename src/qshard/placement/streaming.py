@@ -55,10 +55,12 @@ class Borrowing(NamedTuple):
     item_doubles: int
     overlaps: bool
     """Whether exchanges run beside the arithmetic, as they do between machines."""
+    batch: int = 1
+    """So many items keep a rank's threads busy. A full round takes a multiple of them."""
 
     @property
     def items_a_round(self) -> int:
-        """For each rank. All ranks agree on it, whatever their threads."""
+        """For each rank. All ranks must agree on it."""
         return -(-self.items // (self.ownership.ranks * self.rounds))
 
     @property
@@ -69,7 +71,8 @@ class Borrowing(NamedTuple):
         if self.overlaps:
             share = self.items * self.item_doubles // (ranks * _OVERLAPPED_ROUNDS)
             doubles = min(doubles, max(share, ranks * LEAST_MESSAGE_DOUBLES))
-        return max(1, -(-self.items // (ranks * max(1, doubles // self.item_doubles))))
+        batches = max(1, doubles // (self.batch * self.item_doubles))
+        return max(1, -(-self.items // (ranks * batches * self.batch)))
 
     def buffer_doubles(self, results: Results) -> int:
         """For the fullest rank, which lends more than it borrows, with or without overlap."""

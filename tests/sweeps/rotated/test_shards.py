@@ -28,8 +28,8 @@ CASES = {
     "complex": ((7, 7), [(3, 5)], False),
     "several counts": ((6, 5), [(0, 4), (1, 3), (2, 2), (4, 0), (4, 2)], False),
 }
-PLACEMENTS = (0, 1, 1), (0, 1, 3), (2, 1, 2), (2, 3, 1), (3, 5, 2)
-"""Global bits, ranks and threads."""
+PLACEMENTS = (0, 1, 1), (0, 1, 3), (2, 1, 2), (2, 3, 5), (3, 5, 2)
+"""Global bits, ranks and threads. The second rank has more."""
 
 
 class ShardedCase:
@@ -86,7 +86,15 @@ class ShardedCase:
             put(np.concatenate([self.psi.real, self.psi.imag]), psi, *place)
             put(np.full(found.shape[1], np.nan), lam, *place)
             sums = zero_sums(0), zero_sums()
-            work = Workspace(Team(threads), psi, lam if has_lam else None, 0, psi[:0], *sums, None)
+            work = Workspace(
+                Team(threads + 4 * (rank == 1)),
+                psi,
+                lam if has_lam else None,
+                0,
+                psi[:0],
+                *sums,
+                None,
+            )
             work.rank, work.exchange_buffers = rank, exchange
             for sweep in sweeps[:: -1 if rows_first else 1]:
                 sweep.run(work)

@@ -20,7 +20,7 @@ from qshard.placement.passes.row import (
     Site,
     never_sliced,
 )
-from qshard.placement.rotated_scratch import borrower_doubles, stop_doubles
+from qshard.placement.rotated_scratch import borrower_doubles, panel_batch, stop_doubles
 from qshard.placement.routes import Routes, Transmission
 from qshard.placement.streaming import Results
 from qshard.state.sector_format import SectorFormat
@@ -100,7 +100,8 @@ def _rows_scratch(own: RotatedRowsPass, setting: PassSetting) -> int:
     assert sector
     orbitals = sector.row_axes.bit_count()
     copies = max(borrower_doubles(own.blocks, orbitals, ones) for ones, _ in sector.counts)
-    return panel_scratch(own, setting) + setting.threads * copies
+    batches = 1, panel_batch(setting.threads)  # Another rank may have fewer threads.
+    return max(panel_scratch(own, setting, batch) for batch in batches) + setting.threads * copies
 
 
 ROWS: list[Row[Any]] = [

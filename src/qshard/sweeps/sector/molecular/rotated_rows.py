@@ -9,7 +9,7 @@ from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.sector.molecular.same_tables import END_PANEL, FIRST_PANEL, PANEL_LIVE
 from qshard.kernels.vector import LANES
-from qshard.placement.rotated_scratch import borrower_doubles
+from qshard.placement.rotated_scratch import borrower_doubles, panel_batch
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
@@ -29,6 +29,13 @@ def bind_rotated_rows(stored: RotatedRowsPass, binding: Binding) -> Sweep:
     counts = sorted({electrons for electrons, _ in binding.format.counts})
     products = [_RotatedProduct(stored, binding, electrons) for electrons in counts]
     return SameSpinSweep(products, True, binding)
+
+
+def _fewest_threads(work: Workspace, ranks: int) -> int:
+    """Agree on the size of the smallest team, which every round waits for."""
+    own, sizes = np.full(1, float(work.team.size)), np.zeros((ranks, 1))
+    work.exchange_buffers(dict.fromkeys(range(ranks), own), dict(enumerate(sizes)))
+    return int(sizes.min())
 
 
 class _RotatedProduct(PanelProduct):
@@ -58,7 +65,11 @@ class _RotatedProduct(PanelProduct):
 
     def run(self, work: Workspace, part: Slice) -> None:
         assert part == WHOLE
-        self._stream(work)
+        borrowing = self._dealer.borrowing(work.overlaps)
+        if borrowing.rounds > 1:
+            threads = _fewest_threads(work, borrowing.ownership.ranks)
+            borrowing = borrowing._replace(batch=panel_batch(threads))
+        self._stream(work, borrowing)
 
     def _multiply_round(
         self, work: Workspace, schedule: PanelSchedule, memory: RoundMemory

@@ -16,7 +16,7 @@ from qshard.kernels.state.sums import clear
 from qshard.kernels.strings.tables import string_table
 from qshard.numerics.bit_tables import deposit_bits
 from qshard.numerics.seals import sealed_cache
-from qshard.placement.streaming import Results, is_shared_panel, local_panels
+from qshard.placement.streaming import Borrowing, Results, is_shared_panel, local_panels
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
@@ -165,7 +165,7 @@ class PanelProduct:
     def run(self, work: Workspace, part: Slice) -> None:
         if self._dealer.is_streamed:
             assert part == WHOLE
-            self._stream(work)
+            self._stream(work, self._dealer.borrowing(work.overlaps))
             return
         size, panel_doubles = work.team.size, self._dealer.panel_doubles
         panels = local_panels(size, panel_doubles)
@@ -185,9 +185,9 @@ class PanelProduct:
         """Return how many panels so many threads should work on together."""
         return 0 if threads == 1 else ceil(_GROUPS_A_THREAD * threads / self._order.parallelism)
 
-    def _stream(self, work: Workspace) -> None:
+    def _stream(self, work: Workspace, borrowing: Borrowing) -> None:
         """Borrow the panels round by round, multiply them, and return the results."""
-        schedule = self._schedule(work.rank, self._dealer.borrowing(work.overlaps).items_a_round)
+        schedule = self._schedule(work.rank, borrowing.items_a_round)
 
         def multiply(each: RoundMemory) -> None:
             results = each.buffer[each.results :]
