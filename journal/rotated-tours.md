@@ -1,0 +1,76 @@
+# A sector's plans through rotated bases
+
+**Problem.** [Rotated bases](rotated-bases.md) need all columns and the turned rows in one shard, and they change psi's last bits. Plans had to send no more than before, go on with
+other rank counts, and keep every check for damage.
+
+## Room for more ranks
+
+A pass that turns all orbitals has no bit left to make global. Blocks had left three.
+
+| Option | Cost on the planned ranks | On more ranks |
+| --- | --- | --- |
+| No room: further ranks are spares. Our first version | None | A run that began on one machine could not move to several |
+| Each stop leaves one more orbital unturned | For a tour, one basis in 13 to 15. For one rank, three stops and a pass for the rows: 125 ns against 105 at 24 qubits, and 178 against 123 at 28 | Twice as many, with the usual bytes |
+| Trips by columns run on borrowed columns | None | Any number of row shards, but each basis sends both vectors there and back |
+
+Tours take the last two together, and plans for one rank only the last. We had dismissed borrowing as useless, since it is slower than one rank on any network. But memory can force the move, and the bits must survive it.
+It took no change to a kernel. Bands of all shards, cut to a few columns, are just a narrow matrix, and the energy is summed exactly for each lane. The bits agreed at the first run.
+
+If three disjoint sets of g + 1 orbitals do not fit, as for 31 ranks at 32 qubits, a layout takes two or three stops with different spare orbitals. That costs trips and no bytes.
+A side effect is that twice the ranks now send less than they did: 29 vectors a step against 40 for `uccsd-32`, planned for 31 and placed on 62.
+
+A tour on one rank takes about 1.45 times as long as a single stop. So the one plan that a cluster makes without `--ranks` is further from the best than it was, though quicker than before.
+
+## Bytes
+
+The layouts are those of [the usual tour](sector-tour.md). Twenty plans of `uccsd` and `lucj` at 24 to 32 qubits, on 1 to 31 ranks, send the same to 0.1 vector.
+
+We hoped to save a leg by ending the tour where the adjoint's second stage begins, with the circuit's last stage done by direct exchanges. That pays if those send under 1.9 vectors.
+In seven plans they would send 4.3 to 18, or the gates allow none. The leg was free already: the last stage flips no global row of the tour's first stop, so it runs there. H psi sends 5.7 vectors on 16 ranks.
+
+One lead is left. Where the last stage acts on the columns alone, the rows' own terms commute with it. They could be applied after the adjoint's first spin swap, without panels, which would save 1.9 of 11 to 14 vectors.
+H psi would then be incomplete when the checks and the variance read it.
+
+## What the planner takes
+
+Processor nanoseconds a double on one thread of a busy Xeon, with the kernels as first tuned. A shard is the busiest, and sends nothing.
+
+| Orbitals, electrons, ranks | Other passes | Gain |
+| --- | --- | --- |
+| 12, 6 + 6, 1 | 137 | 2.2 |
+| 14, 7 + 7, 1 | 235 | 2.5 |
+| 14, 7 + 7, 4 | 296 | 1.85 |
+| 16, 8 + 8, 16 | 451 | 2.55 |
+| 14, 10 + 10, 1 | 293 | 2.5 |
+| 16, 4 + 4, 1 | 195 | 1.9 |
+| 18, 9 + 2, 1 | 363 | 1.5 |
+| 19, 3 + 4, 1 | 249 | 0.98 |
+
+We had expected dilute sectors to keep pair passes. With dense integrals they gain too, until a core has more members than the kernel unrolls.
+Water is dilute *and* symmetric. At 26 and 28 qubits the first rates gave it rotated bases, which only tied (0.10 s against 0.11): pair passes skip a symmetric state's zeros, and their rates do not know.
+So with a point group the forecast must be 1.4 times better. No kind of pass could be retired: irreps, global columns, complex integrals and small sectors use them all.
+
+Where the products of blocks alone would take longer, no blocks are sought, and weights are fitted only for the winner. So planning became quicker: 8 s against 11 to 13 for `uccsd-32` on 16 and 31 ranks.
+
+## Checks
+
+A step with a gradient needed nothing new, since the adjoint brings psi back to its start. With one vector, and for ADAPT's pool, the digest before and after had shown any changed bit.
+
+| Option | Sees | Misses |
+| --- | --- | --- |
+| Exactly reversible turns, by lifting on integers (not built) | Any bit | It would round amplitudes to a grid |
+| The checksum that passes keep up | Any change of a value at rest | Values that change places |
+| The overlap with a random vector, before and after | Any change above 1e-11, also in a thread's hands | Smaller ones |
+
+We use the last two. The random vector first had entries of ±1, and its test failed: two exchanged amplitudes have equal signs half of the time. Its entries now have sizes from 1 to 2.
+A grid of 2⁻⁵⁰ would have raised false alarms on some uniform states of 38 qubits, whose amplitudes all round one way. It is 2⁻⁶¹.
+
+Two other things read what had changed:
+
+- Passes carry the parities outside which psi is zero, and shuffles skip such rows. Noise left there would land in places that depend on the ranks. So an operator with such parities is not rotated, and observables after a rotated one carry none.
+- The optimizer's scale was the sum of the sizes of all numbers in H's passes, and fitted weights are several times larger. Rotated terms store the integrals' own sum.
+
+## Against an outside oracle
+
+Fully entangled states with energies and gradients from ffsim and JAX: 24 qubits (complex) and 26 on 1, 2, 5, 16 and 31 ranks, and 28 on 1, 5 and 31.
+All 13 plans were rotated. The worst errors were 2.4e-14 in an energy and 1.4e-14 in a derivative.
