@@ -62,7 +62,7 @@ def drawn_gates(dice):
 def test_a_seeded_dense_molecule_has_pyscf_s_answers(seed, cluster):
     dice, kind = Dice(seed), KINDS[seed % len(KINDS)]
     (one, two, unit), gates = drawn_integrals(dice, kind), drawn_gates(dice)
-    electrons = dice.pick([(6, 6), (6, 5), (5, 7), (7, 6), (8, 6)])
+    electrons = dice.pick([(5, 4), (4, 5), (8, 7), (7, 4), (4, 6)])
     occupied = [dice.some(range(ORBITALS), count) for count in electrons]
     order, params = dice.pick(["interleaved", "blocked"]), dice.rng.uniform(1, 2, len(gates))
     labels = np.zeros(ORBITALS, int)

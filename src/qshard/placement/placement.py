@@ -30,6 +30,8 @@ _MOST_PADDING = 1.25
 """Of one irrep with global columns, over the split that stores least."""
 _MOST_SHARE = 1.4
 """No saving in bytes is worth more memory than this on the fullest rank, beside the mean."""
+_EVENNESS_WORTH = 2.0
+"""But evenness is given up where it would make a step so many times as long."""
 
 
 class Placement(Struct, frozen=True):
@@ -96,15 +98,17 @@ def quickest(
     ranks_per_machine: int = 1,
     rates: Rates = NANOSECONDS,
 ) -> int:
-    """Its index. A little time is given up for a larger saving in bytes.
+    """Return the best option's index. A little time is given up for a larger saving in bytes.
 
     Most networks are slower than the planned one, and all machines share them.
     """
     owned = [placement.ownership for _, placement in options]
     most = _MOST_PADDING * min(each.stored_doubles for each in owned)
     lean = [k for k, each in enumerate(owned) if not each.sector or each.stored_doubles <= most]
-    even = [k for k in lean if owned[k].fullest_share <= _MOST_SHARE]
-    estimates = {k: _estimate(*options[k], ranks_per_machine, rates) for k in even or lean}
+    estimates = {k: _estimate(*options[k], ranks_per_machine, rates) for k in lean}
+    slowest = _EVENNESS_WORTH * min(estimates.values())[0]
+    even = [k for k in lean if owned[k].fullest_share <= _MOST_SHARE and estimates[k][0] <= slowest]
+    estimates = {k: estimates[k] for k in even or lean}
     limit = _MOST_GIVEN_UP * min(nanoseconds for nanoseconds, _ in estimates.values())
     return min((ns * sent, ns, k) for k, (ns, sent) in estimates.items() if ns <= limit)[2]
 

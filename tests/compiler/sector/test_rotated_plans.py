@@ -10,6 +10,7 @@ from qshard.chemistry import jordan_wigner
 from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.molecular.rotated_stops import row_layouts, with_room
 from qshard.model.pauli import PauliSum
+from qshard.placement.placement import place
 from qshard.rank.health import HamiltonianChecks
 from qshard.state.layout import Side
 from tests.support.integrals import molecular_plan, random_operator, sector_shape
@@ -69,3 +70,12 @@ def test_the_optimizer_s_scale_does_not_follow_the_longer_weights(molecule, monk
     assert is_rotated(rotated) and not is_rotated(direct)
     wanted = HamiltonianChecks(direct).weight
     assert HamiltonianChecks(rotated).weight == pytest.approx(wanted, rel=1e-12)
+
+
+def test_ranks_stay_uneven_rather_than_borrow_for_every_basis():
+    operator = 0.125 * jordan_wigner(random_molecule(np.random.default_rng(0), 14))
+    plan = molecular_plan(operator, sector_shape(spin_qubits(14), [(7, 7)], global_bits=(1, 0)))
+    assert is_rotated(plan)
+    assert place(plan, 3).ownership.shards == 4
+    fullest = place(plan, 3).ownership.most_doubles
+    assert place(plan, 3, max_doubles=fullest * 9 // 10).ownership.shards > 4
