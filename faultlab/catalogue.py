@@ -96,6 +96,13 @@ def _scripts() -> dict[str, Trial]:
         workload="frames",
         disk_mib=128,
     )
+    found["script/rotated-vector/local/tcp"] = partial(
+        scripts.on_one_machine,
+        faults=scripts.BETWEEN_FRAMES,
+        transport="tcp",
+        workload="rotated",
+        disk_mib=512,
+    )
     found["script/rotated-sector/local/tcp"] = partial(
         scripts.on_one_machine,
         faults=(*scripts.BETWEEN_FRAMES, *processes.IN_STREAMS),

@@ -39,6 +39,8 @@ def test_promises_hold(name, storage, tmp_path):
         pytest.skip("an irrep has neither frame passes nor spin swaps")
     if name.startswith("script/rotated-sector") and storage != "sector":
         pytest.skip("it is about a sector's tour")
+    if name.startswith("script/rotated-vector") and storage != "full":
+        pytest.skip("it is about the full vector's tour")
     if "tapered" in name and storage != "full":
         pytest.skip("only the full vector is tapered")
     record = kept_promises(SHORT[name], tmp_path, storage)

@@ -25,6 +25,7 @@ REQUIRED = {
     ("full", "dense-electrons"): TILES | {"ElectronPass in operator"},
     ("full", "wide"): TILES | {"DropPass in adjoint"},
     ("full", "frames"): TILES | {"FramePass in operator", "ElectronPass in operator"},
+    ("full", "rotated"): TILES | {"FramePass in operator", "real BandPass", "real TurnPass"},
     ("sector", "ladder"): SECTOR | {"real PairPass"},
     ("sector", "complex"): SECTOR | {"complex PairPass"},
     ("sector", "dense-electrons"): SECTOR | {"real OppositeSpinPass", "real SameSpinPass"},
