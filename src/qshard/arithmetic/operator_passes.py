@@ -111,7 +111,7 @@ class ElectronPass(OperatorPass, frozen=True, kw_only=True, tag="ElectronPass"):
     def extra_bits(self, tile_bits: int) -> int:
         return max(0, ROW_BITS - len(self.lowest))
 
-    def in_frame(self, frame: Frame, swapped: int) -> Self:
+    def in_frame(self, frame: Frame, swapped: tuple[int, int]) -> Self:
         """Return the pass with the axes that this frame gives the modes of its tile."""
         tile, lanes = mask_of(axes_in(frame, members_of(self.tile))), axes_in(frame, self.lowest)
         return replace(self, tile=tile, lowest=lanes, frame=frame, modes=self.side_a | self.side_b)

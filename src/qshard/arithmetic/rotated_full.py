@@ -36,12 +36,15 @@ class SpinMatrix(Struct, frozen=True, kw_only=True):
     column_axes: tuple[int, ...] = field(name="column_axes", default=())
     """Each side's axes are the binary digits of a string's number, lowest first."""
 
-    def in_frame(self, frame: Frame, swapped: int) -> Self:
-        """Give the modes their axes. Those that remaps swap come last, so that runs stay long."""
+    def in_frame(self, frame: Frame, swapped: tuple[int, int]) -> Self:
+        """Give the modes their axes. 
+
+        Those that the remaps before and after the stop swap come last, so that runs stay long.
+        """
 
         def axes_of(modes: int) -> tuple[int, ...]:
-            axes = mask_of(axes_in(frame, members_of(modes)))
-            return members_of(axes & ~swapped) + members_of(axes & swapped)
+            axes = sorted(axes_in(frame, members_of(modes)))
+            return tuple(sorted(axes, key=lambda axis: [leg >> axis & 1 for leg in swapped]))
 
         rows, columns = axes_of(self.rows), axes_of(self.columns)
         return replace(self, frame=frame, row_axes=rows, column_axes=columns)
@@ -100,7 +103,7 @@ class BandPass(MatrixPass, frozen=True, kw_only=True, tag="BandPass"):
     def has_terms(self) -> bool:
         return bool(self.constant or self.blocks) or self.basis.between is not None
 
-    def in_frame(self, frame: Frame, swapped: int) -> Self:
+    def in_frame(self, frame: Frame, swapped: tuple[int, int]) -> Self:
         matrix = self.matrix.in_frame(frame, swapped)
         lowest = matrix.row_axes[:BAND_BITS] + matrix.column_axes
         return replace(self, matrix=matrix, tile=mask_of(lowest), lowest=lowest)
@@ -119,7 +122,7 @@ class TurnPass(MatrixPass, frozen=True, kw_only=True, tag="TurnPass"):
     def has_terms(self) -> bool:
         return any(basis.within is not None for basis in self.bases)
 
-    def in_frame(self, frame: Frame, swapped: int) -> Self:
+    def in_frame(self, frame: Frame, swapped: tuple[int, int]) -> Self:
         matrix = self.matrix.in_frame(frame, swapped)
         rows, columns = matrix.row_axes, matrix.column_axes
         run_bits = min(_MOST_RUN_BITS, max(BAND_BITS, len(columns) - _FREE_COLUMN_BITS))

@@ -10,6 +10,7 @@ labels, its higher columns.
 This only orders work, so no bit of a result depends on it. All ranks must come to the same order.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, chain, pairwise
 from typing import NamedTuple, TypeAlias
@@ -162,7 +163,8 @@ def _share_out(
     after_bits, after_depths = _slicing(gap, last)
     before_bits, before_depths = _slicing(gap[::-1], coming)
     after, before = _hidden(gap, after_depths), _hidden(gap[::-1], before_depths)[::-1]
-    cut = max(range(len(gap) + 1), key=lambda at: (after[at] + before[at], after[at] * before[at]))
+    # Work beyond a remap's own time hides nothing, so an even split is worth a little of the sum.
+    cut = max(range(len(gap) + 1), key=lambda at: math.sqrt(after[at]) + math.sqrt(before[at]))
     firsts = [(step, depth) for step, depth in zip(gap[:cut], after_depths, strict=False) if depth]
     lasts = [(s, depth) for s, depth in zip(gap[cut:][::-1], before_depths, strict=False) if depth]
     return (

@@ -106,7 +106,7 @@ class _FrameWalk:
         choices = [spin & mask_of(reserved) or spin & ~stop for spin in parities.spins]
         pivots = [self._pivot(modes, self._stop, following) for modes in choices]
         frame = parities.frame(pivots, stop, following)
-        swapped = parities.axes_of(self._stop | following)
+        swapped = parities.axes_of(self._stop), parities.axes_of(following)
         framed = [member.in_frame(frame, swapped) for member in group]
         lanes = framed[0].lowest_after
         if stop != self._stop or not self._has_lam:

@@ -201,7 +201,7 @@ def _runs(share: _Share, shape: Shape) -> list[_Run]:
     stops, plain = [stop for stop, _ in share.rotated], tuple(units((1 << shape.axes) - 1))
     runs = []
     for number, (stop, passes) in enumerate(share.rotated):
-        swapped = stops[number - 1] | stops[(number + 1) % len(stops)]
+        swapped = stops[number - 1], stops[(number + 1) % len(stops)]
         framed = passes if share.parities else [own.in_frame(plain, swapped) for own in passes]
         if framed:
             runs.append(_Run(stop, (), [replace(own, global_axes=stop) for own in framed], True))

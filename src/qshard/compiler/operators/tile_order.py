@@ -94,7 +94,7 @@ def for_overlap(
     masks = [home, *(layout.spare for layout in layouts), home]
     for before, layout, after in zip(masks, layouts, masks[2:], strict=False):
         taken = held.get(layout.spare, 0)
-        opening = _sliceable(layout, layout.tiles, before | taken, shape, from_top=taken > 0)
+        opening = _sliceable(layout, layout.tiles, before | taken, shape, from_top=bool(held))
         left = [tile for tile in layout.tiles if tile not in opening.tiles]
         closing = _sliceable(layout, left, after, shape)
         part, left = opening, [tile for tile in left if tile not in closing.tiles]
@@ -111,7 +111,7 @@ def _sliceable(
 ) -> LayoutTiles:
     """Return the most tiles that leave some modes alone, which the remap does not swap either.
 
-    Ties go to the lowest modes, unless `from_top` leaves those to the lanes of bands.
+    Ties go to the lowest modes, unless `from_top` leaves those to lanes and parities.
     """
     room = shape.shard_bits - ROW_BITS - _SLICE_BITS
     tiles = [tile for tile in tiles if tile.mask.bit_count() <= room]
