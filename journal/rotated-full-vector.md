@@ -43,8 +43,8 @@ The exchange sent negative zeros as positive ones. The kernel's check adds up ra
 | At 38 qubits on 512 ranks | Vectors sent (counted) | Bases | Time on a real shard |
 | --- | --- | --- | --- |
 | Parities and seven rows global at four stops, and a fifth stop for the rows' own terms | 10.5 | 19 | Not timed, since it sends over 9 |
-| [Dealt out by electron counts](rotated-full-vector/dealt_tour.py), then a sector's passes | 8.1 | 14 or 15 | DEALT |
-| Three stops of rows and one of columns | 8.9 | 17, or 16 if complex | OURS |
+| [Dealt out by electron counts](rotated-full-vector/dealt_tour.py), then a sector's passes | 8.1 | 14 or 15 | 528, of which 25 sort, at a busier time |
+| Three stops of rows and one of columns | 8.9 | 17, or 16 if complex | 424 |
 
 Dealing needs an uneven exchange in place, which does not exist, and its fullest rank holds 8% more with a greedy packing. Its stops cannot run in slices, so they would hide little of the wire.
 Electron counts modulo 4 have the same trouble. They are even to 0.2% over 19 orbitals, but only to 1.6% over the 14 that home has local, so no swap of bits reaches them.
@@ -68,7 +68,16 @@ Not built: between two stops of rows the columns could stay sorted, and their co
 
 ## Measured
 
-MEASURED
+[passes.py](rotated-full-vector/passes.py) times all of H's passes and shuffles on one shard. These are single runs in turn, on 4 threads of a busy Emerald Rapids.
+
+| Workload, ranks | 0.3.0 | Now | Gain |
+| --- | --- | --- | --- |
+| `ladder-26`, 1, the energy alone | 135 | 90 | 1.5 |
+| `su2-linear-28`, 8 | 260 | 113 | 2.3 |
+| `ladder-28`, 16 | 268 | 154 | 1.7 |
+| `ladder-38`, 512, on slices of 1/32 | 842 | 424 | 2.0 |
+
+The last began at 712. Shorter chains within a spin and the kernel's hops took it to 589, and its turns and column trips to 424. Those three were timed under different loads.
 
 A thread of the Xeon reads a vector from memory in 1.0, and does 37 multiply-adds in that time. At 38 qubits a hop reads both vectors three times, so its floor is about 6, and it takes 5.4 with help from L3.
 A turn's floor is 2, and it takes 3.4. Own terms take 140 of the 424, and sorting, shuffles and frames 65.

@@ -37,7 +37,7 @@ class SpinMatrix(Struct, frozen=True, kw_only=True):
     """Each side's axes are the binary digits of a string's number, lowest first."""
 
     def in_frame(self, frame: Frame, swapped: tuple[int, int]) -> Self:
-        """Give the modes their axes. 
+        """Give the modes their axes.
 
         Those that the remaps before and after the stop swap come last, so that runs stay long.
         """
