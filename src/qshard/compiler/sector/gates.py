@@ -22,6 +22,7 @@ from qshard.compiler.gates.footprints import NEEDS, WEIGHT, footprints
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_rotations
 from qshard.compiler.gates.subset_search import search_subsets
 from qshard.compiler.sector.gate_tiles import TileLimits, in_place_limits, tile_limits
+from qshard.compiler.sector.idle_rotations import without_idle_rotations
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
 from qshard.compiler.sector.skipping import with_drops, with_reach
 from qshard.compiler.sector.stages.segments import Segment, plan_segments
@@ -45,6 +46,8 @@ _FEWEST_TILE_QUBITS = 12
 """With fewer, finding a block takes longer than copying it."""
 _FEWEST_SKIPPING = 5
 """With so many unflipped spectators, a pass visits too few blocks to repay a shuffle."""
+_FEWEST_PRUNED_STATES = 1 << 19
+"""In a smaller sector, idle rotations take no time worth saving. See journal/idle-gates.md."""
 _MOST_EFFORT = 1 << 28
 _MOST_ROTATIONS = 4096
 """In a pass. Each thread has an exact sum for each."""
@@ -77,6 +80,9 @@ def plan_gates(
     phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations, start = _real_rotations(phased, circuit, shape)
     spread = circuit.start_flips
+    if not is_pool and shape.sector and shape.sector.size >= _FEWEST_PRUNED_STATES:
+        flipped = union(spread) | shape.imaginary_mask
+        rotations = list(without_idle_rotations(rotations, circuit.initial, flipped))
     operations = [_for_search(each, number, shape) for number, each in enumerate(rotations)]
     table = footprints(operations)
     table[:, NEEDS] &= ~shape.imaginary_mask
