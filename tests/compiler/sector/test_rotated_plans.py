@@ -74,8 +74,8 @@ def test_the_optimizer_s_scale_does_not_follow_the_longer_weights(molecule, monk
 
 def test_ranks_stay_uneven_rather_than_borrow_for_every_basis():
     operator = 0.125 * jordan_wigner(random_molecule(np.random.default_rng(0), 14))
-    plan = molecular_plan(operator, sector_shape(spin_qubits(14), [(7, 7)], global_bits=(2, 0)))
+    plan = molecular_plan(operator, sector_shape(spin_qubits(14), [(7, 7)], global_bits=(3, 0)))
     assert is_rotated(plan)
-    assert place(plan, 6).ownership.shards == 8
-    fullest = place(plan, 6).ownership.most_doubles
-    assert place(plan, 6, max_doubles=fullest * 9 // 10).ownership.shards > 8
+    assert place(plan, 12).ownership.shards == 16
+    fullest = place(plan, 12).ownership.most_doubles
+    assert place(plan, 12, max_doubles=fullest * 9 // 10).ownership.shards > 16

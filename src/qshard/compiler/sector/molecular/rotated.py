@@ -39,7 +39,7 @@ _FEWEST_LOCAL_ORBITALS = 6
 _FEW_STRINGS = 3 << 17
 _SHARD_DOUBLES_A_STRING = 1 << 12
 """A thread holds 128 bytes for each string of a side. So they must be few, or shards large."""
-_MOST_UNCUT_STRINGS = 1 << 17
+_MOST_UNCUT_STRINGS = 40_000
 """With more, a spin's own terms are cut into pieces that fit the cache."""
 _SYMMETRIC_DENSITY, _SYMMETRY_PENALTY = 0.4, 1.4
 """With a point group, other passes also skip a state's zeros, which their rates leave out."""
