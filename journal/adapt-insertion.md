@@ -87,7 +87,7 @@ Twelve molecules that we did not tune on, of 16 to 22 qubits, through `solve`. T
 | Inserted | 8 | 9 | 8 | 29 | 12 | 15 | 8 | 11 | 8 | 19 | 16 | 46 | 11.5 |
 
 Three of them took 30 to 60% more steps to their end. With the other pools, on molecules and spin lattices, 1.6e-3 took
-0.77 to 1.24 times the steps.
+0.77 to 1.24 times the steps. Distorted ammonia in 28 qubits, which is estimated, reached 1.6 mHa in 13 steps, and ended at 0.08.
 
 **Water in 38 qubits**, from its geometry to 1.6 mHa on 32 vCPUs with AVX2, three times in turn: 99 to 108 s for release
 0.3.0, and 65 to 69 s at `fe111075`, which has none of the later kernels for it. It took 14 steps instead of 17. The six

@@ -120,6 +120,12 @@ def test_a_large_state_grows_by_estimates_and_ends_by_the_exact_gradient(cluster
     assert found.converged and found.energy == pytest.approx(-2 * np.hypot(0.5, 0.2), abs=1e-10)
     assert ["estimated" in notice.message for notice in rounds_of(run)] == [True, False]
 
+    run, limits = tmp_path / "complete at once", {"pool_gradient": 10.0}
+    assert qshard.train(
+        start.build(), hamiltonian, run=run, steps=9, limits=limits, **options
+    ).converged
+    assert ["estimated" in notice.message for notice in rounds_of(run)] == [False]
+
 
 def test_pauli_generators_of_ones_own_and_the_gradient_limit(cluster, tmp_path):
     circuit, hamiltonian, pool = ising_chain()
