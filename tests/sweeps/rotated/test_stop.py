@@ -121,9 +121,9 @@ def test_bands_that_cover_their_neighbours_rows_may_go_in_any_order(offset, monk
 def test_exchanging_panels_gives_the_bits_of_storing_and_loading_them(cached_rows, monkeypatch):
     monkeypatch.setattr(program, "_MOST_CACHED_ROWS", cached_rows)
     case = Case(7, [3], 9, [4])
-    singly = case.run()
-    monkeypatch.setattr(program, "_TICKETS_A_THREAD", 3)
     exchanged = case.run()
+    monkeypatch.setattr(program, "_ticket_bounds", lambda items, _: np.arange(items + 1))
+    singly = case.run()
     assert bits_of(exchanged) == bits_of(singly) and exchanged.copies[0] == 0
 
 

@@ -33,15 +33,30 @@ def load_columns(bands: Ints, first: int, width: int, panel: int, entries: int, 
 
 
 @inlined
-def store_columns(bands: Ints, first: int, width: int, panel: int, entries: int, spare: int) -> int:
+def _store_square(
+    bands: Ints, band: int, first: int, panel: int, entries: int, skips_caches: bool
+) -> None:
+    square = bands[band] + LINE * first
+    if skips_caches and square % LINE == 0:
+        square_to_memory(square, panel, entries)
+    else:
+        _prefetch_square(bands, band, first)
+        square_from_panel(square, panel, entries)
+
+
+@inlined
+def store_columns(
+    bands: Ints, first: int, width: int, panel: int, entries: int, spare: int, skips_caches: bool
+) -> int:
     """Undo `load_columns`, and return the balance of the lanes that are left out."""
     live, balance = min(LANES, width - first), 0
     for band in range(len(bands)):
-        _prefetch_square(bands, band, first)
-        square = bands[band] + LINE * first
-        square_from_panel(spare if live < LANES else square, panel, entries + 4 * LANES * band)
-        if live < LANES:
-            move(spare, square, live)
+        own = entries + 4 * LANES * band
+        if live == LANES:
+            _store_square(bands, band, first, panel, own, skips_caches)
+        else:
+            square_from_panel(spare, panel, own)
+            move(spare, bands[band] + LINE * first, live)
             balance -= bits_of_panel(spare + LINE * live, LANES - live)
     return balance
 
@@ -52,11 +67,7 @@ def exchange_columns(
 ) -> None:
     """Store the panel and load the following columns, in one visit to each page of memory."""
     for band in range(len(bands)):
-        square, own = bands[band] + LINE * first, entries + 4 * LANES * band
+        own = entries + 4 * LANES * band
         _prefetch_square(bands, band, following)
-        if skips_caches and square % LINE == 0:
-            square_to_memory(square, panel, own)
-        else:
-            _prefetch_square(bands, band, first)
-            square_from_panel(square, panel, own)
+        _store_square(bands, band, first, panel, own, skips_caches)
         square_to_panel(bands[band] + LINE * following, panel, own)

@@ -8,7 +8,7 @@ A program is a list of *trips*. A trip runs the same *steps* on each of its *ite
 bands, or sets of 8 columns, or borrowed panels. Threads share out the items.
 """
 
-FIRST_STEP, END_STEP, ITEMS, ITEMS_A_TICKET, WAITS, TRIP_WORDS = range(6)
+FIRST_STEP, END_STEP, TICKETS, TICKET_BOUNDS, WAITS, TRIP_WORDS = range(6)
 """The columns of the table of trips. One that waits starts after all earlier ones have ended."""
 
 KIND, SOURCE, TARGET, COUNT, TABLE, WEIGHTS, DETAIL = range(7)
@@ -35,8 +35,8 @@ PSI, LAM, X, Y = range(4)
 ) = range(14)
 """The kinds of step."""
 
-ONLY_STORES, EXCHANGES, EXCHANGES_PAST_CACHES = range(3)
-"""The `COUNT` of a step that stores columns. An exchange also loads the next item's."""
+EXCHANGES, SKIPS_CACHES = 1, 2
+"""Flags in the `COUNT` of a step that stores columns. An exchange also loads the next item's."""
 
 PSI_ROWS, LAM_ROWS, HEIGHT, WIDTH, SIGN_MASKS, COLUMN_STRINGS, HEADS = range(7)
 """The words that describe a matrix. Each band has a *head* in psi and one in lam: a vector that

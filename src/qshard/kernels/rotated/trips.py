@@ -38,26 +38,26 @@ def run_trips(
     checksum: Ints,
     copies: Ints,
 ) -> None:
-    """Run the trips in order."""
+    """Run the trips in order. Each item counts as finished by itself, to show progress."""
     own = scratches[thread].view(np.int64)
     open_scratch(own)
-    ticket, first_ticket, earlier, balance = take(tickets), 0, 0, 0
+    ticket, first_ticket, items_before, awaited, balance = take(tickets), 0, 0, 0, 0
     for trip in trips:
-        count, share = trip[at.ITEMS], trip[at.ITEMS_A_TICKET]
-        end_ticket = first_ticket + (count + share - 1) // share
-        earlier = first_ticket if trip[at.WAITS] else earlier
+        bounds, end_ticket = trip[at.TICKET_BOUNDS], first_ticket + trip[at.TICKETS]
+        awaited = items_before if trip[at.WAITS] else awaited
         while ticket < end_ticket:
-            wait_until(tickets, earlier)
-            first = (ticket - first_ticket) * share
-            end = min(first + share, count)
+            wait_until(tickets, awaited)
+            number = ticket - first_ticket
+            first, end = word_at(bounds, number), word_at(bounds, number + 1)
             for item in range(first, end):
                 for slot in at.PSI, at.LAM:
                     own[SLOTS_AT + slot] = items[slot, min(item, items.shape[1] - 1)]
                 for step in range(trip[at.FIRST_STEP], trip[at.END_STEP]):
                     balance += _run_step(steps[step], item, end, own, matrix, items)
-            finish(tickets)
+                finish(tickets)
             ticket = take(tickets)
         first_ticket = end_ticket
+        items_before += word_at(bounds, trip[at.TICKETS])
     close_totals(own, energy_sum, lam_sum, True)
     fetch_add(checksum, 0, own[_CHECKSUM_AT])
     fetch_add(copies, 0, balance)
@@ -106,9 +106,9 @@ def _move_columns(step: Ints, item: int, end: int, own: Ints, width: int, items:
             load_columns(items[source], first, width, own[SLOTS_AT + target], table, spare)
         own[_LOADED_AT + target] = False
         return 0
-    panel, way = own[SLOTS_AT + source], step[at.COUNT]
-    if way == at.ONLY_STORES or following == first or following + LANES > width:
-        return store_columns(items[target], first, width, panel, table, spare)
-    exchange_columns(items[target], first, following, panel, table, way == at.EXCHANGES_PAST_CACHES)
+    panel, skips_caches = own[SLOTS_AT + source], step[at.COUNT] & at.SKIPS_CACHES != 0
+    if not step[at.COUNT] & at.EXCHANGES or following == first or following + LANES > width:
+        return store_columns(items[target], first, width, panel, table, spare, skips_caches)
+    exchange_columns(items[target], first, following, panel, table, skips_caches)
     own[_LOADED_AT + source] = True
     return 0

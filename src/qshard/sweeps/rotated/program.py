@@ -10,12 +10,13 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.trips import run_trips
 from qshard.kernels.vector import LANES
-from qshard.numerics.seals import Seal
+from qshard.numerics.seals import Seal, sealed_cache
 from qshard.sweeps.rotated.steps import PanelStep, Word
 from qshard.sweeps.workspace import Workspace
 
 _DOUBLES_FOR_A_THREAD = 1 << 13
-_TICKETS_A_THREAD = 16
+_SHARES_A_THREAD = 3
+"""A ticket takes this part of what is left for each thread."""
 _MOST_ITEMS_A_TICKET = 32
 """Neighbouring items go to one thread, since each prefetches for the next."""
 _MOST_CACHED_ROWS = 8192
@@ -34,20 +35,32 @@ def _pipelined(trip: Trip) -> Iterator[Trip]:
     Storing a panel can then load the next item's, if the rows stay in their order.
     """
     steps, orders = list[PanelStep](), dict[int, Word]()
+    stored, stored_before = set[int](), set[int]()
     for step in trip.steps:
         steps.append(step)
         if step.kind == at.LOAD_COLUMNS:
             orders[step.target] = step.table
         elif step.kind == at.STORE_COLUMNS:
-            if orders.pop(step.source) is step.table:
-                is_high = np.asarray(step.table).size > _MOST_CACHED_ROWS
-                way = at.EXCHANGES_PAST_CACHES if is_high else at.EXCHANGES
-                steps[-1] = step._replace(length=way)
+            keeps_order = orders.pop(step.source) is step.table
+            is_high = np.asarray(step.table).size > _MOST_CACHED_ROWS
+            steps[-1] = step._replace(length=at.EXCHANGES * keeps_order | at.SKIPS_CACHES * is_high)
+            stored.add(step.target)
             if not orders:
-                yield trip._replace(steps=steps)
-                steps = []
+                waits = bool(stored & stored_before) if stored_before else trip.waits
+                yield trip._replace(steps=steps, waits=waits)
+                steps, stored, stored_before = [], set(), stored_before | stored
     if steps:
         yield trip._replace(steps=steps)
+
+
+@sealed_cache(256)
+def _ticket_bounds(items: int, threads: int) -> Ints:
+    """Cut a trip into tickets that shrink towards its end, so that threads finish together."""
+    bounds = [0]
+    while left := items - bounds[-1]:
+        share = -(-left // (_SHARES_A_THREAD * threads))
+        bounds.append(bounds[-1] + min(share, _MOST_ITEMS_A_TICKET))
+    return np.array(bounds)
 
 
 class TripProgram:
@@ -66,11 +79,12 @@ class TripProgram:
         """Run all trips on items that have so many doubles in all."""
         threads = min(work.team.size, 1 + doubles // _DOUBLES_FOR_A_THREAD)
         bands, squares = items.shape[1], -(-int(matrix[at.WIDTH]) // LANES)
+        by_bands, by_columns = _ticket_bounds(bands, threads), _ticket_bounds(squares, threads)
         trips, first = np.empty((len(self._trips), at.TRIP_WORDS), np.int64), 0
         for row, trip in zip(trips, self._trips, strict=True):
-            count, end = squares if trip.by_columns else bands, first + len(trip.steps)
-            share = min(_MOST_ITEMS_A_TICKET, 1 + count // (_TICKETS_A_THREAD * threads))
-            row[:] = first, end, count, share, trip.waits
+            end = first + len(trip.steps)
+            bounds = by_columns if trip.by_columns else by_bands
+            row[:] = first, end, len(bounds) - 1, bounds.ctypes.data, trip.waits
             first = end
         seal = Seal("tables of a pass", [trips, matrix, items])
         tables = trips, self._steps, matrix, items
