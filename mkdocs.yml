@@ -44,6 +44,7 @@ nav:
       - guide/symmetry.md
       - guide/cluster.md
       - guide/slurm.md
+      - guide/spot.md
       - guide/troubleshooting.md
   - Reference:
       - reference/glossary.md
@@ -74,4 +75,5 @@ nav:
       - internals/adapt.md
       - internals/protocol.md
       - internals/jobs.md
+      - internals/handover.md
       - internals/fault-testing.md

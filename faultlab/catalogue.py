@@ -17,6 +17,7 @@ from faultlab.trials import (
     files,
     growing,
     guards,
+    handovers,
     long_steps,
     restarts,
     scripts,
@@ -189,6 +190,11 @@ LONG: dict[str, Trial] = {
         )
         for part in get_args(slow_machines.Part)
         for is_even in (False, True)
+    },
+    **{
+        f"handover/{party}/{blow}": partial(handovers.strike_each_stage, party=party, blow=blow)
+        for party in get_args(handovers.Party)
+        for blow in handovers.BLOWS
     },
     "crowd/local": timings.crowd,
     "crowd/etcd": partial(timings.crowd, setup=Setup("etcd", 4, 64, _DEFAULTS)),

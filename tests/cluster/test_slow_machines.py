@@ -70,8 +70,10 @@ def test_a_slow_machine_is_named_and_a_spare_takes_its_place(standing, has_spare
     assert [step.energy for step in steps_in(train(client, "b", len(energies)))] == energies
 
 
-def test_a_long_step_is_started_again_with_a_spare(standing):
-    cluster = standing(timeouts=PATIENT)
+@pytest.mark.parametrize("is_handed_over", [True, False])
+def test_a_slow_machine_is_replaced_inside_a_long_step(standing, is_handed_over):
+    """A step that is shorter than `settle_s` is started again."""
+    cluster = standing(timeouts=PATIENT if is_handed_over else replace(PATIENT, settle_s=600))
     cluster.start(0, 1, 2)
     client, problem = cluster.client, small_problem(23, 3000)
     options = Options(ranks=2, min_ranks=2, threads=1)
@@ -81,11 +83,13 @@ def test_a_long_step_is_started_again_with_a_spare(standing):
     with throttled(descendant(slow.pid), stop_s=0.05):
         seen += list(events)
     (message,) = said(seen, "set_aside")
-    assert message.startswith(slow.host) and "The step starts again" in message
+    assert message.startswith(slow.host) and ("The step starts again" in message) != is_handed_over
     (step,) = steps_in(seen)
     (twin,) = steps_in(client.train("b", *problem, ADAM, 1, "never", options))
     assert (step.energy, step.gradient_norm, step.retries) == (twin.energy, twin.gradient_norm, 0)
-    assert slow.host not in said(seen, "started")[-1]
+    if is_handed_over:
+        assert f"from {slow.host} to" in said(seen, "handed_over")[0]
+    assert (slow.host in said(seen, "started")[-1]) == is_handed_over
 
 
 def test_short_stops_make_a_rank_slow_and_not_paused(standing):

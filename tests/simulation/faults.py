@@ -82,16 +82,18 @@ class Faults:
 
     def _strike(self):
         if self._world.now < self._calm_at:
-            kind, cluster = self._rng.choice(self._kinds), self._cluster
-            is_for_leader = "leader" in kind.__name__ or self._rng.random() < 0.2
-            node = cluster.leader if is_for_leader else self._rng.choice(cluster.nodes)
-            if node not in self._busy:
-                self._count(kind.__name__[1:].replace("_", " "), node.host.name)
-                if mend := kind(node):
-                    self._busy.add(node)
-                    seconds = self._rng.choice([1, 10, 30]) * self._rng.random()
-                    self._process.call_later(seconds, self._mend, node, mend)
+            self._inflict(self._rng.choice(self._kinds))
             self._plan_next()
+
+    def _inflict(self, kind):
+        is_for_leader = "leader" in kind.__name__ or self._rng.random() < 0.2
+        node = self._cluster.leader if is_for_leader else self._rng.choice(self._cluster.nodes)
+        if node not in self._busy:
+            self._count(kind.__name__[1:].replace("_", " "), node.host.name)
+            if mend := kind(node):
+                self._busy.add(node)
+                seconds = self._rng.choice([1, 10, 30]) * self._rng.random()
+                self._process.call_later(seconds, self._mend, node, mend)
 
     def _mend(self, node, mend):
         self._world.note(f"{node.host.name} is mended")
@@ -172,3 +174,46 @@ class Faults:
             del self._held[held]
             self._world.note(f"a held write goes on: {written_key(held.request).decode()}")
             held.land()
+
+
+class SpotFaults(Faults):
+    """Machines are also withdrawn with notice, and faults come at the stages of handovers."""
+
+    def __init__(self, cluster, calm_at):
+        super().__init__(cluster, calm_at)
+        cluster.exchange_s = self._rng.choice([0, 20, 20])
+        self._gap_s, self._struck_stages = 30, self._rng.choice([0, 0.03, 0.1])
+        self._plan_withdrawal()
+
+    def at_stage(self, _, order):
+        """The leader is about to give this order."""
+        if self._draw(self._struck_stages):
+            self._world.counts[f"fault at {order}"] += 1
+            seconds = self._rng.choice([0, 0.01, 0.3]) * self._rng.random()
+            self._process.call_later(seconds, self._inflict, self._rng.choice(self._all_kinds))
+
+    def _plan_withdrawal(self):
+        self._process.call_later(self._rng.expovariate(1 / 5), self._withdraw_some)
+
+    def _withdraw_some(self):
+        if self._world.now < self._calm_at:
+            working = [
+                node for node in self._cluster.nodes if node.servers and node not in self._busy
+            ]
+            for node in self._rng.sample(working, min(len(working), self._rng.choice([1, 1, 2]))):
+                self._withdraw(node, self._rng.choice([3, 10, 30]))
+            self._plan_withdrawal()
+        else:  # Long steps would only make the calm dear to simulate.
+            for node in self._cluster.nodes:
+                node.step_s = 0.1
+
+    def _withdraw(self, node, notice_s):
+        def end_node():
+            if node.agent is agent and not agent.is_dead:
+                node.halt()
+                node.boot()
+
+        agent = node.agent
+        self._count("notice", node.host.name)
+        node.on_agent_end = lambda: self._process.call_soon(end_node)
+        node.give_notice(notice_s)

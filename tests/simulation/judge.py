@@ -39,7 +39,8 @@ class _Run:
 class Judge:
     """A call may take effect at any time, or never, but not twice."""
 
-    def __init__(self, world, store, names):
+    def __init__(self, world, store, names, newcomers):
+        self._newcomers = newcomers
         self._world, self._ledger = world, EtcdLedger(store, PREFIX)
         self._current, self._runs = dict.fromkeys(names), {}
         self._problems, self._count = {}, 0
@@ -185,6 +186,8 @@ class Judge:
 
     def _created(self, name, entry):
         number = self._problems[entry.spec.problem]
+        for step in [step for step in self._newcomers if step[0] == number]:
+            del self._newcomers[step]  # Of a deleted run with the same problem.
         self._creations_left[number] -= 1
         self._require(self._creations_left[number] >= 0, f"{name} was created again")
         run = _Run(name, number, self._world.now, entry, may_be_deleted=self._deleting[name] > 0)
@@ -202,6 +205,9 @@ class Judge:
             step = entry.steps.recent[-1]
             is_right = step.energy == energy_of(run.problem, entry.steps.length - 1)
             self._require(is_right, f"{name} has {step.energy} at step {step.step}")
+            newcomers = self._newcomers[run.problem, entry.epoch, step.step]
+            are_tested = step.step == 1 or all(stages.is_tested for stages in newcomers)
+            self._require(are_tested, f"an untested machine computed step {step.step} of {name}")
             age_s = self._world.now - run.created_at + _MOST_OVERLAP_S
             self._require(0 <= step.seconds <= age_s, f"a step of {name} is older than the run")
             run.job_before, run.is_under_way = None, True

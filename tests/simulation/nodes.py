@@ -1,5 +1,6 @@
 """A simulated cluster. Each node runs qshard's own agent, and some its own coordinator."""
 
+from collections import defaultdict
 from types import SimpleNamespace
 
 from qshard.cluster.coordinator.main import CoordinatorProcess
@@ -22,6 +23,10 @@ class Cluster:
     def __init__(self, world, folder, coordinators, slots, step_s):
         self.world, self.folder, self.step_s = world, folder, step_s
         self.store, self.hosts, self.meshes = Store(), {}, {}
+        self.transfers, self.newcomers = {}, defaultdict(list)
+        """The second has, by problem, epoch and step, the stand-ins that took that step over."""
+        self.exchange_s = 0.0
+        """What ranks report. If it is long, new machines are tested by rehearsals."""
         self.write = lambda process, method, request: self.store.call(method, request)
         hosts = [self.add_host(f"n{index}") for index in range(len(slots))]
         self.file = ClusterFile(
@@ -54,7 +59,8 @@ class Node:
     """A machine, with the work of its supervisor: a process that ends is started again."""
 
     def __init__(self, cluster, host, slots, index):
-        self.host, self.slots, self._cluster, self._index = host, slots, cluster, index
+        self.host, self.slots, self.cluster, self._index = host, slots, cluster, index
+        self.on_agent_end = lambda: None
         self.step_s, self.meshes = cluster.step_s, cluster.meshes
         self.servers, self.agent, self.coordinator, self._main = {}, None, None, None
         self.is_frozen, self._boots = False, 0
@@ -70,12 +76,12 @@ class Node:
     def boot(self):
         self._boots += 1
         self._settings = NodeSettings(
-            cluster=self._cluster.file,
+            cluster=self.cluster.file,
             name=self.host.name,
             instance=f"{self.host.name}.{self._boots}",
             slots=self.slots,
             coordinator=self._index,
-            folder=self._cluster.folder,
+            folder=self.cluster.folder,
             cores=2,
         )
         self._start_agent()
@@ -86,6 +92,9 @@ class Node:
         self._end_ranks()
         for process in self.processes:
             process.kill()
+
+    def give_notice(self, seconds):
+        self.agent.call_soon(lambda: self._agent.take_notice(self.agent.time() + seconds))
 
     def restart_agent(self):
         self._end_ranks()
@@ -101,23 +110,28 @@ class Node:
         for server in servers:
             server.end_ranks(is_noticed=not self.host.is_cut_off)
 
-    def _start(self, role, main):
-        process = HostProcess(self.host, self._cluster.hosts, role)
+    def _start(self, role, run):
+        process = HostProcess(self.host, self.cluster.hosts, role)
         process.node = self
-        start_s = 0.2 + self._cluster.world.rng.random()
-        process.call_later(start_s, lambda: process.create_task(main.run(_SUPERVISOR)))
+        start_s = 0.2 + self.cluster.world.rng.random()
+        process.call_later(start_s, lambda: process.create_task(run(_SUPERVISOR)))
         return process
 
     def _start_agent(self):
-        self.agent = self._start("agent", Agent(self._settings, StandInForkServer))
+        async def run(supervisor):
+            await agent.run(supervisor)
+            self.on_agent_end()
+
+        agent = self._agent = Agent(self._settings, StandInForkServer)
+        self.agent = self._start("agent", run)
 
     def _start_coordinator(self):
         def open_ledger(*_):
-            return EtcdLedger(Line(process, self._cluster.store, self._cluster.write), PREFIX)
+            return EtcdLedger(Line(process, self.cluster.store, self.cluster.write), PREFIX)
 
         def end_process(_):
             self.restart_coordinator()
             raise Killed
 
         self._main = CoordinatorProcess(self._settings, open_ledger, end_process)
-        process = self.coordinator = self._start("coordinator", self._main)
+        process = self.coordinator = self._start("coordinator", self._main.run)

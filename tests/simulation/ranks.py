@@ -20,10 +20,11 @@ from qshard.forecast.measured import RankProbe
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import OptimizerState, arrays_of
 from qshard.rank.queries import Values
-from qshard.rank.requests import Grow, Grown, Outcome, Probe, Report, Step
+from qshard.rank.requests import Grow, Grown, Outcome, Prepare, Probe, Report, Step
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord, file_name
+from tests.simulation.handovers import HandoverStages
 
 _QUBITS = 12
 _STEPS_PER_ROUND = 2
@@ -68,11 +69,19 @@ class Mesh:
     def __init__(self, size):
         self.size, self.servers, self.dead_ranks = size, [], ()
 
+    @property
+    def _can_pause(self):
+        tickets = {server.stages.wants_pause and server.work_ticket for server in self.servers}
+        return len(tickets) == 1 and all(tickets)
+
     def try_to_begin(self):
         servers = self.servers
         if self.dead_ranks:
             for server in servers:
                 server.lose_link(self.dead_ranks)
+        elif len(servers) == self.size and self._can_pause:
+            for server in servers:
+                server.pause()
         elif len(servers) == self.size and all(each.is_waiting for each in servers):
             if self.size > 1 and any(each.node.host.is_cut_off for each in servers):
                 return
@@ -99,7 +108,11 @@ class StandInJobServer(JobServerMonitor):
 
     @property
     def is_waiting(self):
-        return bool(self._work) and not self._timer
+        return bool(self._work) and not (self._timer or self.stages.is_paused)
+
+    @property
+    def work_ticket(self):
+        return self._work[0].ticket if self._work else 0
 
     def take_activity(self):
         return orders.JobActivity(advanced=bool(getattr(self, "_timer", None)))
@@ -121,27 +134,53 @@ class StandInJobServer(JobServerMonitor):
         elif isinstance(order, orders.Work) and self.launch:
             self._work.append(order)
             self._mesh.try_to_begin()
-        elif isinstance(order, orders.Work):
+        elif isinstance(order, orders.HandoverOrder) and self.launch:
+            self.stages.obey(order)
+        elif isinstance(order, orders.Work | orders.HandoverOrder):
             self._hear(orders.Failed(order.ticket, self._failure.cause, self._failure.message))
 
     def go_on(self):
         if self.launch:
             self._mesh.try_to_begin()
 
+    def answer(self, answer):
+        self._hear(answer)
+
+    def pause(self):
+        if self._timer:
+            self._timer.cancel()
+        self._timer = None
+        self.stages.pause()
+
+    def take_over(self, predecessor, work):
+        assert predecessor.stages.is_paused
+        assert predecessor._work.popleft().ticket == work.ticket
+        assert (predecessor._count, predecessor._round) == (self._count, self._round)
+        self._work, self._point = deque([work]), predecessor._point
+        predecessor.join_mesh(replace(predecessor.launch, ticket=predecessor.stages))
+        if isinstance(work.request, Step):
+            step = self._problem, self.launch.epoch, work.request.step
+            self.node.cluster.newcomers[step].append(self.stages)
+
+    def join_mesh(self, order):
+        if self._mesh:
+            self._mesh.servers.remove(self)
+        self._mesh = self.node.meshes.setdefault(order.ticket, Mesh(len(order.addresses)))
+        self._mesh.servers.append(self)
+
     def compute(self, seconds):
         self._timer = self.process.call_later(seconds, self._finish)
 
     def lose_link(self, suspects):
-        if self._work:
+        if self._work and not self.stages.is_paused:
             if self._timer:
                 self._timer.cancel()
             message = f"the link to rank {suspects[0]} was reset"
             self._timer = self.process.call_later(0.01, self.fail, "link", message, suspects)
 
     def fail(self, cause, message, suspects=()):
-        self._failure = orders.Failed(
-            self._work[0].ticket if self._work else 0, cause, message, suspects
-        )
+        ticket = self.work_ticket or self.stages.ticket
+        self._failure = orders.Failed(ticket, cause, message, suspects)
         self.end_ranks()
         self._hear(self._failure)
         self._hear(orders.Halt())
@@ -177,9 +216,8 @@ class StandInJobServer(JobServerMonitor):
         )
 
     def _start(self, launch):
-        self.launch, self._point = launch, None
-        self._mesh = self.node.meshes.setdefault(launch.ticket, Mesh(len(launch.addresses)))
-        self._mesh.servers.append(self)
+        self.launch, self._point, self._mesh, self.stages = launch, None, None, HandoverStages(self)
+        self.join_mesh(launch)
         running = [each for each in self.node.servers if each.launch]
         if sum(each._count for each in running) > self._settings.slots:
             self.process.world.complain(f"{self._settings.name} has more ranks than slots")
@@ -193,6 +231,7 @@ class StandInJobServer(JobServerMonitor):
         if isinstance(request, Probe):
             self._answer_probe(work.ticket)
             return
+        self.stages.has_reproduced |= isinstance(request, Prepare)
         if not isinstance(request, Step):
             point = request.params
         elif request.start or request.initial is not None:
@@ -242,7 +281,8 @@ class StandInJobServer(JobServerMonitor):
             )
         block = _state(self._point[:0] if rank else self._point)
         hashes = (hash_of([point]),), hash_of(arrays_of(block))
-        return Report(rank, 0, {"forward": 0.1}, shards, block, None if rank else outcome, *hashes)
+        seconds = {"forward": 0.1, "exchange": self.node.cluster.exchange_s}
+        return Report(rank, 0, seconds, shards, block, None if rank else outcome, *hashes)
 
 
 class StandInForkServer(ForkServerMonitor):

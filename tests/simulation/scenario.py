@@ -8,21 +8,28 @@ from collections import Counter
 from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
+from unittest.mock import patch
 
+from qshard.cluster.coordinator import handover
 from tests.simulation.etcd import written_key
-from tests.simulation.faults import Faults
+from tests.simulation.faults import Faults, SpotFaults
 from tests.simulation.judge import Judge, judge_decision
 from tests.simulation.nodes import Cluster
-from tests.simulation.users import Steerer, User
+from tests.simulation.users import SpotUser, Steerer, User
 from tests.simulation.world import World, on_one_core
 
 FIRST_STEERED_SEED = 16_000
 """From this one on there are also two `Steerer`s."""
-_CALM_AT_S = 50
+FIRST_SPOT_SEED = 100_000
+"""From this one on there are more workers instead, which are withdrawn with notice."""
+_CALM_AT_S, _SPOT_CALM_AT_S = 50, 30
 _LONGEST_S = 1500
 _COUNTED = {
     "leads in term": "term",
-    "No work is lost": "adoption",
+    "the last one's ranks": "adoption",
+    "ranks moved": "handover",
+    "cannot take ranks over": "failed spare",
+    "is over, so the step": "expired notice",
     "paused between two steps": "loan",
     "gave its slots": "displacement",
     "is set aside": "quarantine",
@@ -59,8 +66,12 @@ def simulate(seed):
         tempfile.TemporaryDirectory(prefix="simulation-") as folder,
         on_one_core(),
         _isolated(world),
+        patch.object(handover, "fault_point") as at_stage,
     ):
-        _play(world, folder, 2 * (seed >= FIRST_STEERED_SEED))
+        is_spot = seed >= FIRST_SPOT_SEED
+        _play(
+            world, folder, 2 * (FIRST_STEERED_SEED <= seed < FIRST_SPOT_SEED), is_spot and at_stage
+        )
     return Outcome(world.problems, world.lines, world.counts, world.now)
 
 
@@ -82,14 +93,19 @@ def _isolated(world):
         gc.enable()
 
 
-def _play(world, folder, steerers):
+def _play(world, folder, steerers, at_stage):
     rng = world.rng
     coordinators = rng.choice([1, 2, 2, 3])
     slots = [rng.choice([0, 2, 2, 3]) for _ in range(coordinators)]
     slots += [rng.choice([2, 3]) for _ in range(rng.randint(1, 2))]
-    cluster = Cluster(world, folder, coordinators, slots, rng.choice([0.3, 1, 1, 6]))
+    slots += [rng.choice([1, 2]) for _ in range(2 if at_stage else 0)]
+    cluster = Cluster(
+        world, folder, coordinators, slots, rng.choice([2, 4] if at_stage else [0.3, 1, 1, 6])
+    )
     names = list("abcd"[: rng.choice([1, 1, 2, 4])])
-    faults, judge = Faults(cluster, _CALM_AT_S), Judge(world, cluster.store, names)
+    calm_at = _SPOT_CALM_AT_S if at_stage else _CALM_AT_S
+    faults = (SpotFaults if at_stage else Faults)(cluster, calm_at)
+    judge = Judge(world, cluster.store, names, cluster.newcomers)
 
     def after_write(request):
         if b"/cluster/" not in written_key(request):
@@ -100,7 +116,10 @@ def _play(world, folder, steerers):
     world.on_log = partial(judge_decision, cluster, faults.past)
     for node in cluster.nodes:
         node.boot()
-    users = [User(cluster, faults, judge, names, _CALM_AT_S) for _ in range(rng.randint(2, 5))]
+    kinds = [SpotUser] * rng.randint(1, 3) if at_stage else [User] * rng.randint(2, 5)
+    if at_stage:
+        at_stage.side_effect = faults.at_stage
+    users = [kind(cluster, faults, judge, names, calm_at) for kind in kinds]
     users += [Steerer(cluster, faults, judge, names, _CALM_AT_S) for _ in range(steerers)]
 
     def is_finished():

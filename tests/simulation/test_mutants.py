@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import qshard
-from tests.simulation.scenario import FIRST_STEERED_SEED
+from tests.simulation.scenario import FIRST_SPOT_SEED, FIRST_STEERED_SEED
 
 _ALL_RUNS_OF_A_NAME_SHARE_ITS_STORAGE = {
     "storage/etcd/ledger.py": {"checked_name(NESTED + identity)": "NESTED"},
@@ -79,6 +79,11 @@ def test_a_fault_is_found(tmp_path, edits, problem):
 )
 def test_a_request_that_does_not_hold_is_found(tmp_path, edits, problem):
     assert_is_found(tmp_path, edits, problem, FIRST_STEERED_SEED)
+
+
+def test_a_successor_that_is_trusted_untested_is_found(tmp_path):
+    edits = {"cluster/coordinator/durable_job.py": {"while group.newcomers:": "while False:"}}
+    assert_is_found(tmp_path, edits, "an untested machine computed", FIRST_SPOT_SEED)
 
 
 def assert_is_found(tmp_path, edits, problem, first_seed):

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.scenario import FIRST_STEERED_SEED, simulate
+from tests.simulation.scenario import FIRST_SPOT_SEED, FIRST_STEERED_SEED, simulate
 
 SEEDS_PER_TEST = 25
 CHECKOUT = Path(__file__).parents[2]
@@ -34,6 +34,14 @@ def test_concurrent_changes_all_take_effect(first):
     outcomes = {seed: simulate(seed) for seed in range(first, first + SEEDS_PER_TEST)}
     assert not {seed: each.problems for seed, each in outcomes.items() if each.problems}
     assert {"change", "clear"} <= sum((each.counts for each in outcomes.values()), Counter()).keys()
+
+
+def test_machines_that_are_withdrawn_break_no_promise():
+    seeds = range(FIRST_SPOT_SEED, FIRST_SPOT_SEED + 2 * SEEDS_PER_TEST)
+    outcomes = {seed: simulate(seed) for seed in seeds}
+    assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
+    counts = sum((found.counts for found in outcomes.values()), Counter())
+    assert counts["handover"] >= 20 and counts["expired notice"] and counts["fault at PauseAt"]
 
 
 def test_the_seeds_reach_what_they_are_meant_to():
@@ -62,6 +70,6 @@ def test_a_seed_repeats_exactly_in_another_process(seed):
     assert len(lines) > 50 and without_random_names(printed) == lines
 
 
-@pytest.mark.parametrize("seed", [9126, 18479, 19353])
+@pytest.mark.parametrize("seed", [9126, 18479, 19353, 100117, 100936])
 def test_seeds_that_once_broke_a_promise(seed):
     assert not simulate(seed).problems

@@ -203,3 +203,16 @@ class Steerer(User):
     def _clear(self, _):
         with self._judge.clearing():
             self.client.clear()
+
+
+class SpotUser(User):
+    """Trains on so few ranks that machines are left as spares."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        if self._rng.random() < 0.75:
+            self._habits = [self._train, self._train, self._resume]
+
+    def _options(self):
+        ranks, priority = self._rng.choice([1, 2, 2, 3]), self._rng.choice([0, 0, 1])
+        return Options(ranks=ranks, min_ranks=1, spares=0, priority=priority)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -29,6 +30,14 @@ _MEASURED_ROWS = 1 << 18  # smaller exchanges are too short to time
 _CONSECUTIVE = (1 << 48) - 1  # the mask of a block that is just consecutive words
 
 
+class JointChoices(NamedTuple):
+    """What all ranks' exchangers have counted or measured together, and must hold alike."""
+
+    remaps: int
+    core_share: float
+    windows: dict[int, dict[str, Any]]
+
+
 class Exchanger:
     """Splits each `Exchange` between shared memory and TCP, and labels its chunks."""
 
@@ -53,6 +62,17 @@ class Exchanger:
         self.schedules: TableCache[RemapSchedule] = TableCache(
             _MOST_SCHEDULE_BYTES, lambda schedule: schedule.nbytes
         )
+
+    @property
+    def choices(self) -> JointChoices:
+        windows = {peers: vars(window) for peers, window in self.windows.items()}
+        return JointChoices(int(self.spec[chunks.REMAP]), self.core_share, windows)
+
+    @choices.setter
+    def choices(self, choices: JointChoices) -> None:
+        self.spec[chunks.REMAP], self.core_share = choices.remaps, choices.core_share
+        for peers, fields in choices.windows.items():
+            vars(self.windows.setdefault(peers, Window())).update(fields)
 
     def run(self, exchange: Exchange, team: Team | None = None) -> None:
         """Peers on this machine and on others are served at the same time."""

@@ -118,6 +118,14 @@ class Links:
     def is_open(self, peer: int, connection_number: int) -> bool:
         return (peer, connection_number) in self._links
 
+    def readdress(self, addresses: Sequence[Address], credentials: Credentials) -> None:
+        """Close the links to peers that have moved. No rank may be using or opening any link."""
+        with self._arrival:
+            for key, link in list(self._links.items()):
+                if addresses[link.peer] != self._addresses[link.peer]:
+                    self._retire(self._links.pop(key))
+            self._addresses, self.credentials = addresses, credentials
+
     def close(self) -> None:
         with contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
@@ -125,6 +133,9 @@ class Links:
             self._is_closed = True
             for link in list(self._links.values()):
                 link.socket.close()
+
+    def _retire(self, link: Link) -> None:
+        link.socket.close()
 
     def _credentials_for(self, listening_rank: int) -> Credentials:
         purpose = f"{self.credentials.purpose} rank {listening_rank}"

@@ -18,6 +18,7 @@ from qshard.exchange.metered_links import MeteredLinks
 from qshard.exchange.monitor import WaitMonitor
 from qshard.exchange.numa import pin_rank
 from qshard.exchange.remap import start_remap
+from qshard.exchange.replay import Replay
 from qshard.exchange.shared import SharedTransport
 from qshard.exchange.stream import Streamer
 from qshard.exchange.tcp import CHUNK_ROWS, TcpTransport
@@ -54,6 +55,7 @@ class Mesh:
         chunk_rows: int = CHUNK_ROWS,
     ) -> None:
         self.rank, self.ranks = rank, len(addresses)
+        self.replay = Replay()
         self._monitor = monitor = WaitMonitor(rank, timeout_s)
         monitor.silence_s = silence_s
         hook = FaultHook(monitor)
@@ -107,6 +109,15 @@ class Mesh:
     def waiting_on(self) -> tuple[int, ...]:
         """The peers that have kept this rank waiting for more than a moment."""
         return tuple(sorted(set().union(*self._monitor.waiting.copy().values())))
+
+    def relink(self, addresses: Sequence[Address], ticket: int) -> None:
+        """Reach ranks that have moved, by links that their predecessors cannot open.
+
+        All ranks must stand still until all have done so. Those of one machine move together.
+        """
+        if self.links:
+            credentials = self.links.credentials._replace(purpose=f"mesh after handover {ticket}")
+            self.links.readdress(addresses, credentials)
 
     def limit_in_flight(self, machine_bytes: int | None) -> None:
         """The most that this machine's ranks leave unacknowledged over TCP, in equal shares."""
@@ -182,11 +193,11 @@ class Mesh:
 
     def reduce_scatter(self, rows: Ints, bounds: Sequence[int]) -> Ints:
         """Rank r gets the wrapping sums of everyone's `rows[bounds[r] : bounds[r + 1]]`."""
-        return self._begin_reduction().reduce_scatter(rows, bounds)
+        return self.replay.result_of(Ints, self._begin_reduction().reduce_scatter, rows, bounds)
 
     def all_reduce(self, values: Ints) -> Ints:
         """The wrapping sums of everyone's values."""
-        return self._begin_reduction().all_reduce(values)
+        return self.replay.result_of(Ints, self._begin_reduction().all_reduce, values)
 
     def _begin_reduction(self) -> Hypercube:
         self.exchanger.hook.expect("reduce.halfway", self.exchanger.cube.rounds * OPENING_ROWS)
@@ -194,7 +205,7 @@ class Mesh:
 
     def all_gather(self, data: bytes) -> list[bytes]:
         """Everyone's data, by rank."""
-        return self.exchanger.cube.all_gather(data)
+        return self.replay.result_of(list[bytes], self.exchanger.cube.all_gather, data)
 
     def close(self) -> None:
         if self.exchanger.tcp:

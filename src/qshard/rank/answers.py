@@ -117,6 +117,7 @@ def _density_matrices(state: LocalState, phase: str, norm: float, by_spin: bool)
     state.work.density_sums = zero_sums(elements.sums)
     state.run(phase, "hamiltonian")
     sums = to_floats(total(state, state.work.density_sums))
+    state.work.density_sums = zero_sums(0)
     return Matrices(*elements.matrices(sums / norm, by_spin))
 
 

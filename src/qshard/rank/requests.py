@@ -192,6 +192,8 @@ class Report(Struct, frozen=True):
     """Of `optimizer`, taken as soon as it was computed."""
     vectors: dict[str, tuple[ShardRecord, ...]] = {}
     """In place of `shards`, those of each vector that an `Operate` named. See also `WHOLE`."""
+    writer: str = ""
+    """The node that wrote the files. The rank may have moved since."""
 
 
 def saving_as(request: Request, attempts: dict[str, str]) -> Request:

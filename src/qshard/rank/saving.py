@@ -6,6 +6,7 @@ from qshard.faults import fault_context
 from qshard.kernels.state.sums import clear
 from qshard.placement.moves import PassRange, moves_between
 from qshard.rank.state import LocalState
+from qshard.state.layout import Layout
 from qshard.storage.ledger import DamagedError
 from qshard.storage.shard_files import read_grids, read_range, write_shards
 from qshard.storage.state import ShardRecord, StoredState
@@ -22,11 +23,16 @@ def shard_records(
     fault_context(phase="save")
     state.timeline.enter("save")
     with state.stopwatch.timing("save"):
-        return write_shards(folder, save_as, records, state.work.psi, state.note_file_progress)
+        arguments = folder, save_as, records, state.work.psi, state.note_file_progress
+        return state.replay.result_of(tuple[ShardRecord, ...], write_shards, *arguments)
 
 
 def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass: int) -> None:
     """The state before `start_pass`, from files written by any number of ranks."""
+    state.layout = state.replay.result_of(Layout, _load, state, folder, stored, start_pass)
+
+
+def _load(state: LocalState, folder: Path, stored: StoredState, start_pass: int) -> Layout:
     fault_context(phase="load")
     if stored.ownership.sector:
         program = state.program
@@ -43,6 +49,7 @@ def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass:
             read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
     if state.whole_digest(state.adopt()) != stored.digest:
         raise DamagedError("the state that was loaded does not have its manifest's digest")
+    return state.layout
 
 
 def run_forward_between(state: LocalState, start_pass: int, stop_pass: int | None) -> None:

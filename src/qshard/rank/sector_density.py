@@ -51,7 +51,8 @@ def measure_densities(
         assert work.lam is not None
         vectors, bounds = [work.lam, work.psi], [math.ldexp(1.0, math.frexp(lam_bound)[1]), 1.0]
     leading, orbitals = (len(vectors), 1 if plan.shape.real else 2), (plan.qubits // 2,) * 2
-    squares = list(map(partial(_string_squares, state), vectors, bounds))
+    measure = partial(state.replay.result_of, list[tuple[Ints, Ints]], _string_squares, state)
+    squares = list(map(measure, vectors, bounds))
     work.densities = totals = DensityTotals(
         bounds,
         list(map(_string_scales, squares, bounds)),

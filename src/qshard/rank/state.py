@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from hashlib import sha256
 from itertools import groupby
 from typing import Any, NamedTuple, cast
@@ -14,6 +14,7 @@ from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError, InputError
 from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.mesh import Mesh
+from qshard.exchange.replay import Replay
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import fault_context, memory_fault_point
 from qshard.kernels.state import lookup  # noqa: F401  It must be loaded before ranks are forked.
@@ -28,12 +29,13 @@ from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
 from qshard.numerics.exact import zero_sums
-from qshard.numerics.seals import Seal, made_twice, sealed_cache
+from qshard.numerics.seals import Seal, arrays_in, made_twice, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.direct_runs import Travelling
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
 from qshard.placement.overlap import Instruction, overlapped
 from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, Wait
+from qshard.placement.short_runs import in_short_runs
 from qshard.rank.background import BackgroundPasses
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
@@ -76,6 +78,7 @@ class LocalState:
             mesh.rank, lambda: (self.stopwatch.total("exchange"), mesh.bytes_sent)
         )
         self.team = threads if isinstance(threads, Team) else Team(threads)
+        self.replay = mesh.replay = Replay(lambda: self.team.progress)
         self._set_up(program)
 
     def _set_up(self, program: Program) -> None:
@@ -141,6 +144,31 @@ class LocalState:
         """As a mask of the physical index. It is 0 for a real state."""
         return bits_of(self.program.plan.shape.imaginary_mask, self.layout)
 
+    @property
+    def vectors(self) -> list[Floats]:
+        return self._vectors
+
+    @property
+    def seals(self) -> list[Seal]:
+        return self._seals
+
+    @property
+    def sums(self) -> list[Any]:
+        """List every array of the workspace but the vectors, in a fixed order."""
+        fields = vars(self.work).items()
+        return arrays_in(*(value for name, value in fields if name not in ("team", "psi", "lam")))
+
+    @property
+    def point(self) -> tuple[Floats, Floats, bool]:
+        """Return all angles, the global phase, and whether lam is in use."""
+        return self.work.angles, self._phase, self.work.lam is not None
+
+    @point.setter
+    def point(self, point: tuple[Floats, Floats, bool]) -> None:
+        self.work.angles, self._phase, with_lam = point
+        self._seals = [Seal("angles", (self.work.angles, self._phase))]
+        self.work.lam = self._vectors[1] if with_lam else None
+
     def begin(self, params: Floats, with_lam: bool = False) -> None:
         """Take a new point. The amplitudes stay as they are."""
         angles, phase = self.program.tape.values(params), self.program.global_phase.values(params)
@@ -169,9 +197,7 @@ class LocalState:
 
     def take_angles(self, angles: Floats, phase: Floats, with_lam: bool) -> None:
         """They need not be those of any point."""
-        self.work.angles, self._phase = self.program.combinations.after(angles), phase
-        self._seals = [Seal("angles", (self.work.angles, self._phase))]
-        self.work.lam = self._vectors[1] if with_lam else None
+        self.point = self.program.combinations.after(angles), phase, with_lam
         work = self.work
         for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.dropped_squares:
             sums[...] = 0
@@ -213,7 +239,7 @@ class LocalState:
         fault_context(phase=label or phase)
         self.timeline.enter(phase)
         if self.mesh.exchanger.tcp:
-            self._compare_pieces_once()
+            self.replay.result_of(None, self._compare_pieces_once)
         with self.stopwatch.timing(label or phase):
             instructions = self._instructions(phase, part.start, part.stop)
             self.execute(self._overlapping_if_it_pays(instructions), phase)
@@ -227,34 +253,57 @@ class LocalState:
     def _overlapping_if_it_pays(self, instructions: Iterable[Instruction]) -> Iterator[Instruction]:
         """It looks when each is due, since any remap may time the network anew."""
         for each in instructions:
-            is_busy = self.mesh.exchanger.core_share > MOST_CORE_SHARE
-            yield from each.actions if is_busy and isinstance(each, PipelinedRemap) else [each]
+            if isinstance(each, PipelinedRemap) and self.replay.result_of(bool, self._is_busy):
+                yield from each.actions
+            else:
+                yield each
+
+    def _is_busy(self) -> bool:
+        return self.mesh.exchanger.core_share > MOST_CORE_SHARE
 
     def execute(self, instructions: Iterable[Instruction], phase: str = "forward") -> None:
-        for each in instructions:
-            fault_context(overlapped=int(isinstance(each, PipelinedRemap)))
-            if isinstance(each, PipelinedRemap):
-                self._overlap(each, phase)
-            else:
-                self._compute(each, phase, WHOLE)
-            for action in each.actions if isinstance(each, PipelinedRemap) else [each]:
+        for instruction in instructions:
+            self.replay.pause_point(phase)
+            self.layout = self.replay.result_of(Layout, self._carry_out, instruction, phase)
+
+    def _carry_out(self, instruction: Instruction, phase: str) -> Layout:
+        fault_context(overlapped=int(isinstance(instruction, PipelinedRemap)))
+        if isinstance(instruction, PipelinedRemap):
+            self._overlap(instruction, phase)
+            for action in instruction.actions:
                 self._note(action, phase)
+        else:
+            self._compute(instruction, phase, WHOLE)
+            self._note(instruction, phase)
+        return self.layout
 
     def _arrange(self, phase: str, start: int | None, stop: int | None) -> Sequence[Instruction]:
         actions = self.program.placement.phases[phase].actions[start:stop]
-        if not self.mesh.exchanger.tcp:
-            return actions
-        machines, costs = self.mesh.machines, self.program.placement.costs
-        return overlapped(self.program.plan, phase, actions, self.ownership, machines, costs)
+        plan, machines, costs = self.program.plan, self.mesh.machines, self.program.placement.costs
+        order: Sequence[Instruction] = actions
+        if self.mesh.exchanger.tcp:
+            order = overlapped(plan, phase, actions, self.ownership, machines, costs)
+        if self.replay.at_pause_point:
+            order = list(in_short_runs(plan, phase, order, self.ownership))
+        return order
+
+    @cached_property
+    def hash_of_pieces(self) -> bytes:
+        orders = (self._instructions(phase, None, None) for phase in self.program.plan.phases)
+        pieces = [[getattr(each, "pieces", None) for each in order] for order in orders]
+        return sha256(repr(pieces).encode()).digest()
+
+    def meet_new_ranks(self) -> None:
+        """Compare the pieces again after a pause, in which some ranks may have moved."""
+        self._compare_pieces_once.cache_clear()
+        self._compare_pieces_once()
 
     def _compare_pieces(self) -> None:
         """Pieces follow from fitted rates, and a chunk's label does not say which piece it is in.
 
         All phases are compared at once, before ranks drift apart and would wait for each other.
         """
-        orders = (self._instructions(phase, None, None) for phase in self.program.plan.phases)
-        pieces = [[getattr(each, "pieces", None) for each in order] for order in orders]
-        if len(set(self.mesh.all_gather(sha256(repr(pieces).encode()).digest()))) > 1:
+        if len(set(self.mesh.all_gather(self.hash_of_pieces))) > 1:
             raise InputError("the machines cut remaps differently. Install the same release on all")
 
     def _overlap(self, overlap: PipelinedRemap, phase: str) -> None:
@@ -378,7 +427,9 @@ class LocalState:
     ) -> None:
         """Run a team kernel that makes one plain trip through `values`."""
         useful = -(-len(values) // _DOUBLES_PER_THREAD)
-        self.team.run(kernel, values, *arguments, threads=min(useful, threads or useful))
+        count = min(useful, threads or useful)
+        run = partial(self.team.run, kernel, values, *arguments, threads=count)
+        self.replay.change_in_place(run, arguments)
 
     def moments(self, values: Floats) -> Ints:
         """Two exact sums: of this rank's values, and of their squares."""

@@ -30,6 +30,11 @@ class Stopwatch:
         self._seconds.clear()
         return seconds
 
+    def continue_lap(self, seconds: dict[str, float]) -> None:
+        """Make these the seconds of the present lap so far."""
+        self.lap()
+        self._seconds.update(seconds)
+
     def total(self, label: str) -> float:
         """Over all laps, up to this moment. Any thread may ask."""
         return self._totals.get(label, 0) + (perf_counter() - self._since) * (self.label == label)

@@ -1,16 +1,19 @@
 """One rank's answer to each request. A training step reads top to bottom in `_step`."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 
+from qshard import codec
 from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_context
+from qshard.kernels.state.sums import clear
 from qshard.kernels.team import Team
 from qshard.numerics.seals import Seal, check_used_tables, hash_of
 from qshard.optimizers.method import Move, length_of
@@ -24,6 +27,7 @@ from qshard.rank.health import confirmed, expect
 from qshard.rank.measuring import measuring
 from qshard.rank.padding import check_padding
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
+from qshard.rank.position import CarriedOver, RankPosition
 from qshard.rank.probe import probe
 from qshard.rank.program import Program
 from qshard.rank.queries import (
@@ -34,6 +38,7 @@ from qshard.rank.queries import (
     States,
     Values,
 )
+from qshard.rank.rehearsal import rehearse
 from qshard.rank.requests import (
     WHOLE,
     Evaluate,
@@ -61,6 +66,7 @@ class Worker:
     """Answers the coordinator's requests on one rank, and keeps its block of the optimizer.
 
     After an error it must not be used again: ranks are replaced, never repaired.
+    With `at_pause_point` it records each request, and a successor can go on from such a point.
     """
 
     def __init__(
@@ -71,10 +77,14 @@ class Worker:
         shard_folder: Path,
         before_saving: Callable[[], object] = lambda: None,
         operations: Mapping[str, Callable[[LocalState, bytes], Outcome]] = {},
+        at_pause_point: Callable[[], None] | None = None,
+        node: str = "",
     ) -> None:
         mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
         self.team, self.timeline = self._state.team, self._state.timeline
+        self._replay, self._node = self._state.replay, node
+        self._replay.at_pause_point = at_pause_point
         self._plan, self._mesh, self._folder = program.plan, mesh, shard_folder
         self._before_saving, self._operations = before_saving, operations
         bounds = even_bounds(program.plan.parameter_count, mesh.ranks)
@@ -92,6 +102,7 @@ class Worker:
         self._operands: list[Digest] = []
         """Of psi and lam, as the last `Operate` left them."""
         self._vectors: dict[str, tuple[ShardRecord, ...]] = {}
+        self._writer = ""
 
     @property
     def progress(self) -> int:
@@ -99,12 +110,17 @@ class Worker:
 
     def handle(self, request: Request) -> Report:
         self._state.stopwatch.lap()
-        sent_before = self._mesh.bytes_sent
+        self._sent_before = self._mesh.bytes_sent
         if isinstance(request, Step) and request.start is not None:
             self._keep(block_of(request.start, self._first_parameter, self._stop_parameter))
             self._keep_point(request.start.point)
         points = [self._point] if isinstance(request, Step) else points_of(request)
         seals = [*self._seals, self._state.program.seal]
+        if self._replay.at_pause_point:
+            self._points, self._carried = points, self._carried_over()
+            self._first_seals = [*seals, *self._state.seals]
+            self._is_operating = isinstance(request, Operate)
+            self._replay.begin()
         try:
             outcome = self._answer(request)
         finally:  # Damage can also look like bad input, which would end the run.
@@ -114,7 +130,7 @@ class Worker:
         own = self._optimizer if isinstance(request, Step) else None
         return Report(
             rank=self._mesh.rank,
-            bytes_sent=self._mesh.bytes_sent - sent_before,
+            bytes_sent=self._mesh.bytes_sent - self._sent_before,
             seconds=self._state.stopwatch.lap(),
             shards=() if isinstance(request, RequestSeries) else self._shards,
             optimizer=as_reported(own, self._mesh.rank) if own else None,
@@ -122,6 +138,92 @@ class Worker:
             points=tuple(hash_of([each]) for each in points),
             optimizer_hash=self._optimizer_hash,
             vectors=self._vectors,
+            writer=self._writer,
+        )
+
+    @property
+    def vectors(self) -> list[Floats]:
+        return self._state.vectors
+
+    @contextmanager
+    def pausing(self) -> Iterator[None]:
+        """Enclose a stay at a pause point, which all ranks make at the same one."""
+        with self._state.stopwatch.timing("exchange"):
+            yield
+            self._state.meet_new_ranks()
+
+    def position(self) -> RankPosition:
+        """Describe the pause point at which the rank stands."""
+        state, now = self._state, self.timeline.now()
+        needs_lam = state.work.lam is not None and self._replay.phase != "forward"
+        return RankPosition(
+            carried=self._carried,
+            effects=self._replay.effects,
+            sums=state.sums,
+            vectors=len(self.vectors) if needs_lam or self._is_operating else 1,
+            choices=self._mesh.exchanger.choices,
+            seconds=state.stopwatch.lap(),
+            bytes_sent=self._mesh.bytes_sent - self._sent_before,
+            phase_ages=[(phase, now.since(began)) for phase, began in self.timeline.entered],
+        )
+
+    def fingerprint(self, vectors: int) -> bytes:
+        """Hash what the rank goes on from, and check all that it has computed from so far."""
+        state, block = self._state, arrays_of(self._optimizer) if self._optimizer else []
+        arrays = [*self.vectors[:vectors], *state.sums, *block, *self._points]
+        arrays += [state.integrals.one_body, state.integrals.two_body] if state.integrals else []
+        found = codec.encode((hash_of(arrays), self._replay.digest, state.layout, state.phase))
+        for seal in *self._first_seals, *state.seals:
+            seal.check()
+        check_used_tables()
+        return found
+
+    def rehearse(self, params: Floats) -> int:
+        return rehearse(self._state, params)
+
+    def stand_by(self) -> None:
+        """Get ready to take over. Code that read the vectors during the replay would find NaN."""
+        parts = iter([part for own in self.vectors for part in np.array_split(own, self.team.size)])
+
+        def poison(*_: object) -> None:
+            for part in parts:
+                part.fill(np.nan)
+
+        self.team.run(poison)
+        _ = self._state.hash_of_pieces  # It is cached, so that no paused rank waits for it.
+
+    def take_over(self, position: RankPosition, on_arrival: Callable[[], None]) -> None:
+        """Make the next request skip to this position. There `on_arrival` must fill the vectors."""
+        state, carried = self._state, position.carried
+        if carried.optimizer:
+            self._keep(carried.optimizer)
+            self._keep_point(carried.point)
+        self._prepared, self._operands = carried.prepared, carried.operands
+        state.layout, state.point = carried.layout, (carried.angles, carried.phase, carried.has_lam)
+
+        def arrive() -> None:
+            for own, given in zip(state.sums, position.sums, strict=True):
+                own[...] = given.reshape(own.shape)
+            for vector in self.vectors[position.vectors :]:
+                state.scan(clear, vector)
+            self._mesh.exchanger.choices = position.choices
+            self._sent_before -= position.bytes_sent
+            state.stopwatch.continue_lap(position.seconds)
+            now = self.timeline.now()
+            self.timeline.entered = tuple(
+                (name, now.since(age)) for name, age in position.phase_ages
+            )
+            on_arrival()
+
+        self._replay.play(position.effects, arrive)
+
+    def _carried_over(self) -> CarriedOver:
+        # An exact norm is too long to encode, and no later request compares it.
+        digests = self._prepared, *self._operands
+        prepared, *operands = (digest._replace(exact_norm=0) for digest in digests)
+        state = self._state
+        return CarriedOver(
+            self._optimizer, self._point, prepared, operands, state.layout, *state.point
         )
 
     def _answer(self, request: Request) -> Outcome:
@@ -148,6 +250,7 @@ class Worker:
             case Operate():
                 outcome = self._operate(request, operands)
             case Probe():
+                self._replay.end()
                 angles = np.ones(len(self._plan.angles))  # The circuit's own may not be finite.
                 self._state.take_angles(angles, np.zeros(1), self._plan.vectors > 1)
                 outcome = Outcome(answers=(Values(probe(self._state, request)),))
@@ -236,6 +339,8 @@ class Worker:
                 state.check_unchanged(self._prepared, "kept between two stages")
             run_forward_between(state, request.start_pass, request.stop_pass)
             outcome = self._record(request.save_as)
+        if {*map(type, request.queries)} - {Expectations, DensityMatrices}:
+            self._replay.end()  # Amplitudes and samples may be too many to record.
         if {*map(type, request.queries)} == {AmplitudeBlock}:
             self._held = request.params
         if not request.queries:
@@ -248,6 +353,7 @@ class Worker:
         """Save or read the whole circuit's state, in the memory that half storage uses."""
         state, half_shards = self._state, self._shards
         assert state.program.whole
+        self._replay.end()
         self.timeline.enter("save" if request.save_as else "forward")
         with state.running(state.program.whole):
             whole = self._prepare(request, None)
@@ -262,7 +368,8 @@ class Worker:
     def _grow(self, request: Grow) -> Outcome:
         state, given = self._state, Seal("optimizer's moments", arrays_of(request.state))
         outcome = self._forward(request.params, with_lam=True)
-        (largest,) = answer_all(state, outcome.norm, (Largest(LARGEST_AMPLITUDES),))
+        queries = (Largest(LARGEST_AMPLITUDES),)
+        (largest,) = self._replay.result_of(tuple[States], answer_all, state, outcome.norm, queries)
         assert isinstance(largest, States)
         share = neglected_share_after(request.last_gain, self._plan) * request.may_estimate
         screened = confirmed(
@@ -282,6 +389,7 @@ class Worker:
                     load_state(state, self._folder, request.start[name], request.start_pass)
                 elif index < len(operands):
                     state.check_unchanged(operands[index], "kept between two requests")
+        self._replay.pause_point("operation")
         outcome = self._operations[request.kind](state, request.data)
         for index, name in enumerate(request.vectors):
             with state.as_psi(index):
@@ -335,6 +443,7 @@ class Worker:
     def _shard_records(self, digest: Digest, save_as: str | None) -> tuple[ShardRecord, ...]:
         if save_as:
             self._before_saving()
+            self._writer = self._replay.result_of(str, str, self._node)
         records = shard_records(self._state, digest.shards, self._folder, save_as)
         if save_as:
             self._state.check_unchanged(digest, "saved")

@@ -28,6 +28,10 @@ class Allocator:
             self._is_due = True
             asyncio.get_running_loop().call_soon(self.update_if_due)
 
+    def update_now(self) -> None:
+        self._is_due = True
+        self.update_if_due()
+
     def update_if_due(self) -> None:
         if not self._is_due:
             return
@@ -46,8 +50,7 @@ class Allocator:
     def note_machines(self) -> None:
         """Call before a demand is made, so that only later changes of the machines outdate it."""
         if self._changes != self._membership.changes:
-            self._is_due = True
-            self.update_if_due()
+            self.update_now()
 
     async def keep_updating(self, interval_s: float) -> NoReturn:
         """Free memory changes unannounced."""

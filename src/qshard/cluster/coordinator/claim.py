@@ -131,6 +131,13 @@ class Claim:
         self.granted, self.counts = demand, counts
         self.most_held = max(self.most_held, self.ranks)
 
+    def hold_also(self, name: str, count: int) -> None:
+        """Take a part of its `room`, for ranks that are to move there."""
+        self.counts = self.counts | {name: count}
+
+    def let_go_of(self, names: Sequence[str]) -> None:
+        self.counts = {name: count for name, count in self.counts.items() if name not in names}
+
     def size_again(self) -> None:
         """On other machines a job may need other ranks. One that has its ranks keeps them."""
         if self.demand or not self.granted:

@@ -1,5 +1,6 @@
 """The leader's one loop for every kind of run: ask the ranks, check their answer, and commit."""
 
+import math
 from collections import deque
 from collections.abc import Iterable
 from itertools import islice
@@ -9,11 +10,12 @@ from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks
+from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.procedures.procedure import Ask, Commit, Read, next_action
-from qshard.rank.requests import saving_as
+from qshard.rank.requests import Prepare, points_of, saving_as
 from qshard.storage.history import StepRecord
 from qshard.storage.ledger import DamagedError
 from qshard.storage.run import Run
@@ -23,6 +25,8 @@ from qshard.wire.timeouts import scaled_timeout_s
 _QUICK_STEP_S = 0.25
 _LONG_STEP_S = 10.0
 """Such a step is committed before the next one loads the network that the ledger needs."""
+_FORWARD_SHARE = 0.2
+"""Of a step's time in exchange. A rehearsal saves about this much of a proof."""
 _WORK_PER_SAVE = 2.0
 """A save can be afforded once this many times the last one's time has gone into computing."""
 
@@ -47,6 +51,7 @@ class DurableJob(RunJob):
         self._next_save_at = 0.0
         self._proven: set[str] = set()
         """The nodes that have reproduced a committed state, by instance."""
+        self._rehearsal: KnownRehearsal | None = None
         self._detour: _Detour | None = None
         self._detoured: set[str] = set()
         """The nodes for which one was made since the plan changed."""
@@ -54,6 +59,19 @@ class DurableJob(RunJob):
     @property
     def chooses_ranks(self) -> bool:
         return super().chooses_ranks and not self._detour
+
+    @property
+    def _last_phase_seconds(self) -> dict[str, float]:
+        return recent[-1].phase_seconds if (recent := self.entry.steps.recent) else {}
+
+    def rehearsal_within(self, seconds: float) -> orders.Rehearse | None:
+        manifest, forward_s = self.entry.manifest, self._last_phase_seconds.get("forward", math.inf)
+        if not (manifest and forward_s < seconds):
+            return None
+        if self.procedure.proof_plan != self.load.plan_hash:
+            return orders.Rehearse(0, manifest.optimizer.point)  # Only it has the new parameters.
+        ask = self.procedure.proof(self.load.plan)
+        return orders.Rehearse(0, points_of(ask.request)[0]) if ask else None
 
     def wanted(self, slots: int) -> int:
         return self._detour.ranks if self._detour else super().wanted(slots)
@@ -88,6 +106,7 @@ class DurableJob(RunJob):
                 case Ask():
                     reports = await self._ask(group, action)
                     reply = group.checked_answer(action, reports)
+                    await self._prove_newcomers(group)
                     if self.has_client:
                         self.add_to_result(reports, clock.now() - started)
                     is_timed = not action.is_interlude
@@ -171,11 +190,11 @@ class DurableJob(RunJob):
 
         Return False if the ranks must first be started again, with another plan.
         """
-        instances = {machine.hello.instance for machine in group.counts}
+        instances = {machine.hello.instance for machine in group.counts.keys() - group.newcomers}
         plan_hash, detour = self.procedure.proof_plan, self._detour
         if plan_hash == self.load.plan_hash:
             if instances - self._proven and (ask := self.procedure.proof(self.load.plan)):
-                group.checked_answer(ask, await self._ask(group, ask))
+                await self._test_new_machines(group, ask)
             self._proven |= instances
         if detour:
             self._detoured |= detour.instances
@@ -191,6 +210,37 @@ class DurableJob(RunJob):
                 ranks = max(group.ranks, self.options.min_ranks)
                 self._detour = _Detour(load, ranks, instances, self.most_wanted)
         return not self._detour
+
+    async def _test_new_machines(self, group: RankGroup, proof: Ask) -> None:
+        """Have them repeat a trusted rehearsal. Failing that, all ranks compute the proof."""
+        plan_hash, machines, rehearsal = self.load.plan_hash, list(group.counts), None
+        new = [machine for machine in machines if machine.hello.instance not in self._proven]
+        saving_s = _FORWARD_SHARE * self._last_phase_seconds.get("exchange", 0.0)
+        if group.is_worth_saving(saving_s) and isinstance(proof.request, Prepare):
+            if self._rehearsal and await self._rehearsal.is_repeated_by(new, group, plan_hash):
+                return
+            rehearsal = await KnownRehearsal.made_by(group, plan_hash, proof.request.params)
+        group.checked_answer(proof, await self._ask(group, proof))
+        if rehearsal and machines == list(group.counts):
+            self._rehearsal = rehearsal
+
+    async def _prove_newcomers(self, group: RankGroup) -> None:
+        """Test the machines that took ranks over, before an answer of theirs is used.
+
+        One whose rehearsal has not matched its predecessor's must reproduce a committed state.
+        """
+        while group.newcomers:
+            verdicts, group.newcomers = group.newcomers, {}
+            untested = {new for new, verdict in verdicts.items() if not (verdict and await verdict)}
+            if untested and (ask := self.procedure.proof(self.load.plan)):
+                if self._begun or self.procedure.proof_plan != self.load.plan_hash:
+                    raise RestartOnOtherRanks
+                worked_s = group.worked_s
+                group.checked_answer(ask, await self._ask(group, ask))
+                group.worked_s = group.last_request_s = worked_s
+                if not untested <= group.counts.keys():  # One has left again.
+                    raise RestartOnOtherRanks
+            self._proven |= {machine.hello.instance for machine in verdicts}
 
 
 def _requests_ahead(group: RankGroup, reports: Reports) -> int:

@@ -130,6 +130,10 @@ class Job:
         """The machine of each rank that saved the state which it goes on from, on its own disk."""
         return ()
 
+    def rehearsal_within(self, seconds: float) -> orders.Rehearse | None:
+        """Make the order that tests a new machine, if one is needed and takes no longer."""
+        return None
+
     def limit_on(self, machine: Machine) -> str | None:
         return self.limited.get(machine.hello.instance)
 
@@ -187,6 +191,9 @@ class Job:
     def launched(self, message: str) -> None:
         self.state, self.has_started = "running", True
         self.announce("started", message)
+
+    def handed_over(self, message: str) -> None:
+        self.announce("handed_over", message)
 
     def failed(self, cause: orders.Cause, message: str) -> None:
         if not self.causes:

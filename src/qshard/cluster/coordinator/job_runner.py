@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from qshard.cluster.coordinator.adoption import Orphans, find_orphans
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.assignment import Offer, room_on
+from qshard.cluster.coordinator.departures import Departures
 from qshard.cluster.coordinator.failure import DigestMismatchError, Failure, root_cause
 from qshard.cluster.coordinator.job import Job, Reason
 from qshard.cluster.coordinator.membership import Membership
@@ -39,8 +40,6 @@ _MAX_LIMITS = 2
 """After so many have met a process limit (ulimit), the next one ends the job."""
 _SCALE_UP_SETTLES = 30
 """A few more ranks are taken on once the rank group is this many times `settle_s` old."""
-_LAST_HEARTBEATS = 1.5
-"""A step is given up so long before a notice ends, so that the machine is not lost in it."""
 
 log = logging.getLogger(__name__)
 
@@ -76,6 +75,7 @@ class JobRunner:
             self._timeouts,
             partial(on_reclaim, self),
         )
+        self._departures: Departures | None = None
         self._is_outdated = False
         """Whether the group is to be replaced before its next request."""
         self._room_at_launch: tuple[int, int] | None = None
@@ -90,7 +90,9 @@ class JobRunner:
 
     @property
     def has_usable_ranks(self) -> bool:
-        return self.group is not None and not self._is_outdated and self._deadline == math.inf
+        if self.group is None or self._is_outdated:
+            return False
+        return min(map(self._membership.deadline_of, self.group.counts)) == math.inf
 
     async def run_to_end(self, job: Job) -> None:
         """Launch ranks for the job to work on, and again after each failure or change of ranks."""
@@ -112,6 +114,7 @@ class JobRunner:
                         announcing.cancel()
                 assert self.group
                 has_ranks, job.state = True, "running"
+                self._watch_departures(job, self.group)
                 self.group.should_restart = partial(self._should_restart, job)
                 self.group.patience = 1 << min(job.causes.count("stall"), 4)
                 reason = await job.work(self.group, partial(self._reason_to_leave, job))
@@ -134,18 +137,38 @@ class JobRunner:
         """End the epoch. The job keeps its room."""
         if self.group:
             self.group.halt(is_between_plans)
-        self.group = None
+        if self._departures:
+            self._departures.close()
+        self.group = self._departures = None
 
     def close(self) -> None:
         self.halt()
         self.reservation.close()
         self._health.forget(self.key)
 
-    @property
-    def _deadline(self) -> float:
-        """When the first notice of the group's machines ends."""
-        assert self.group
-        return min(map(self._membership.deadline_of, self.group.counts))
+    def _watch_departures(self, job: Job, group: RankGroup) -> None:
+        """Only runs hand their ranks over. A request is finished, or started again."""
+        self._departures = Departures(
+            job,
+            group,
+            self.reservation.claim,
+            self._membership,
+            self._allocator,
+            self._health,
+            self._timeouts,
+            lambda: self._stragglers.watch(list(group.counts)),
+        )
+        self._stragglers.can_hand_over = self._departures.can_replace_all
+        if job.run and not self._private:
+            self._departures.start()
+
+    def _finds_slow(self, job: Job, sets_aside: Callable[[Job, RankGroup], bool]) -> bool:
+        """Look for slow machines, and mark those that are set aside as leaving."""
+        assert self.group and self._departures
+        if self._departures.is_under_way or not sets_aside(job, self.group):
+            return False
+        self._departures.slow |= self._stragglers.left_out
+        return True
 
     def _suits(self, job: Job) -> bool:
         """Ranks that were kept may have no room reserved for a larger answer."""
@@ -155,7 +178,7 @@ class JobRunner:
 
     def _reason_to_leave(self, job: Job) -> Reason | None:
         """Record a successful step or request. None if the same ranks take the next."""
-        assert self.group
+        assert self.group and self._departures
         claim = self.reservation.claim
         claim.step_s = self.group.worked_s
         self._scale_up.worked(self.group.worked_s, finished=True)
@@ -164,14 +187,16 @@ class JobRunner:
             job.announce("set_aside", message)
         job.forget_old_limits(self._timeouts.set_aside_s)
         reason = None
-        if self._stragglers.should_move(job, self.group) or news is not None:
+        self._finds_slow(job, self._stragglers.should_move)
+        if self._departures.slow or news is not None:
             reason = Reason.MACHINE_LEFT_OUT
         elif claim.must:
             reason = Reason.ROOM_WANTED
         elif self._should_scale_up(job):
             reason = Reason.MORE_RANKS
         self._is_outdated = reason is not None
-        return Reason.MACHINE_LEAVES if self._deadline < math.inf else reason
+        may_stay = self._departures.can_replace_all() and not self._departures.overdue()
+        return reason or (None if may_stay else Reason.MACHINE_LEAVES)
 
     def _should_scale_up(self, job: Job) -> bool:
         gather_s = _SCALE_UP_SETTLES * self._timeouts.settle_s
@@ -182,13 +207,13 @@ class JobRunner:
 
         No work is given up for a machine whose quarantine has merely ended.
         """
-        assert self.group
-        if self._deadline - clock.now() < _LAST_HEARTBEATS * self._timeouts.heartbeat_s:
-            name = min(self.group.counts, key=self._membership.deadline_of).name
-            job.announce("leaving", f"the notice of {name} is over, so the step starts again")
+        assert self.group and self._departures
+        self._departures.raise_failure()
+        if names := listing(self._departures.overdue()):
+            job.announce("leaving", f"the notice of {names} is over, so the step starts again")
             return True
-        if self._stragglers.should_restart(job, self.group):
-            return True
+        if self._finds_slow(job, self._stragglers.should_restart):
+            return not self._departures.can_replace_all()
         possible = self._possible_ranks(job, self._quarantined_at_launch)
         return possible > self.group.ranks and self._scale_up.is_urgent(possible, self.group.work_s)
 
@@ -270,7 +295,8 @@ class JobRunner:
     async def _adopt(self, job: Job, orphans: Orphans) -> None:
         """Take over the last leader's ranks, if the ledger agrees with what they are computing."""
         kept, machines = orphans.first, orphans.by_machine
-        if not await job.adopt_epoch(kept.epoch, orphans.attempts, machines):
+        newcomers = [machine for machine, own in machines.items() if own.is_newcomer]
+        if not await job.adopt_epoch(kept.epoch, orphans.attempts, machines.keys() - newcomers):
             return
         if (begun := orphans.steps_after(job.step)) is None:
             return
@@ -278,6 +304,7 @@ class JobRunner:
         counts = {machine: roster.counts[machine.name] for machine in machines}
         self.group = RankGroup(self.key, counts, roster.placed, self._membership, self._timeouts)
         self.group.adopt({machine: each.pids for machine, each in machines.items()}, begun)
+        self.group.newcomers = dict.fromkeys(newcomers)
         self.reservation.adopt(roster)
         job.most_wanted = max(job.most_wanted, roster.most_ranks)
         self._room_at_launch = (self.group.ranks, 0) if roster.may_grow else None

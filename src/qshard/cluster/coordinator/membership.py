@@ -90,6 +90,16 @@ class Round:
         if self.failures or not self.awaited:
             self.settled.set()
 
+    def replace_machines(self, successors: Mapping[Machine, Machine]) -> None:
+        """Expect these machines' answers from their successors."""
+        self.answers = {successors.get(old, old): answer for old, answer in self.answers.items()}
+        self.awaited = {successors.get(old, old) for old in self.awaited}
+        for old, successor in successors.items():
+            old.rounds.pop(self.ticket, None)
+            successor.rounds[self.ticket] = self
+            if successor.lost:
+                self.lose(successor)
+
     def lose(self, machine: Machine) -> None:
         self.hear(machine, orders.Failed(self.ticket, "crash", machine.lost))
 

@@ -4,7 +4,7 @@ import asyncio
 import math
 from bisect import bisect_right
 from collections import defaultdict, deque
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -22,6 +22,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import arrays_of
 from qshard.procedures.procedure import Ask, JointAnswer
+from qshard.progress import Progress
 from qshard.rank.requests import WHOLE, Outcome, Report, Request, StateOutline, Step, points_of
 from qshard.storage.manifest import PSI
 from qshard.storage.state import StoredState
@@ -81,11 +82,16 @@ class RankGroup:
         """From the start of the request that was last waited for to its last progress."""
         self.worked_at = clock.now()
         """No machine of the group had failed by then."""
+        self.last_request_s = 0.0
+        self.newcomers: dict[Machine, Awaitable[bool] | None] = {}
+        """Those that took ranks over and are not yet trusted, with any verdict of a rehearsal."""
         self.should_restart: Callable[[], bool] = lambda: False
         self._membership, self._timeouts = membership, timeouts
         self._machines = list(counts)
         self._answered_gauges: list[Gauge | None] = [None] * len(counts)
         self._adopted: deque[orders.BegunStep] = deque()
+        self._unfinished: dict[Round, orders.Work] = {}
+        self._stages: list[Round] = []
         self._began_at = clock.now()
         self._bounds = (0, *accumulate(counts.values()))
 
@@ -106,6 +112,70 @@ class RankGroup:
         """Since the request that was last waited for began."""
         return clock.now() - self._began_at
 
+    @property
+    def running_s(self) -> float:
+        """Return the age of the request that the ranks are at, or 0 between requests."""
+        open_rounds = (round_ for round_ in self._unfinished if round_.awaited)
+        return max((clock.now() - round_.began_at for round_ in open_rounds), default=0.0)
+
+    @property
+    def progress(self) -> Progress | None:
+        """Read the last heartbeat's, unless that is so early that it may be of the last request."""
+        round_ = self._membership.in_flight.get(self.job)
+        if round_ is None or round_.settled.is_set():
+            return None
+        first, heartbeat_s = self._machines[0], self._timeouts.heartbeat_s
+        activity = first.heartbeat.jobs.get(self.job)
+        if (
+            not (activity and activity.progress)
+            or first.heartbeat_at < round_.began_at + heartbeat_s
+        ):
+            return None
+        return activity.progress.after(clock.now() - first.heartbeat_at + heartbeat_s / 2)
+
+    @property
+    def paused_work(self) -> orders.Work:
+        """Find the order in which the ranks have paused. A successor would miss any later one."""
+        unfinished = [work for round_, work in self._unfinished.items() if round_.awaited]
+        if len(unfinished) != 1:
+            raise RestartOnOtherRanks
+        return unfinished[0]
+
+    def is_worth_saving(self, seconds: float) -> bool:
+        """Tell whether so much work is worth more than simply doing it again."""
+        return seconds >= self._timeouts.settle_s
+
+    def first_rank_of(self, machine: Machine) -> int:
+        return self._bounds[self._machines.index(machine)]
+
+    def share_of(
+        self, machine: Machine, count: int, order: orders.Open, threads: int | None
+    ) -> dict[str, int]:
+        """Work out the fields of the order that differ between machines."""
+        return {
+            "count": count,
+            "threads": threads or min(order.most_threads, max(1, machine.hello.cores // count)),
+            "memory_bytes": self.placed.machine_bytes + count * self.placed.rank_bytes,
+        }
+
+    def replace_machines(
+        self, successors: Mapping[Machine, Machine], pids: Mapping[Machine, tuple[int, ...]]
+    ) -> None:
+        """Put machines that have taken paused ranks over in the place of their predecessors."""
+        work = self.paused_work
+        self.counts = {successors.get(old, old): count for old, count in self.counts.items()}
+        self._machines, known = list(self.counts), {**self.pids, **pids}
+        self.pids = {machine: known[machine] for machine in self._machines}
+        self._answered_gauges = [None] * len(self._machines)
+        next(r for r in self._unfinished if r.ticket == work.ticket).replace_machines(successors)
+
+    async def await_stage(self, round_: Round) -> list[Any]:
+        """Wait for a stage of a handover. If it stalls, so does the request, which has a limit."""
+        self._stages.append(round_)
+        await round_.settled.wait()
+        self._stages.remove(round_)
+        return await self._answers(round_) if round_.failures else list(round_.answers.values())
+
     def name_of(self, rank: int) -> str:
         return self._machine_of(rank).name
 
@@ -124,14 +194,18 @@ class RankGroup:
         membership.upload(self.job, load, self._machines)
         opening = Round(self._machines, self.job)
         shares_cores = options.threads is None
-        order = orders.Open(opening.ticket, placed.placement, 0, 0, shares_cores, job=self.job)
+        order = orders.Open(
+            opening.ticket,
+            placed.placement,
+            0,
+            0,
+            shares_cores,
+            most_threads=most_threads,
+            job=self.job,
+        )
         shares = {
-            each: {
-                "count": count,
-                "threads": options.threads or min(most_threads, max(1, each.hello.cores // count)),
-                "memory_bytes": placed.machine_bytes + count * placed.rank_bytes,
-            }
-            for each, count in self.counts.items()
+            machine: self.share_of(machine, count, order, options.threads)
+            for machine, count in self.counts.items()
         }
         membership.broadcast(order, self._machines, shares)
         addresses = tuple(each.addresses for each in await self._set_up(opening))
@@ -176,11 +250,30 @@ class RankGroup:
                 )
             request = replace(request, save_as=begun.save_as)
             round_.began_at -= begun.work_s
-        self._broadcast(orders.Work(round_.ticket, request, job=self.job))
+        self._unfinished = {old: work for old, work in self._unfinished.items() if old.awaited}
+        self._unfinished[round_] = work = orders.Work(round_.ticket, request, job=self.job)
+        self._broadcast(work)
         return round_
 
     async def finish(self, round_: Round) -> Reports:
-        """There is no limit on a request's time, only on the time in which nothing happens."""
+        answers = await self._watch(round_)
+        self.last_request_s = self.worked_s
+        self._answered_gauges = [answer.gauge for answer in answers]
+        return Reports([report for answer in answers for report in answer.reports])
+
+    async def rehearse(self, machines: Sequence[Machine], params: Floats) -> dict[int, bytes]:
+        """Return the hash of each of these machines' ranks. Call it before the first request."""
+        round_ = Round(machines, self.job)
+        self._membership.broadcast(orders.Rehearse(round_.ticket, params, job=self.job), machines)
+        firsts = dict(zip(self._machines, self._bounds, strict=False))
+        return {
+            rank: found
+            for machine, answer in zip(machines, await self._watch(round_), strict=True)
+            for rank, found in enumerate(answer.by_rank, firsts[machine])
+        }
+
+    async def _watch(self, round_: Round) -> list[Any]:
+        """Wait for the answers. Only the time in which nothing happens has a limit."""
         tick_s = self._timeouts.heartbeat_s
         limit_s = timeout_among_s(self._timeouts.stall_s, len(self._machines)) * self.patience
         self._wait_for(round_)
@@ -197,9 +290,7 @@ class RankGroup:
             if self.should_restart():
                 raise RestartOnOtherRanks
         self.worked_s = self.worked_s if round_.failures else self.work_s
-        answers = await self._answers(round_)
-        self._answered_gauges = [answer.gauge for answer in answers]
-        return Reports([one for each in answers for one in each.reports])
+        return await self._answers(round_)
 
     def gauges(self) -> list[Gauge | None]:
         """Each machine's latest of this launch, from its heartbeat or its last answer."""
@@ -236,7 +327,8 @@ class RankGroup:
         planned = StateOutline(placed.shape, outcome.layout, placed.ownership)
         for name in by_rank[0]:
             records = [record for own in by_rank for record in own[name]]
-            nodes = map(self.name_of, range(self.ranks)) if records[0].file else ()
+            writers = (report.writer or self.name_of(report.rank) for report in reports.by_rank)
+            nodes = writers if records[0].file else ()
             outline = outcome.whole if outcome.whole and name == WHOLE else planned
             vectors[name] = StoredState.from_records(*outline, records, nodes, outcome.phase)
         for name, digest in ask.digests.items():
@@ -322,7 +414,10 @@ class RankGroup:
         ranks = sorted(holding_up(waits))
         names = tuple(sorted(set(map(self.name_of, ranks))))
         message = f"no rank made progress for {round(waited_s, 1):g} s"
-        if ranks:
+        if self._stages:  # Paused ranks wait for nobody, and would all look stuck.
+            names = tuple(sorted(machine.name for machine in self._stages[0].awaited))
+            message += f"; a handover is held up by {listing(names)}"
+        elif ranks:
             message += f"; held up by rank {listing(map(str, ranks))} on {listing(names)}"
         return Failure("stall", message, names)
 

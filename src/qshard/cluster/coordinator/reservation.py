@@ -70,8 +70,8 @@ class Reservation:
         demand = Demand(placed.ranks, placed.rank_bytes, placed.machine_bytes)
         claim.grant(demand, dict(roster.counts))
         claim.goal = demand._replace(ranks=roster.most_ranks)
-        self._allocator.update_soon()
-        self._allocator.update_if_due()
+        self._membership.release(self._key, but=claim.counts)  # A spare may have stood by.
+        self._allocator.update_now()
 
     async def make_room(self, job: Job) -> None:
         """Do what the queue asks, if anything. The job must have no ranks."""

@@ -151,6 +151,13 @@ class RunJob(Job):
 
     def launched(self, message: str) -> None:
         super().launched(message)
+        self._note_file_holders()
+
+    def handed_over(self, message: str) -> None:
+        super().handed_over(message)
+        self._note_file_holders()
+
+    def _note_file_holders(self) -> None:
         if self._file_holders is not None:
             self._file_holders |= self.context.store.holders_of(self.key)
 

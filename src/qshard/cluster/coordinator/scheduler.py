@@ -138,18 +138,8 @@ class Scheduler:
         self.on_removal(job.run)
 
     def progress_of(self, job: Job) -> Progress | None:
-        """From the last heartbeat, unless that is so early that it may be of the request before."""
-        group, round_ = self.runners[job].group, self._membership.in_flight.get(job.key)
-        if group is None or round_ is None or round_.settled.is_set():
-            return None
-        first, heartbeat_s = next(iter(group.counts)), self._timeouts.heartbeat_s
-        activity = first.heartbeat.jobs.get(job.key)
-        if (
-            not (activity and activity.progress)
-            or first.heartbeat_at < round_.began_at + heartbeat_s
-        ):
-            return None
-        return activity.progress.after(clock.now() - first.heartbeat_at + heartbeat_s / 2)
+        group = self.runners[job].group
+        return group.progress if group else None
 
     @property
     def drain_count(self) -> int:

@@ -51,6 +51,10 @@ class StragglerPolicy:
         heartbeat_s: float,
     ) -> None:
         self._health, self._allocator, self._possible_ranks = health, allocator, possible_ranks
+        self.can_hand_over: Callable[[Set[str]], bool] = lambda _: False
+        """Tells whether spares could take these machines' ranks without a restart."""
+        self.left_out: set[str] = set()
+        """The machines that were last set aside."""
         self._longest_gap_s = _LONGEST_GAP * max(SAMPLE_S, heartbeat_s)
         self._named: set[str] = set()
         self._named_pairs: set[tuple[str, str]] = set()
@@ -61,7 +65,11 @@ class StragglerPolicy:
         self.launched([], 0.0)
 
     def launched(self, machines: Sequence[Machine], launch_s: float) -> None:
-        self._names, self._launch_s = [machine.name for machine in machines], launch_s
+        self._launch_s = launch_s
+        self.watch(machines)
+
+    def watch(self, machines: Sequence[Machine]) -> None:
+        self._names = [machine.name for machine in machines]
         self._meter = PaceMeter(len(machines), self._longest_gap_s)
         self._detector, self._sampled_at = StragglerDetector(self._names), clock.now()
         self._suspects: list[Straggler] = []
@@ -80,6 +88,12 @@ class StragglerPolicy:
         is_first = job.is_request or not job.step
         pays = plan.pays_at_once(done_s / verdict.healthy_s, steps_left, is_first)
         pays &= self._restarts < _MOST_RESTARTS
+        if (
+            pays or plan.pays_after_the_step(steps_left + 1 - done_s / verdict.healthy_s)
+        ) and self.can_hand_over({slow.name for slow in verdict.left_out}):
+            self._name(job, verdict, True)
+            self._set_aside(job, verdict, ". A spare takes its ranks over")
+            return True
         self._name(job, verdict, pays or plan.pays_after_the_step(steps_left))
         if pays:
             self._restarts += 1
@@ -169,6 +183,7 @@ class StragglerPolicy:
 
     def _set_aside(self, job: Job, verdict: _Verdict, sequel: str = "") -> None:
         self._caution *= 2
+        self.left_out = {slow.name for slow in verdict.left_out}
         least_s, now = _QUARANTINE_STEPS * verdict.healthy_s, clock.now()
         for each in verdict.left_out:
             self._health.speeds.found_slow(each.name, each.part == "link", each.slowness, now)

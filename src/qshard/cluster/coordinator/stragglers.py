@@ -93,7 +93,7 @@ class Replacement(NamedTuple):
             after_s *= _COST_OF_UNEVEN_RANKS / ranks_left if ranks_left else math.inf
         return cls(healthy_s / (1 - delays[0]), after_s, launch_s)
 
-    def pays_after_the_step(self, steps_left: int) -> bool:
+    def pays_after_the_step(self, steps_left: float) -> bool:
         gain_s = self.step_s - self.after_s
         cost_s = self.launch_s + _FORWARD_SHARE * self.after_s
         return gain_s >= _LEAST_GAIN * self.step_s and gain_s * steps_left > cost_s

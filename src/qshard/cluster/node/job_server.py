@@ -23,8 +23,9 @@ from qshard.arithmetic.plan import ARITHMETIC_VERSION, Plan
 from qshard.arithmetic.retired import has_retired_passes
 from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.large_kernels import unused_kernels
+from qshard.cluster.node.pause_gate import PauseGate
 from qshard.cluster.node.pipe import Pipe
-from qshard.cluster.node.rank_loop import RankSetup
+from qshard.cluster.node.rank_loop import RankSetup, addresses_in
 from qshard.cluster.node.ranks import SIGNAL_POLL_S, LocalRanks
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.shared_progress import SharedProgress
@@ -126,7 +127,7 @@ class JobServer:
                 self._answer(answer)
 
     def _execute(
-        self, order: orders.Place | orders.Open | orders.Launch | orders.Work
+        self, order: orders.Place | orders.Open | orders.Launch | orders.Work | orders.HandoverOrder
     ) -> orders.NodeAnswer | None:
         if isinstance(order, orders.Place | orders.Open):
             self._end_if_damaged()
@@ -138,6 +139,8 @@ class JobServer:
             return self._launch(order, *self._opened)
         if isinstance(order, orders.Work) and self._ranks:
             return self._ranks.give(order)
+        if isinstance(order, orders.Hold | orders.PauseAt | orders.RankStage) and self._ranks:
+            return self._ranks.begin_stage(order)
         return replace(self._failure, ticket=order.ticket)
 
     def _end_if_damaged(self) -> None:
@@ -213,7 +216,7 @@ class JobServer:
         return orders.Launched(order.ticket, self._ranks.pids, self._is_reusable)
 
     def _fork_ranks(self, order: orders.Launch, fabric: Fabric, opened: orders.Open) -> None:
-        addresses = [one for each in order.addresses for one in codec.decode(each, list[Address])]
+        addresses = addresses_in(order)
         for rank in order.probes:
             _probe(rank, addresses[rank], self._settings.cluster.timeouts.silence_s / 3)
         heard_at = np.frombuffer(mmap.mmap(-1, 8 * opened.count * len(order.addresses)))
@@ -228,6 +231,7 @@ class JobServer:
             self._thread_limit,
             self._progress,
             heard_at.reshape(opened.count, -1),
+            PauseGate(opened.count),
         )
         self._ranks = LocalRanks(setup, opened.count, self._selector)
         self._ranks.fork(inherited=self._agent.socket)

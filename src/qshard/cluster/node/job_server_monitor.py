@@ -46,6 +46,7 @@ class JobServerMonitor:
         self._settings, self._tell = settings, tell
         self._fork, self._await_memory = fork, await_memory
         self._load: orders.Load | None = None
+        self._opened: orders.Open | None = None
         self._launch: LaunchRecord | None = None
         """While its ranks live."""
         self._orders: deque[orders.JobOrder] = deque()
@@ -93,8 +94,15 @@ class JobServerMonitor:
                     self._tell(answer)
                 return
             self._launch.note_order(order)
-        elif isinstance(order, orders.Launch | orders.Open | orders.Halt):
-            self._launch = LaunchRecord(order) if isinstance(order, orders.Launch) else None
+        elif isinstance(order, orders.DescribeLaunch) and self._launch:
+            self._tell(self._launch.describe(order.ticket))
+            return
+        elif isinstance(order, orders.HandoverOrder) and self._launch:
+            self._launch.note_handover(order)
+        elif isinstance(order, orders.Launch) and self._opened:
+            self._launch = LaunchRecord(self._opened, order)
+        elif isinstance(order, orders.Open | orders.Halt):
+            self._launch = None
         if isinstance(order, orders.Halt | orders.Open):
             is_between_plans = isinstance(order, orders.Halt) and order.is_between_plans
             self.awaits_plan = is_between_plans and self._is_reusable and not self._unanswered
@@ -106,8 +114,10 @@ class JobServerMonitor:
             self._ordered_at, self.ranks = 0.0, 0
         elif not isinstance(order, orders.LimitThreads):
             self._unanswered.add(order.ticket)
-            self._ordered_at = clock.now()
+            if not isinstance(order, orders.HandoverOrder):  # It is part of the work in hand.
+                self._ordered_at = clock.now()
         if isinstance(order, orders.Open):
+            self._opened = order
             self.ranks, self.reserved_bytes = order.count, order.memory_bytes
             self._shares_cores, self._threads = order.shares_cores, None
         self._orders.append(order)

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from qshard.cluster.protocol import orders
 from qshard.rank.requests import Step
 from qshard.wire import clock
@@ -23,11 +25,29 @@ class _StepOrder:
 class LaunchRecord:
     """The last training steps that the ranks of one launch were given, with their answers."""
 
-    def __init__(self, launch: orders.Launch) -> None:
+    def __init__(self, opened: orders.Open, launch: orders.Launch) -> None:
+        self._opened = opened
         self._launch, self.run, self.epoch = launch, launch.run, launch.epoch
         self._pids: tuple[int, ...] = ()
         self._steps: dict[int, _StepOrder] = {}
         """By ticket, the oldest first. Any other request ends the series."""
+        self._is_pausing = False
+        """Only the leader that has begun a handover can end it."""
+        self._ticket_taken_over, self._is_that_adoptable = 0, True
+
+    def describe(self, ticket: int) -> orders.LaunchOrders:
+        return orders.LaunchOrders(ticket, self._opened, self._launch)
+
+    def note_handover(self, order: orders.HandoverOrder) -> None:
+        if isinstance(order, orders.Hold | orders.TakeState | orders.GoOn):
+            self._is_pausing = not isinstance(order, orders.GoOn)
+        if isinstance(order, orders.TakeState):
+            self.note_order(order.work)
+            self._ticket_taken_over, self._is_that_adoptable = order.work.ticket, order.is_adoptable
+        elif isinstance(order, orders.Relink):
+            self._launch = replace(
+                self._launch, ticket=order.ticket, addresses=order.addresses, roster=order.roster
+            )
 
     def has(self, ticket: int) -> bool:
         return ticket in self._steps
@@ -50,7 +70,7 @@ class LaunchRecord:
             order.answer, order.answered_at = answer, clock.now()
 
     def summary(self) -> orders.KeptRanks | None:
-        """None unless the ranks are training."""
+        """Describe the ranks, if they are training and a new leader could go on with them."""
         launch, now = self._launch, clock.now()
         steps = tuple(
             orders.BegunStep(
@@ -62,6 +82,11 @@ class LaunchRecord:
             )
             for ticket, each in self._steps.items()
         )
-        if not steps:
+        if not steps or self._is_pausing:
             return None
-        return orders.KeptRanks(launch.ticket, launch.epoch, launch.roster, self._pids, steps)
+        is_newcomer = steps[-1].ticket == self._ticket_taken_over
+        if is_newcomer and not self._is_that_adoptable:
+            return None
+        return orders.KeptRanks(
+            launch.ticket, launch.epoch, launch.roster, self._pids, steps, is_newcomer=is_newcomer
+        )

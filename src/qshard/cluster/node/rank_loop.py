@@ -4,6 +4,7 @@ import gc
 import logging
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -18,9 +19,11 @@ from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats, Ints
 from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.gauges import Gauges, GaugeWriter
+from qshard.cluster.node.pause_gate import PauseGate
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.shared_progress import SharedProgress
+from qshard.cluster.node.transfer import RankTransfer
 from qshard.cluster.protocol import orders
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.mesh import Mesh
@@ -40,7 +43,7 @@ from qshard.storage.directory import require_same_run
 PROGRESS_WORDS = 8
 """Shared with the job server: a progress count, then the awaited ranks plus one, then zeros."""
 
-RankOrder: TypeAlias = orders.Work | orders.NextPlan | orders.Launch
+RankOrder: TypeAlias = orders.Work | orders.NextPlan | orders.Launch | orders.RankStage
 
 log = logging.getLogger(__name__)
 
@@ -60,6 +63,11 @@ class RankSetup:
     shared_progress: SharedProgress
     heard_at: Floats
     """Shared with the job server: when each slot last got data from each machine of the roster."""
+    gate: PauseGate
+
+
+def addresses_in(order: orders.Launch | orders.Relink) -> list[Address]:
+    return [address for own in order.addresses for address in codec.decode(own, list[Address])]
 
 
 class Rank:
@@ -72,13 +80,15 @@ class Rank:
         self._program, self._has_garbage = setup.program, False
         self._gauge_writer: GaugeWriter | None = None
         self._held_folder = ExitStack()
+        self._orders: deque[RankOrder] = deque()
+        self._transfer: RankTransfer | None = None
 
     def run(self, server: Pipe[RankOrder], progress: Ints, gauges: Gauges) -> None:
+        self._server = server
         try:
             self._start(progress, gauges)
             while True:
-                for order in server.read():
-                    self._obey(order, server)
+                self._obey(self._next_order())
         except Exception as error:
             launch, failure = self._launch, failure_of(error, self._ticket, f"rank {self._rank}")
             # The job server passes on only the first report of this machine's ranks.
@@ -87,7 +97,12 @@ class Rank:
             # Exiting would break links, and the neighbours would report that as the cause.
             time.sleep(self._timeouts.silence_s)
 
-    def _obey(self, order: RankOrder, server: Pipe[RankOrder]) -> None:
+    def _next_order(self) -> RankOrder:
+        while not self._orders:
+            self._orders += self._server.read()
+        return self._orders.popleft()
+
+    def _obey(self, order: RankOrder) -> None:
         if isinstance(order, orders.NextPlan):
             plan = codec.decode(order.plan, Plan)
             self._program = Program(plan, codec.decode(order.placement, Placement), self._program)
@@ -95,11 +110,74 @@ class Rank:
             self._begin_epoch(order)
             self._make_worker()
             self._has_garbage = True
-        else:
-            server.send(self._work(order))
+        elif isinstance(order, orders.Work):
+            self._server.send(self._work(order))
             if self._has_garbage:  # The last plan's vectors, in cycles. What was forked is frozen.
                 self._has_garbage = False
                 gc.collect()
+        elif isinstance(order, orders.TakeState):
+            self._take_over(order)
+        else:
+            self._comply(self._do_stage(order))
+
+    def _comply(self, value: object = None) -> None:
+        self._server.send(orders.Complied(0, (codec.encode(value),)))
+
+    def _do_stage(self, order: orders.RankStage) -> int | Address | None:
+        settings = self._setup.settings
+        fault_point("handover.rank", stage=type(order).__name__)
+        match order:
+            case orders.Rehearse():
+                return self._worker.rehearse(order.params)
+            case orders.StandBy():
+                self._worker.stand_by()
+                host = self._setup.addresses[self._rank].host
+                self._reception = Fabric(1, settings.cluster.listen, host, settings.rank_ports)
+                return self._reception.addresses[0]
+            case orders.GiveState(ticket, successors):
+                successor = codec.decode(successors[self._slot], Address)
+                self._transfer = RankTransfer(
+                    self._worker, settings.cluster, ticket, Fabric(1), successor
+                )
+                self._transfer.send()
+            case orders.Relink():
+                self._mesh.relink(addresses_in(order), order.ticket)
+        return None
+
+    def _take_over(self, order: orders.TakeState) -> None:
+        cluster = self._setup.settings.cluster
+        transfer = self._transfer = RankTransfer(
+            self._worker, cluster, order.ticket, self._reception
+        )
+        position = transfer.receive_position()
+
+        def arrive() -> None:
+            with self._worker.pausing():
+                transfer.receive_vectors(position)
+                self._stay_paused()
+            transfer.mesh.close()
+            self._transfer = None
+
+        self._worker.take_over(position, arrive)
+        self._obey(order.work)
+
+    def _at_pause_point(self) -> None:
+        fault_point("rank.pause_point")
+        if self._setup.gate.must_pause(self._slot):
+            with self._worker.pausing():
+                self._stay_paused()
+
+    def _stay_paused(self) -> None:
+        fault_point("handover.rank", stage="paused")
+        self._comply()
+        later = []
+        while not isinstance(order := self._next_order(), orders.GoOn):
+            if isinstance(order, orders.Work):
+                later.append(order)
+            else:
+                self._obey(order)
+        self._orders.extendleft(reversed(later))
+        fault_point("handover.rank", stage="GoOn")
 
     def _start(self, progress: Ints, gauges: Gauges) -> None:
         setup, launch, cluster = self._setup, self._launch, self._setup.settings.cluster
@@ -143,7 +221,18 @@ class Rank:
         program, folder = self._program, self._held_folder.enter_context(held)
         is_still_the_run = partial(require_same_run, folder.parent, self._launch.inode)
         operations = {kind: procedure.operate for kind, procedure in KINDS.items()}
-        self._worker = Worker(program, self._mesh, self._team, folder, is_still_the_run, operations)
+        settings = self._setup.settings
+        may_move = self._launch.run and not settings.private
+        self._worker = Worker(
+            program,
+            self._mesh,
+            self._team,
+            folder,
+            is_still_the_run,
+            operations,
+            self._at_pause_point if may_move else None,
+            settings.name,
+        )
         self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
 
     def _work(self, work: orders.Work) -> orders.Worked:
@@ -167,7 +256,8 @@ class Rank:
             time.sleep(self._timeouts.heartbeat_s)
             awaited = [peer + 1 for peer in self._mesh.waiting_on[: PROGRESS_WORDS - 1]]
             progress[1:] = awaited + [0] * (PROGRESS_WORDS - 1 - len(awaited))
-            progress[0] = self._worker.progress & (1 << 63) - 1
+            moved = transfer.mesh.progress if (transfer := self._transfer) else 0
+            progress[0] = (self._worker.progress + moved) & (1 << 63) - 1
 
 
 def _in_background(function: Callable[..., None], *arguments: object) -> None:

@@ -9,6 +9,7 @@ import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from typing import TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -29,6 +30,8 @@ _MOST_POLLS_LATE = 4
 _LONGEST_STUTTER_S = 0.5
 """A longer stop is a pause, which says nothing of a machine's speed."""
 
+_FromRank: TypeAlias = orders.Worked | orders.Complied | orders.Failed
+
 
 class LocalRanks:
     """One job's ranks on this machine. A rank's *slot* is its place among them."""
@@ -38,7 +41,7 @@ class LocalRanks:
         self._timeouts = setup.settings.cluster.timeouts
         self._selector = selector
         self._pids: dict[int, int] = {}
-        self._pipes: list[Pipe[orders.Worked | orders.Failed]] = []
+        self._pipes: list[Pipe[_FromRank]] = []
         shared = mmap.mmap(-1, 8 * PROGRESS_WORDS * count)
         self._shared_progress = np.frombuffer(shared, np.int64).reshape(count, PROGRESS_WORDS)
         self._progress = np.zeros(count, np.int64)
@@ -46,6 +49,9 @@ class LocalRanks:
         self._tickets: deque[int] = deque()
         """Of unanswered requests. Only a lone rank is ever given a second one."""
         self._reports: dict[int, Report] = {}
+        self._stage_ticket = 0
+        """Of the stage of a handover that is not answered yet."""
+        self._complied: dict[int, bytes] = {}
         self._heard = False
         self._stopped_s: dict[int, float] = {}
         """By pid, for how long a signal has kept a rank stopped without a break."""
@@ -64,7 +70,7 @@ class LocalRanks:
     @property
     def is_idle(self) -> bool:
         """Whether all have set their plan up, and have finished every request."""
-        return self._has_worked and not self._tickets
+        return self._has_worked and not self._tickets and self._setup.gate.is_open
 
     def suit(self, count: int, threads: int) -> bool:
         return (count, threads) == (len(self._pids), self._setup.threads)
@@ -86,7 +92,7 @@ class LocalRanks:
                 ours, line = socket.socketpair()
                 ours.settimeout(self._timeouts.silence_s / 2)
                 lines.append(theirs.enter_context(line))
-                self._pipes.append(Pipe(ours, orders.Worked | orders.Failed))
+                self._pipes.append(Pipe(ours, _FromRank))
                 self._selector.register(ours, selectors.EVENT_READ, slot)
 
             def main(slot: int) -> None:
@@ -104,6 +110,26 @@ class LocalRanks:
         self._tickets.append(work.ticket)
         return self._send(work)
 
+    def begin_stage(
+        self, order: orders.Hold | orders.PauseAt | orders.RankStage
+    ) -> orders.Holding | orders.Failed | None:
+        """Start on an order of a handover, and return its answer if that is known at once."""
+        gate = self._setup.gate
+        if isinstance(order, orders.Hold):
+            return orders.Holding(order.ticket, gate.hold())
+        self._stage_ticket = 0 if isinstance(order, orders.GoOn) else order.ticket
+        if isinstance(order, orders.PauseAt):
+            gate.pause_at(order.point)
+            return None
+        if isinstance(order, orders.GiveState):
+            self._tickets.clear()
+        elif isinstance(order, orders.TakeState):
+            gate.reached[:] = order.point
+        elif isinstance(order, orders.GoOn):
+            self._tickets = self._tickets or deque([order.ticket])
+            gate.open()
+        return self._send(order)
+
     def _send(self, order: RankOrder) -> orders.Failed | None:
         encoded = codec.encode(order)
         for slot, pipe in enumerate(self._pipes):
@@ -115,7 +141,7 @@ class LocalRanks:
                 return self._died(slot)
         return None
 
-    def hear(self, slot: int) -> Iterator[orders.Worked | orders.Failed]:
+    def hear(self, slot: int) -> Iterator[_FromRank]:
         """Call when the rank's pipe can be read."""
         try:
             messages = self._pipes[slot].read()
@@ -127,6 +153,13 @@ class LocalRanks:
             if isinstance(message, orders.Failed):
                 yield self._death_behind(message) or replace(message, ticket=self._ticket)
                 return
+            if isinstance(message, orders.Complied):
+                self._complied[slot] = message.by_rank[0]
+                if len(self._complied) == len(self._pipes):
+                    ticket, self._stage_ticket = self._stage_ticket, 0
+                    by_rank = tuple(map(self._complied.pop, range(len(self._pipes))))
+                    yield orders.Complied(ticket, by_rank)
+                continue
             self._reports[slot] = message.reports[0]
             if len(self._reports) == len(self._pipes):
                 reports = tuple(self._reports.pop(each) for each in range(len(self._pipes)))
@@ -148,7 +181,7 @@ class LocalRanks:
         activity = orders.JobActivity(
             advanced, peer_silences=self._peer_silences(), gauge=self._gauges.read(self.pids[0])
         )
-        if advanced or not self._tickets:
+        if advanced or not self._ticket:
             return activity
         pending = [slot for slot in self._pids if slot not in self._reports]
         first = self._setup.launch.first_rank
@@ -177,7 +210,7 @@ class LocalRanks:
 
     @property
     def _ticket(self) -> int:
-        return self._tickets[0] if self._tickets else 0
+        return self._tickets[0] if self._tickets else self._stage_ticket
 
     def _peer_silences(self) -> bytes:
         silent_s = time.monotonic() - self._setup.heard_at.max(axis=0)

@@ -23,6 +23,7 @@ NoticeKind: TypeAlias = Literal[
     "refused",  # too few ranks or too little memory; the run waits for more
     "adopted",  # a new leader goes on with the last one's ranks
     "leaving",  # a machine is drained, or its node has had SIGTERM
+    "handed_over",  # spares took some machines' ranks in the middle of a step
     "slow",  # a machine holds the others up
     "set_aside",  # a machine that keeps failing, or is slow, is no longer used
     "damaged",  # a stored file is missing or wrong

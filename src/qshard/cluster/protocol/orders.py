@@ -9,6 +9,7 @@ from typing import Literal, TypeAlias
 
 from msgspec import Struct
 
+from qshard.arrays import Floats
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.cluster.protocol.gauge import Gauge
@@ -119,6 +120,8 @@ class Open(_JobMessage, frozen=True):
     """What the leader has reserved for the job on this machine."""
     address: str = ""
     """How other machines reach this one. The agent fills it in."""
+    most_threads: int = 1
+    """Of a rank on any machine. The reserved memory allows for so many."""
 
 
 class Roster(Struct, frozen=True):
@@ -157,6 +160,62 @@ class Work(_JobMessage, frozen=True):
 
     ticket: int
     request: Request
+
+
+class _HandoverMessage(_JobMessage, frozen=True):
+    """A stage of a handover. The answer is `Complied`, unless the order names another."""
+
+    ticket: int
+
+
+class DescribeLaunch(_HandoverMessage, frozen=True):
+    """Answer with `LaunchOrders`."""
+
+
+class Rehearse(_HandoverMessage, frozen=True):
+    """Have ranks that hold no state of use compute on made-up amplitudes, and give their hashes."""
+
+    params: Floats
+
+
+class StandBy(_HandoverMessage, frozen=True):
+    """Have new ranks listen for their predecessors, and give their addresses."""
+
+
+class Hold(_HandoverMessage, frozen=True):
+    """Let no rank pass another pause point, and answer at once with `Holding`."""
+
+
+class PauseAt(_HandoverMessage, frozen=True):
+    """Let the ranks go on to this pause point, and answer when all stand there."""
+
+    point: int
+
+
+class GiveState(_HandoverMessage, frozen=True):
+    """Have each paused rank send its state to its successor. It never goes on."""
+
+    successors: tuple[bytes, ...]
+
+
+class TakeState(_HandoverMessage, frozen=True):
+    """Have the ranks that stand by take the state of this work, and pause at its point."""
+
+    work: Work
+    point: int
+    is_adoptable: bool
+    """False if an untested machine has come and gone in this work. No new leader would know."""
+
+
+class Relink(_HandoverMessage, frozen=True):
+    """Tell the paused ranks where all are now. This ticket takes the place of the launch's."""
+
+    addresses: tuple[bytes, ...]
+    roster: Roster
+
+
+class GoOn(_HandoverMessage, frozen=True):
+    """End the pause. The ticket is that of the `Work`, and so is the answer."""
 
 
 class Halt(_JobMessage, frozen=True):
@@ -310,6 +369,8 @@ class KeptRanks(Struct, frozen=True):
     """The last few, in order."""
     awaited_s: float = 0.0
     """How long the newest had run when its leader was last heard, here or on other machines."""
+    is_newcomer: bool = False
+    """Whether they took the newest over from another machine, and so may be untested."""
 
 
 class Hello(_NodeMessage, frozen=True):
@@ -384,6 +445,28 @@ class Worked(_NodeMessage, frozen=True):
     gauge: Gauge | None = None
 
 
+class LaunchOrders(_NodeMessage, frozen=True):
+    """The orders that would start a machine's ranks now. A leader that adopted them lacks those."""
+
+    ticket: int
+    opened: Open
+    launch: Launch
+
+
+class Holding(_NodeMessage, frozen=True):
+    """No rank of the machine has passed a pause point after this one."""
+
+    ticket: int
+    point: int
+
+
+class Complied(_NodeMessage, frozen=True):
+    """Every rank of the machine has done its part in a stage of a handover."""
+
+    ticket: int
+    by_rank: tuple[bytes, ...]
+
+
 class Checked(_NodeMessage, frozen=True):
     """Answers `Check` and `CollectGarbage`."""
 
@@ -411,7 +494,12 @@ class Failed(_NodeMessage, frozen=True):
     """Other ranks that may be at fault."""
 
 
-JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads
+RankStage: TypeAlias = Rehearse | StandBy | GiveState | TakeState | Relink | GoOn
+HandoverOrder: TypeAlias = DescribeLaunch | Hold | PauseAt | RankStage
+JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads | HandoverOrder
 _FileOrder: TypeAlias = Check | CollectGarbage | ListRuns | Record
 Order: TypeAlias = JobOrder | Relayed | Release | _FileOrder | KeepAlive | Welcome | Shutdown
-NodeAnswer: TypeAlias = Placed | Opened | Launched | Worked | Checked | Listed | Failed
+_HandoverAnswer: TypeAlias = LaunchOrders | Holding | Complied
+NodeAnswer: TypeAlias = (
+    Placed | Opened | Launched | Worked | Checked | Listed | Failed | _HandoverAnswer
+)

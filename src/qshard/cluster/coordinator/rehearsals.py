@@ -1,0 +1,29 @@
+"""What trusted machines got in a rehearsal, so that a new one can be tested without the network."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from qshard.arrays import Floats
+from qshard.cluster.coordinator.membership import Machine
+from qshard.cluster.coordinator.rank_group import RankGroup
+
+
+class KnownRehearsal(NamedTuple):
+    """The hash of each rank of one placement of one plan, at these parameters."""
+
+    plan_hash: str
+    placement: bytes
+    params: Floats
+    by_rank: dict[int, bytes]
+
+    @classmethod
+    async def made_by(cls, group: RankGroup, plan_hash: str, params: Floats) -> "KnownRehearsal":
+        by_rank = await group.rehearse(list(group.counts), params)
+        return cls(plan_hash, group.placed.placement, params, by_rank)
+
+    async def is_repeated_by(
+        self, machines: Sequence[Machine], group: RankGroup, plan_hash: str
+    ) -> bool:
+        if (plan_hash, group.placed.placement) != (self.plan_hash, self.placement):
+            return False
+        return (await group.rehearse(machines, self.params)).items() <= self.by_rank.items()

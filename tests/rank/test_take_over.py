@@ -1,0 +1,199 @@
+"""A new worker can go on from any pause point of any request, and reports the same bits."""
+
+import itertools
+from functools import cache
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.compiler.planner import make_plan
+from qshard.errors import AttemptError, CorruptionError
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.update import initial_state
+from qshard.placement import overlap, short_runs
+from qshard.placement.placement import place
+from qshard.rank.position import RankPosition
+from qshard.rank.program import Program
+from qshard.rank.queries import Amplitudes, DensityMatrices
+from qshard.rank.requests import Grow, Operate, Outcome, Prepare, Step
+from qshard.rank.worker import Worker
+from tests.compiler.pinned import PROBLEMS, excitations
+from tests.rank import test_rotated_sectors as rotated_sectors
+from tests.rank import test_rotated_vector as rotated_vector
+from tests.rank.test_half_storage import problem_of
+from tests.support.meshes import run_on_mesh
+from tests.support.recurrence import NAMES, Recurrence
+
+LBFGS, SPSA = OptimizerSettings("lbfgs"), OptimizerSettings("spsa")
+
+
+class Left(Exception):
+    """The worker has given its state away."""
+
+
+class Relay:
+    """Answers requests, and passes each on to a new worker at every one of its pause points."""
+
+    def __init__(self, program, mesh, folder, operate=Recurrence.operate):
+        self._arguments = program, mesh, 1, folder, int, {"recurrence": operate}, self._leave
+        self.worker, self.handovers = Worker(*self._arguments), 0
+
+    def handle(self, request):
+        while True:
+            try:
+                return self.worker.handle(request)
+            except Left:
+                arranged = self.worker._state._instructions
+                self.worker, self.handovers = Worker(*self._arguments), self.handovers + 1
+                self.worker._state._instructions = arranged  # That would be most of the time.
+                self.worker.stand_by()
+                self.worker.take_over(self._position, self._arrive)
+
+    def _leave(self):
+        self._position = codec.decode(codec.encode(self.worker.position()), RankPosition)
+        self._vectors = [vector.copy() for vector in self.worker.vectors[: self._position.vectors]]
+        self._fingerprint = self.worker.fingerprint(self._position.vectors)
+        raise Left
+
+    def _arrive(self):
+        with self.worker.pausing():
+            for own, given in zip(self.worker.vectors, self._vectors, strict=False):
+                own[:] = given
+            assert self.worker.fingerprint(self._position.vectors) == self._fingerprint
+
+
+@cache
+def planned(name):
+    if name == "rotated vector":
+        return None, rotated_vector.planned(4), rotated_vector.PARAMS
+    if name == "rotated sector":
+        plan = rotated_sectors.rotated_plan(rotated_sectors.problem_of("real"), 2)
+        return None, plan, rotated_sectors.PARAMS
+    make, ranks, storage = OWN_PROBLEMS.get(name) or PROBLEMS[name]
+    plan = make_plan(problem := make(), ranks, storage=storage)
+    return problem, plan, np.linspace(0.1, 0.9, plan.parameter_count)
+
+
+OWN_PROBLEMS = {
+    "small irrep": (lambda: excitations(8, 4, 20, irreps=2), 4, "irrep"),
+    "half": (lambda: problem_of(5, (2, 2))[0], 3, "half"),
+}
+
+
+def steps(_, params, optimizer=LBFGS):
+    return [
+        Step(1, optimizer, initial_state(optimizer, params, None)),
+        Step(2, optimizer, save_as="a"),
+    ]
+
+
+def energies(problem, params):
+    return steps(problem, params, SPSA)
+
+
+def growth(problem, params):
+    chosen, state = np.zeros(0, np.int64), initial_state(LBFGS, params, None)
+    return [Grow(params, codec.encode(problem), chosen, LBFGS, state)]
+
+
+def readings(_, params):
+    queries = (DensityMatrices(),), (Amplitudes(np.arange(64)), DensityMatrices())
+    return [Prepare(params, queries=asked) for asked in queries]
+
+
+def stages(_, params):
+    stops = planned("wide rotation")[1].phases["forward"].stops
+    assert stops
+    ends = itertools.pairwise([0, *stops, None])
+    return [Prepare(params, start_pass=start, stop_pass=stop) for start, stop in ends]
+
+
+def operations(_, params):
+    later = (Operate("recurrence", step, codec.encode(step == 1), NAMES) for step in (1, 2, 3))
+    return [Prepare(params), *later]
+
+
+@pytest.mark.parametrize(
+    ("name", "requests"),
+    [
+        *itertools.product(["rotated vector", "rotated sector"], [steps, energies]),
+        *itertools.product(["wide rotation", "small irrep"], [steps, operations]),
+        ("wide rotation", stages),
+        ("tapered", steps),
+        ("half", steps),
+        ("grown sector", growth),
+        ("sector densities", readings),
+        ("full densities", readings),
+    ],
+)
+def test_a_request_that_moves_at_every_pause_point_has_the_same_bits(
+    name, requests, tmp_path, monkeypatch
+):
+    for limit in "LEAST_CORE_S", "FEWEST_DOUBLES":
+        monkeypatch.setattr(short_runs, limit, 0)
+    for limit in "LEAST_PIECE_BYTES", "LEAST_TRANSFER_BYTES":
+        monkeypatch.setattr(overlap, limit, 1)
+    problem, plan, params = planned(name)
+    program, asked = Program(plan, place(plan, 3)), requests(problem, params)
+
+    def reports_of(worker):
+        reports = map(worker.handle, asked)
+        return [codec.encode(replace(report, seconds={}, bytes_sent=0)) for report in reports]
+
+    def compare(mesh):
+        wanted = reports_of(
+            Worker(program, mesh, 1, tmp_path / "twin", int, {"recurrence": Recurrence.operate})
+        )
+        relay = Relay(program, mesh, tmp_path / "moved")
+        assert reports_of(relay) == wanted
+        return relay.handovers
+
+    assert min(run_on_mesh(compare, [1] * program.placement.ownership.ranks)) >= len(asked)
+
+
+def on_one_rank(name, act):
+    _, plan, params = planned(name)
+    return run_on_mesh(lambda mesh: act(Program(plan, place(plan, 1)), mesh, params), [1])[0]
+
+
+def test_work_that_the_record_lacks_is_not_handed_over(tmp_path):
+    def operate(state, _):
+        state.program.sweeps["forward"].run(state.work)
+        state.run("hamiltonian")
+        return Outcome()
+
+    def act(program, mesh, params):
+        list(map(Relay(program, mesh, tmp_path, operate).handle, operations(None, params)))
+
+    with pytest.raises(AttemptError, match="a kernel ran outside any effect"):
+        on_one_rank("wide rotation", act)
+
+
+def test_a_rank_that_leaves_checks_the_tables_that_it_has_computed_from(tmp_path):
+    def act(program, mesh, params):
+        def leave():
+            program.constants["hamiltonian"] += 1
+            with pytest.raises(CorruptionError):
+                worker.fingerprint(1)
+            program.constants["hamiltonian"] -= 1
+
+        worker = Worker(program, mesh, 1, tmp_path, at_pause_point=leave)
+        worker.handle(Prepare(params))
+
+    on_one_rank("wide rotation", act)
+
+
+@pytest.mark.parametrize("name", ["wide rotation", "small irrep", "complex sector"])
+def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(name, tmp_path):
+    _, plan, params = planned(name)
+    program = Program(plan, place(plan, 3))
+
+    def rehearse(mesh):
+        fresh, used = (Worker(program, mesh, threads, tmp_path) for threads in (1, 2))
+        used.handle(steps(None, params)[0])
+        return fresh.rehearse(params), used.rehearse(params)
+
+    fresh, used = zip(*run_on_mesh(rehearse, [1, 1, 1], threads=2), strict=True)
+    assert fresh == used and len(set(fresh)) == 3
