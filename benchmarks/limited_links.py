@@ -14,6 +14,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from contextlib import closing, suppress
 from itertools import product
@@ -39,6 +40,7 @@ class Network:
         self.names = [f"m{number}" for number in range(machines)]
         for name in HEAD, *self.names:
             sandbox.add_machine(name)
+        self._counters = sandbox.inside(Path("/")).parent / "net/dev"
         usable = sorted(os.sched_getaffinity(0))
         self.cores_of = {
             name: ",".join(str(usable[(number * cores + k) % len(usable)]) for k in range(cores))
@@ -56,9 +58,9 @@ class Network:
             self.sandbox.shell(f"tc qdisc replace dev eth0 root {own}", machine=name)
             self.sandbox.shell(f"tc qdisc replace dev {name} root {switch}")
 
-    def bytes_so_far(self, hub_pid):
-        """On each link, in each direction."""
-        rows = (line.split() for line in Path(f"/proc/{hub_pid}/net/dev").read_text().splitlines())
+    def bytes_so_far(self):
+        """Return the bytes on each link, in each direction."""
+        rows = (line.split() for line in self._counters.read_text().splitlines())
         links = {row[0].rstrip(":"): row for row in rows}
         return Counter({(name, k): int(links[name][k]) for name in self.names for k in (1, 9)})
 
@@ -104,13 +106,13 @@ class Cluster:
         client = self.start(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         reports, before, processes = [], None, None
         for line in client.stdout:
-            sent = network.bytes_so_far(client.pid)
+            ended, sent = time.monotonic(), network.bytes_so_far()
             processes = processes or [(p, sandbox.machine_of(p.pid)) for p in sandbox.processes()]
             now = sent, network.processor_seconds(processes)
             if before:
                 link, processor = (new - old for new, old in zip(now, before, strict=True))
                 busiest = {"link_bytes": max(link.values()), "processor_s": max(processor.values())}
-                reports.append(json.loads(line) | busiest)
+                reports.append(json.loads(line) | busiest | {"ended": ended})
             before = now
             if len(reports) == steps:  # After the last step the ranks are gone.
                 break

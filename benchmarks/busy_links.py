@@ -1,0 +1,134 @@
+"""Shows how busy links and processors are during a step, on network namespaces of one core each.
+
+python -m benchmarks.busy_links WORKLOAD... --machines 12 --mbit 400 --balance --timeline
+
+Each step stands beside its floor, which is the larger of the busiest link's time and the busiest
+processor's, and beside what `qshard plan --cluster` forecasts after a probe. `--balance` repeats a
+workload at the rate where those two times are equal. A timeline has one digit for each equal part
+of a step: the tenths of it in which the machine with the busiest link sent, and computed.
+Every machine needs a core of its own, since ranks that share one hide each other's idle time.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from benchmarks.limited_links import Cluster, Network, files_of, summary
+from faultlab.rig.sandbox import Sandbox
+from tests.support.programs import require_programs
+
+_PORT = 7340
+_SAMPLE_S = 0.02
+_TIMELINE_PARTS = 100
+
+
+@contextmanager
+def sampling(network):
+    """Yield a list that fills with the time, the links' bytes, and the cores' idle seconds."""
+    samples, is_over = [], threading.Event()
+
+    def sample():
+        while not is_over.wait(_SAMPLE_S):
+            idle_s = [core.idle + core.nice for core in psutil.cpu_times(percpu=True)]
+            samples.append((time.monotonic(), network.bytes_so_far(), idle_s))
+
+    sampler = threading.Thread(target=sample)
+    sampler.start()
+    try:
+        yield samples
+    finally:
+        is_over.set()
+        sampler.join()
+
+
+def timeline(network, samples, report, mbit_s):
+    """Return the digits of the busiest link and of its processor, for one step."""
+    times, links, idle_s = zip(*samples, strict=True)
+    edges = np.linspace(report["ended"] - report["seconds"], report["ended"], _TIMELINE_PARTS + 1)
+
+    def shares(seconds):
+        return np.diff(np.interp(edges, times, seconds)) / np.diff(edges)
+
+    [(link, _)] = (links[-1] - links[0]).most_common(1)
+    core = int(network.cores_of[link[0]])
+    sending = shares([8e-6 * counts[link] / mbit_s for counts in links])
+    computing = 1 - shares([cores[core] for cores in idle_s])
+    tenths = (np.clip(10 * busy, 0, 9).astype(int) for busy in (sending, computing))
+    return ["".join(map(str, digits)) for digits in tenths]
+
+
+def answer_of(cluster, *command):
+    client = cluster.start(*command, "--json", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    return json.loads(client.communicate()[0])
+
+
+def set_rate(cluster, mbit_s, probe_s):
+    cluster.network.limit(mbit_s)
+    answer_of(cluster, "cluster", "probe", "--seconds", probe_s)
+
+
+def measure(cluster, workload, mbit_s, options):
+    """Print one workload's figures, and return the rate at which its two floors would be equal."""
+    resources = "--threads", 1, "--ranks", options.machines
+    with sampling(cluster.network) as samples:
+        run = f"{workload.name}-{time.monotonic_ns()}"
+        reports = cluster.train(workload, run, options.steps, resources)
+    row = summary(reports, mbit_s)
+    step_s, wire_s, processor_s = row["step_s"], row["wire_s"], row["processor_s"]
+    words = [
+        f"{workload.name} {row['ranks']} ranks {mbit_s} Mbit/s:",
+        *(f"{report['seconds']:.2f}" for report in reports),
+        f"wire {wire_s:.2f} cpu {processor_s:.2f} ratio {step_s / max(wire_s, processor_s):.2f}",
+        f"E {row['energy']:.11f}",
+    ]
+    if options.forecast:
+        circuit, operator, _, _, *order = files_of(workload)
+        forecast = answer_of(cluster, "plan", circuit, operator, *order, *resources)
+        words.append(f"plan {forecast['step_seconds']:.2f} (cpu {forecast['compute_seconds']:.2f})")
+    print(*words, flush=True)
+    if options.timeline:
+        link, processor = timeline(cluster.network, samples, reports[-1], mbit_s)
+        print(f"  link {link}\n  core {processor}", flush=True)
+    return round(mbit_s * wire_s / processor_s)
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("workloads", nargs="+", type=lambda text: Path(text).resolve())
+    parser.add_argument("--machines", type=int, default=4)
+    parser.add_argument("--mbit", type=int, default=500)
+    parser.add_argument("--balance", action="store_true")
+    parser.add_argument("--timeline", action="store_true")
+    parser.add_argument("--forecast", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--python", default=sys.executable, help="one with qshard installed")
+    parser.add_argument("--steps", type=int, default=2, help="timed in each run")
+    parser.add_argument("--probe-seconds", type=float, default=8)
+    options = parser.parse_args()
+    if options.machines > len(os.sched_getaffinity(0)):
+        print("Machines share cores, so only their links' figures are valid.")
+    require_programs("ip", "nft")
+    with tempfile.TemporaryDirectory() as folder, closing(Sandbox()) as sandbox:
+        network = Network(sandbox, options.machines, 1)
+        cluster = Cluster(network, options.python, Path(folder), _PORT)
+        set_rate(cluster, options.mbit, options.probe_seconds)
+        rates = [measure(cluster, path, options.mbit, options) for path in options.workloads]
+        if options.balance:
+            for workload, mbit_s in zip(options.workloads, rates, strict=True):
+                set_rate(cluster, mbit_s, options.probe_seconds)
+                measure(cluster, workload, mbit_s, options)
+
+
+if __name__ == "__main__":
+    main()
