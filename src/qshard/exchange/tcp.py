@@ -32,6 +32,7 @@ _UNASKED_BYTES = 32 << 20
 which then drops the packets of every link."""
 _LEAST_OPENING_BYTES = 8 << 10
 """A collective's first message fits."""
+_GOLDEN_STEP = 0x9E3779B9
 
 
 @dataclass(slots=True)
@@ -57,11 +58,20 @@ class _Task(NamedTuple):
     """That of the task before it on its link."""
 
 
-def _jobs_of(exchange: Exchange) -> Iterator[_Job]:
+def _turn_of(rank: int, peer: int) -> int:
+    """Return a number by which two ranks agree on their place among each other's peers.
+
+    All pairs with one `rank ^ peer` can trade at once. In ascending order, 12 ranks would end with
+    eight of them queueing for the other four, so Fibonacci hashing mixes the order.
+    """
+    return (rank ^ peer) * _GOLDEN_STEP % (1 << 32)
+
+
+def _jobs_of(exchange: Exchange, rank: int) -> Iterator[_Job]:
     """A peer's rows are split over several links if they are a large part of the exchange."""
     sent_rows = exchange.volume_rows - exchange.volume_rows // (exchange.most_peers + 1)
     most_rows = max(sent_rows // exchange.links_in_flight, _FEWEST_CONNECTION_ROWS)
-    for peer, first, stop in exchange.jobs.tolist():
+    for peer, first, stop in sorted(exchange.jobs.tolist(), key=lambda job: _turn_of(rank, job[0])):
         connections = min((stop - first + most_rows // 2) // most_rows, exchange.links_in_flight)
         bounds = even_bounds(stop - first, connections) if connections > 1 else (0, stop - first)
         for number, (start, end) in enumerate(pairwise(bounds)):
@@ -71,8 +81,8 @@ def _jobs_of(exchange: Exchange) -> Iterator[_Job]:
 class TcpTransport:
     """A pool of `LinkWorker` threads, which carries out the parts of exchanges that need TCP.
 
-    Jobs start in the order of exchange, `rank ^ peer` and connection number, which both ends agree
-    on. So the earliest unfinished job anywhere is running at both its ends, and none can deadlock.
+    Jobs start in the order of exchange, turn and connection number, which both ends agree on.
+    So the earliest unfinished job anywhere is running at both its ends, and none can deadlock.
     A worker that finds no job left in one exchange goes on to the next, if that has been started.
     Small jobs are all *posted* first, so that they take one round trip together and not one each.
     """
@@ -100,7 +110,7 @@ class TcpTransport:
         """Failures go to the monitor. If it `may_block`, this thread is one of the workers."""
         if may_block:
             self.drain()
-        jobs = list(_jobs_of(exchange))
+        jobs = list(_jobs_of(exchange, self._monitor.rank))
         if self._in_flight_bytes:
             for job in jobs:
                 job.buffer_bytes = self._in_flight_bytes // min(len(jobs), exchange.links_in_flight)
