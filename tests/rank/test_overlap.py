@@ -22,13 +22,17 @@ from qshard.model.problem import Problem
 from qshard.placement import hops, overlap
 from qshard.placement.costs import PLANNED
 from qshard.placement.moves import PassRange
+from qshard.placement.passes import sector_rotated
 from qshard.placement.passes.table import TABLE
+from qshard.placement.pipeline import PipelinedRemap
+from qshard.placement.placement import place
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
 from tests.support import random_problems as random
 from tests.support.molecules import random_molecule
 from tests.support.operators import force_rotated_bases
 from tests.support.ranks import DEADLINE_S, run_ranks, state_digest
+from tests.support.rotating import with_narrow_gates
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 QUBITS = 18
@@ -42,6 +46,7 @@ KINDS = {
     "uccsd": {"TilePass", "ElectronPass"},
     "lucj": {"TilePass"},
     "real sector": {"SectorGatePass"},
+    "rotated rows": {"RotatedPass"},
     "complex sector": {"SectorGatePass"},
 }
 """With what each must run in slices."""
@@ -52,6 +57,10 @@ def planned(kind, seed=0):
     """Plans for many ranks have small tiles, which leave bits for slices on a few ranks."""
     rng = np.random.default_rng([seed, len(kind)])
     molecule = random_molecule(rng, QUBITS // 2, (1, 2))
+    if kind == "rotated rows":
+        circuit = conserving_circuit(rng, spin_qubits(9), [4, 3], 60, 9, real=seed % 2 == 1)
+        problem = Problem(circuit, 0.1 * jordan_wigner(molecule, "interleaved"))
+        return with_narrow_gates(problem, 2, 3), random.random_params(rng, circuit)
     if kind.endswith("sector"):
         real = kind == "real sector"
         circuit = conserving_circuit(rng, spin_qubits(11), [5, 3], 60, 9, real)
@@ -94,6 +103,7 @@ def plain(kind, seed=0):
 def tiny_pieces(monkeypatch):
     monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
     monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    monkeypatch.setattr(sector_rotated, "_LOWEST_SLICED_ROW_BIT", 0)
 
 
 @pytest.fixture
@@ -169,6 +179,17 @@ def test_remaps_go_whole_once_sending_fills_the_cores(kind, cores, is_busy, monk
     assert fingerprint(kind, 0, 2, transport="tcp") == plain(kind)
     overlapped_after_timing = [count > 0 for count in counts[2:]]
     assert overlapped_after_timing == [not is_busy] * 2
+
+
+def test_stops_are_sliced_by_planes_and_by_rows_that_lie_apart():
+    plan, _ = planned("rotated rows")
+    placement = place(plan, 4)
+    actions, stored = placement.phases["hamiltonian"].actions, placement.ownership.sector
+    found = overlap.overlapped(plan, "hamiltonian", actions, placement.ownership)
+    pipelines = [own for own in found if isinstance(own, PipelinedRemap)]
+    bits = {bit for own in pipelines for bit in own.before.bits + own.after.bits}
+    imaginary = stored.shard_bits - 1
+    assert imaginary in bits and bits & {imaginary - 2, imaginary - 3}
 
 
 def test_one_machine_has_nothing_to_hide(sliced):

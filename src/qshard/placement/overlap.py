@@ -112,6 +112,7 @@ def _exchange(remap: Travelling, ownership: Ownership, costs: Costs) -> _Exchang
         columns = 0 if sector.labels else sector.column_mask & (-1 << _LOWEST_SLICE_COLUMN_BIT)
         usable = sector.row_mask | columns
         room = (usable.bit_count() - _FEWEST_UNSLICED_SECTOR_BITS) // 2
+        usable |= sector.imaginary_mask if isinstance(remap, Remap) else 0
     else:
         usable = ((1 << shard_bits) - 1) & (-1 << _LOWEST_SLICE_BIT)
         room = (shard_bits - _FEWEST_UNSLICED_BITS) // 2
@@ -139,19 +140,21 @@ def _swapped(remap: Travelling) -> int:
 
 
 def _steps(action: Action, phase: Phase, workload: Workload) -> Iterator[_Step]:
-    holdings = workload.holdings
+    holdings, sector = workload.holdings, workload.holdings.ownership.sector
+    planes = sector.imaginary_mask if sector else 0
     match action:
         case Remap():
             yield _Step(action, _swapped(action), workload.nanoseconds(action, phase))
         case Shuffle(before, after):
             moved = mask_of(bit for bit, axis in enumerate(before) if after[bit] != axis)
-            yield _Step(action, moved, workload.nanoseconds(action, phase))
+            yield _Step(action, moved | planes, workload.nanoseconds(action, phase))
         case PassRange():
             for index, (each, site) in enumerate(sites_of(action, phase, holdings), action.start):
                 one = PassRange(index, index + 1, site.layout)
                 row, shard_bits = row_of(each), holdings.ownership.shard_bits
                 bits = row.coupled_bits(each, site)
                 touched = ALL_BITS if bits >> shard_bits else bits
+                touched |= 0 if row.splits_planes else planes
                 depth = max(0, shard_bits - bits.bit_count() - row.bits_for_lanes(holdings))
                 yield _Step(one, touched, workload.nanoseconds(one, phase), depth)
 

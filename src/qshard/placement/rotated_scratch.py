@@ -8,6 +8,10 @@ from qshard.kernels.rotated.tables import OWN_DOUBLES
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.vector import LANES
 
+SLICED_ROW_BITS = 3
+"""Only so many of the highest row bits may slice a stop. Each lower one would double the ranges
+that a slice's rows lie in, and each range needs spare bands."""
+
 
 def thread_doubles(strings: int) -> int:
     """Return what one thread needs for two panels of so many strings."""
@@ -31,5 +35,6 @@ def panel_batch(threads: int) -> int:
 
 
 def stop_doubles(threads: int, height: int, width: int) -> int:
-    """Return what all threads need for a matrix. They share a spare band for each vector."""
-    return threads * thread_doubles(max(height, width)) + 2 * LANES * width
+    """Return what all threads need for a matrix. They share the spare bands."""
+    ranges = 1 << (SLICED_ROW_BITS - 1)
+    return threads * thread_doubles(max(height, width)) + ranges * 2 * LANES * width

@@ -14,6 +14,7 @@ from qshard.state.layout import (
     Shape,
     bring_lowest,
     conditions_at,
+    mask_of,
     members_of,
 )
 from qshard.state.sector_format import SectorFormat
@@ -47,7 +48,7 @@ class SectorWalk(LayoutWalk):
         tops = self._tops_until_swap(layout)
         others = [axis for axis in range(shape.qubits) if axis not in tops[0]]
         first_shape = self._shape.oriented(self._is_transposed)
-        layout = layout or sector_layout(first_shape, [*others, *tops[0]])
+        layout = layout or sector_layout(first_shape, [*self._slicers_last(others, tops), *tops[0]])
         super().__init__(layout, self._shape.shard_bits, [[top] for top in tops])
         self._next_tops = _next_tops(tops)
         if start is None and passes:
@@ -64,13 +65,31 @@ class SectorWalk(LayoutWalk):
         assert tops is not None
         return tops
 
+    def _slicers_last(self, axes: Sequence[int], tops: Sequence[Top]) -> list[int]:
+        """Put last the axes whose places will hold the rows that slice a stop in rotated bases.
+
+        Those are the rows that the stop leaves unturned, and that a remap beside it keeps local.
+        Only the highest rows can slice it, and rows keep their places until the next spin swap.
+        """
+        first_holders, wanted = {axis: axis for axis in axes}, set()
+        for index, top in enumerate(tops if self._passes else ()):
+            earlier, later = tops[max(0, index - 1)], tops[min(index + 1, len(tops) - 1)]
+            for returning, leaving in zip(earlier, top, strict=True):
+                first_holders[returning] = first_holders.get(leaving, leaving)
+            if (stop := self._passes[self._passes_done + index]).turns_psi:
+                for other in {earlier, later} - {top}:
+                    unturned = members_of(stop.global_axes & ~mask_of({*top, *other}))
+                    wanted |= {first_holders.get(axis) for axis in unturned}
+        return sorted(axes, key=lambda axis: axis in wanted)
+
     def _swap_spins(self, vectors: int, reached: Parities) -> Iterator[Remap | Shuffle]:
         """The highest columns become the global rows."""
         assert self._format.spin_swaps
         self._is_transposed = not self._is_transposed
-        yield from self._shuffle(
-            self._arranged((), self._tops_until_swap(None)[0]), vectors, reached
-        )
+        tops = self._tops_until_swap(None)
+        columns = self._slicers_last(self.layout[: self._column_bits], tops)
+        columns.sort(key=lambda axis: axis in tops[0])
+        yield from self._shuffle((*columns, *self.layout[self._column_bits :]), vectors, reached)
         swap = SpinSwap(self._format.spin_swaps, vectors, conditions_at(reached, self.layout))
         self.layout = swap.layout_after(self.layout)
         yield swap

@@ -296,7 +296,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         return self.shard_of_prefix[prefixes]
 
     def blocks(self, prefixes: Ints, swapped: int, values: Ints, piece: Piece) -> Blocks:
-        """One for each matrix, value of the piece and plane, unless it is empty."""
+        """Return a block for each matrix, value of the piece and plane, unless it is empty."""
         if self.labels and swapped & self.column_mask:
             assert self.segments and not swapped & self.column_mask & ~self.spread_mask
             others = self.spread_mask & ~swapped
@@ -312,13 +312,15 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         offsets = self.planes * (sizes.cumsum(axis=1) - sizes)
 
         values = values[:, None, None] | np.array(piece.values)
-        row_values, column_values = values >> self.column_bits, values & self.column_mask
+        row_values = (values & self.row_mask) >> self.column_bits
+        column_values = values & self.column_mask
         row_ones = row_ones[..., None] - bit_counts(row_values)
         ones_left = column_ones[..., None] - bit_counts(column_values)
         widths = self.block_widths(self.column_bits - masks[1].bit_count(), ones_left)
         doubles = _choose(masks[0].bit_count(), row_ones) * widths
-        owner, matrix, part = (np.repeat(each, self.planes) for each in np.nonzero(doubles))
-        planes = np.arange(len(owner)) % self.planes
+        other_bits = values[..., None] ^ np.arange(self.planes) * self.imaginary_mask
+        is_in_piece = other_bits & fixed & self.imaginary_mask == 0
+        owner, matrix, part, planes = np.nonzero(doubles[..., None] * is_in_piece)
         starts = offsets[owner, matrix] + planes * sizes[owner, matrix]
         columns = [column_values[owner, 0, part], ones_left[owner, matrix, part]]
         if self.labels:  # A whole row or a segment moves, whatever its label.

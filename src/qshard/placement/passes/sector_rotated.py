@@ -14,18 +14,27 @@ from qshard.placement.lent_columns import columns_a_round, must_borrow
 from qshard.placement.passes.borrowing import panel_scratch, panels_sent, streamed_bits
 from qshard.placement.passes.rotated_work import SpinFilling, blocks_work, stop_work
 from qshard.placement.passes.row import (
+    ALL_BITS,
     Holdings,
     PassSetting,
     Row,
     Site,
     never_sliced,
 )
-from qshard.placement.rotated_scratch import borrower_doubles, panel_batch, stop_doubles
+from qshard.placement.rotated_scratch import (
+    SLICED_ROW_BITS,
+    borrower_doubles,
+    panel_batch,
+    stop_doubles,
+)
 from qshard.placement.routes import Routes, Transmission
 from qshard.placement.streaming import Results
+from qshard.state.layout import mask_of, members_of
 from qshard.state.sector_format import SectorFormat
 
 _KERNEL = "qshard.kernels.rotated.trips:run_trips"
+_LOWEST_SLICED_ROW_BIT = 7
+"""Shorter ranges of rows would leave many lanes of their last bands empty."""
 
 
 def _by_counts(held: Holdings) -> Iterator[tuple[SpinFilling, SpinFilling, Floats]]:
@@ -84,6 +93,17 @@ def _stop_scratch(stop: RotatedPass, setting: PassSetting) -> int:
     return stop_doubles(setting.threads, height, width) + spare_bands + lent
 
 
+def _stop_bits(stop: RotatedPass, site: Site) -> int:
+    """Return the bits of all columns and rows, but for the highest rows that no layer turns."""
+    stored = site.holdings.stored
+    if must_borrow(stop.terms, stored, site.layout):
+        return ALL_BITS
+    row_axes, moved = members_of(stored.shape_in(site.layout).sides[1].axes), stop.terms.moved_rows
+    highest = members_of(stored.row_mask)[_LOWEST_SLICED_ROW_BIT:][-SLICED_ROW_BITS:]
+    unturned = [bit for bit in highest if not moved >> row_axes.index(site.layout[bit]) & 1]
+    return (stored.row_mask | stored.column_mask) & ~mask_of(unturned)
+
+
 def _rows_work(own: RotatedRowsPass, site: Site) -> WorkCounts:
     """Count the work of the rows' own terms. Borrowed panels are dealt out evenly to all ranks."""
     for rows, _, doubles in _by_counts(site.holdings):
@@ -111,7 +131,8 @@ ROWS: list[Row[Any]] = [
         work=_stop_work,
         sent=_stop_sent,
         scratch_doubles=_stop_scratch,
-        coupled_bits=never_sliced,
+        coupled_bits=_stop_bits,
+        splits_planes=True,
         kernels=(_KERNEL,),
     ),
     Row(

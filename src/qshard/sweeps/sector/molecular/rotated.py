@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from itertools import product
 
+import numpy as np
+
 from qshard.arithmetic.rotated import RotatedPass
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import deposit_bits
@@ -12,6 +14,7 @@ from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.rotated.borrowed import ShardedMatrix
+from qshard.sweeps.rotated.scattered import ScatteredRows
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix, sign_masks
 from qshard.sweeps.sector.molecular.sides import bound_sides
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
@@ -37,14 +40,20 @@ class RotatedSweep:
         self._matrices = sealed_cache()(self._list_matrices)
         self._borrows = must_borrow(stored.terms, binding.format, binding.layout)
         self._sharded = sealed_cache()(self._join_shards)
+        self._sliced = sealed_cache()(self._slice_matrices)
         self.scratch_doubles = max(stop.scratch_doubles for stop in self._stops.values())
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
-        assert part == WHOLE
-        stored = self._binding.format
+        assert part == WHOLE or not self._borrows
+        stored, has_lam = self._binding.format, work.lam is not None
         for counts, plane in product(stored.counts, range(stored.planes)):
+            if (part.value ^ plane * stored.imaginary_mask) & part.fixed & stored.imaginary_mask:
+                continue
             if self._borrows:
-                self._sharded(work.rank, counts, plane, work.lam is not None).run(work)
+                self._sharded(work.rank, counts, plane, has_lam).run(work)
+            elif part != WHOLE:
+                for rows in self._sliced(work.rank, counts, plane, part, has_lam):
+                    rows.run(work)
             else:
                 own = self._matrices(work.rank, counts, plane)
                 self._stops[counts[1]].run(work, own, self._overwrites)
@@ -55,6 +64,18 @@ class RotatedSweep:
         ranks = range(self._binding.ownership.ranks)
         by_rank = [self._list_matrices(owner, counts, plane) for owner in ranks]
         return ShardedMatrix(self._stops[counts[1]], by_rank, rank, has_lam, self._overwrites)
+
+    def _slice_matrices(
+        self, rank: int, counts: tuple[int, int], plane: int, part: Slice, has_lam: bool
+    ) -> list[ScatteredRows]:
+        stored = self._binding.format
+        of_rows = (np.array(part) & stored.row_mask) >> stored.column_bits
+        fixed, value = _occupied(of_rows, self._row_axes)
+        return [
+            ScatteredRows(self._stops[counts[1]], matrix, is_chosen, has_lam, self._overwrites)
+            for matrix in self._matrices(rank, counts, plane)
+            if (is_chosen := matrix.row_strings & fixed == value).any()
+        ]
 
     def _list_matrices(self, rank: int, counts: tuple[int, int], plane: int) -> list[StringMatrix]:
         """List a rank's shards of the real or imaginary part of one of the sector's matrices."""
