@@ -6,12 +6,13 @@ Each step stands beside its floor, which is the larger of the busiest link's tim
 processor's, and beside what `qshard plan --cluster` forecasts after a probe. `--balance` repeats a
 workload at the rate where those two times are equal. A timeline has one digit for each equal part
 of a step: the tenths of it in which the machine with the busiest link sent, and computed.
-Every machine needs a core of its own, since ranks that share one hide each other's idle time.
+
+If machines must share cores, the processor's time is that of the busiest core. One rank can then
+use the time that another idles, so the ratio is a lower bound on that of separate machines.
 """
 
 import argparse
 import json
-import os
 import subprocess
 import sys
 import tempfile
@@ -25,6 +26,7 @@ import psutil
 
 from benchmarks.limited_links import Cluster, Network, files_of, summary
 from faultlab.rig.sandbox import Sandbox
+from qshard.forecast.measured import Speeds
 from tests.support.programs import require_programs
 
 _PORT = 7340
@@ -72,9 +74,18 @@ def answer_of(cluster, *command):
     return json.loads(client.communicate()[0])
 
 
-def set_rate(cluster, mbit_s, probe_s):
-    cluster.network.limit(mbit_s)
-    answer_of(cluster, "cluster", "probe", "--seconds", probe_s)
+@contextmanager
+def probed_cluster(mbit_s, options):
+    """Yield a new cluster, since a leader keeps the rate that it has measured for an hour."""
+    with tempfile.TemporaryDirectory() as folder, closing(Sandbox()) as sandbox:
+        network = Network(sandbox, options.machines, 1)
+        network.limit(mbit_s)
+        cluster = Cluster(network, options.python, Path(folder), _PORT)
+        if options.forecast:
+            found = answer_of(cluster, "cluster", "probe", "--seconds", options.probe_seconds)
+            figures = (f"{name} {found['hardware'][name]:.3g}" for name in Speeds.__struct_fields__)
+            print(*figures, flush=True)
+        yield cluster
 
 
 def measure(cluster, workload, mbit_s, options):
@@ -116,18 +127,12 @@ def main():
     parser.add_argument("--steps", type=int, default=2, help="timed in each run")
     parser.add_argument("--probe-seconds", type=float, default=8)
     options = parser.parse_args()
-    if options.machines > len(os.sched_getaffinity(0)):
-        print("Machines share cores, so only their links' figures are valid.")
     require_programs("ip", "nft")
-    with tempfile.TemporaryDirectory() as folder, closing(Sandbox()) as sandbox:
-        network = Network(sandbox, options.machines, 1)
-        cluster = Cluster(network, options.python, Path(folder), _PORT)
-        set_rate(cluster, options.mbit, options.probe_seconds)
+    with probed_cluster(options.mbit, options) as cluster:
         rates = [measure(cluster, path, options.mbit, options) for path in options.workloads]
-        if options.balance:
-            for workload, mbit_s in zip(options.workloads, rates, strict=True):
-                set_rate(cluster, mbit_s, options.probe_seconds)
-                measure(cluster, workload, mbit_s, options)
+    for workload, mbit_s in zip(options.workloads, rates, strict=True) if options.balance else ():
+        with probed_cluster(mbit_s, options) as cluster:
+            measure(cluster, workload, mbit_s, options)
 
 
 if __name__ == "__main__":

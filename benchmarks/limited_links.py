@@ -65,10 +65,11 @@ class Network:
         return Counter({(name, k): int(links[name][k]) for name in self.names for k in (1, 9)})
 
     def processor_seconds(self, processes):
+        """Return them for each set of cores, which several machines may share."""
         seconds = Counter()
         for process, machine in processes:
             with suppress(psutil.NoSuchProcess):
-                seconds[machine] += sum(process.cpu_times()[:2]) / self.cores
+                seconds[self.cores_of.get(machine)] += sum(process.cpu_times()[:2]) / self.cores
         return seconds
 
 
