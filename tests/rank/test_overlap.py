@@ -181,15 +181,17 @@ def test_remaps_go_whole_once_sending_fills_the_cores(kind, cores, is_busy, monk
     assert overlapped_after_timing == [not is_busy] * 2
 
 
-def test_stops_are_sliced_by_planes_and_by_rows_that_lie_apart():
+def test_stops_are_sliced_by_planes_by_shards_and_by_rows_that_lie_apart():
     plan, _ = planned("rotated rows")
-    placement = place(plan, 4)
-    actions, stored = placement.phases["hamiltonian"].actions, placement.ownership.sector
-    found = overlap.overlapped(plan, "hamiltonian", actions, placement.ownership)
-    pipelines = [own for own in found if isinstance(own, PipelinedRemap)]
-    bits = {bit for own in pipelines for bit in own.before.bits + own.after.bits}
-    imaginary = stored.shard_bits - 1
-    assert imaginary in bits and bits & {imaginary - 2, imaginary - 3}
+    above_imaginary = set()
+    for ranks in 2, 3, 4, 7:
+        placement = place(plan, ranks)
+        actions, ownership = placement.phases["hamiltonian"].actions, placement.ownership
+        for found in overlap.overlapped(plan, "hamiltonian", actions, ownership):
+            if isinstance(found, PipelinedRemap):
+                bits = found.before.bits + found.after.bits
+                above_imaginary |= {bit + 1 - ownership.shard_bits for bit in bits}
+    assert min(above_imaginary) < -1 and 0 in above_imaginary and max(above_imaginary) > 0
 
 
 def test_one_machine_has_nothing_to_hide(sliced):

@@ -41,7 +41,7 @@ class ShardPairs(NamedTuple):
     def blocks(self, side: int, swaps: Swaps, ownership: Ownership, piece: Piece) -> Blocks:
         """What one side's shards give, with offsets counted from the start of their vectors."""
         lows = [low for low, _ in swaps]
-        assert not piece.fixed & mask_of(lows), "a piece cannot fix a bit that is swapped"
+        assert ownership.sector or not piece.fixed & mask_of(lows), "a piece fixes a swapped bit"
         highs = [high - ownership.shard_bits for _, high in swaps]
         values = deposit_bits(extract_bits(self.prefixes[1 - side], highs), lows)
         blocks = ownership.format.blocks(self.prefixes[side], mask_of(lows), values, piece)

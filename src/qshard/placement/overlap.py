@@ -12,15 +12,18 @@ This only orders work, so no bit of a result depends on it. All ranks must come 
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import accumulate, chain, pairwise
 from typing import NamedTuple, TypeAlias
+
+import numpy as np
 
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
 from qshard.placement.direct_runs import DirectRun, Travelling, with_direct_runs
 from qshard.placement.hops import HopChooser
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle, SpinSwap
-from qshard.placement.passes.row import ALL_BITS, sites_of
+from qshard.placement.passes.row import ALL_BITS, Holdings, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.pipeline import PipelinedRemap, SlicedWork, Task, pipeline
 from qshard.placement.timing import Workload
@@ -39,6 +42,7 @@ _LOWEST_SLICE_BIT = 6  # shorter runs waste memory bandwidth
 _FEWEST_UNSLICED_BITS = 9  # what a shuffle needs
 _FEWEST_UNSLICED_SECTOR_BITS = 4
 _LOWEST_SLICE_COLUMN_BIT = 8  # a run of a row then has about 50 doubles
+_MOST_SHARE_OF_A_HALF = 0.72  # two of three shards
 
 Instruction: TypeAlias = Action | PipelinedRemap
 
@@ -112,7 +116,6 @@ def _exchange(remap: Travelling, ownership: Ownership, costs: Costs) -> _Exchang
         columns = 0 if sector.labels else sector.column_mask & (-1 << _LOWEST_SLICE_COLUMN_BIT)
         usable = sector.row_mask | columns
         room = (usable.bit_count() - _FEWEST_UNSLICED_SECTOR_BITS) // 2
-        usable |= sector.imaginary_mask if isinstance(remap, Remap) else 0
     else:
         usable = ((1 << shard_bits) - 1) & (-1 << _LOWEST_SLICE_BIT)
         room = (shard_bits - _FEWEST_UNSLICED_BITS) // 2
@@ -125,7 +128,21 @@ def _exchange(remap: Travelling, ownership: Ownership, costs: Costs) -> _Exchang
     piece_bits = max(0, min(pieces.bit_length() - 1, most_bits, room))
     if sector and isinstance(remap, SpinSwap):
         return _Exchange(remap, piece_bits, _spin_swap_slices(sector))
-    return _Exchange(remap, piece_bits, usable & ~_swapped(remap))
+    usable &= ~_swapped(remap)
+    if sector and isinstance(remap, Remap):
+        usable |= sector.imaginary_mask | _bits_inside_ranks(ownership)
+    return _Exchange(remap, piece_bits, usable)
+
+
+@lru_cache(4)
+def _bits_inside_ranks(ownership: Ownership) -> int:
+    """Return the global bits of a sector that divide every full rank's shards about evenly."""
+    holdings, inside = Holdings(ownership), 0
+    for bit in range(ownership.global_bits):
+        upper = holdings.by_rank(1.0 * (holdings.matrices.prefixes >> bit & 1))
+        largest = np.maximum(upper, holdings.doubles - upper).max()
+        inside |= int(largest <= _MOST_SHARE_OF_A_HALF * holdings.doubles.max()) << bit
+    return inside << ownership.shard_bits
 
 
 def _spin_swap_slices(sector: SectorFormat) -> int:
@@ -141,21 +158,24 @@ def _swapped(remap: Travelling) -> int:
 
 def _steps(action: Action, phase: Phase, workload: Workload) -> Iterator[_Step]:
     holdings, sector = workload.holdings, workload.holdings.ownership.sector
-    planes = sector.imaginary_mask if sector else 0
+    of_matrices = ~(sector.row_mask | sector.column_mask) if sector else 0
     match action:
         case Remap():
             yield _Step(action, _swapped(action), workload.nanoseconds(action, phase))
         case Shuffle(before, after):
             moved = mask_of(bit for bit, axis in enumerate(before) if after[bit] != axis)
-            yield _Step(action, moved | planes, workload.nanoseconds(action, phase))
+            yield _Step(action, moved | of_matrices, workload.nanoseconds(action, phase))
         case PassRange():
             for index, (each, site) in enumerate(sites_of(action, phase, holdings), action.start):
                 one = PassRange(index, index + 1, site.layout)
                 row, shard_bits = row_of(each), holdings.ownership.shard_bits
                 bits = row.coupled_bits(each, site)
                 touched = ALL_BITS if bits >> shard_bits else bits
-                touched |= 0 if row.splits_planes else planes
                 depth = max(0, shard_bits - bits.bit_count() - row.bits_for_lanes(holdings))
+                if row.splits_matrices:
+                    depth += holdings.ownership.global_bits
+                else:
+                    touched |= of_matrices
                 yield _Step(one, touched, workload.nanoseconds(one, phase), depth)
 
 

@@ -118,7 +118,7 @@ class _Cell(NamedTuple):
 
 
 def _cells(remap: Travelling, before: SlicedWork, after: SlicedWork) -> tuple[int, list[_Cell]]:
-    """With the bits that they fix. Only a spin swap moves slice bits, so only its cells pair up."""
+    """Return the bits that cells fix, and the cells. They pair up if a slice bit is swapped."""
     moved = remap.layout_after(tuple(range(_MOST_BITS)))
     bits = {*before.bits, *after.bits}
     values = SlicedWork(tuple(bits | {moved[bit] for bit in bits}), ()).slices

@@ -34,7 +34,6 @@ def panel_batch(threads: int) -> int:
     return -(-threads * LANES // PANEL_ROW)
 
 
-def stop_doubles(threads: int, height: int, width: int) -> int:
-    """Return what all threads need for a matrix. They share the spare bands."""
-    ranges = 1 << (SLICED_ROW_BITS - 1)
+def stop_doubles(threads: int, height: int, width: int, ranges: int = 1) -> int:
+    """Return what all threads need for a matrix. Each range of rows has two spare bands."""
     return threads * thread_doubles(max(height, width)) + ranges * 2 * LANES * width

@@ -311,15 +311,17 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         sizes = _choose(self.row_bits, row_ones) * strides
         offsets = self.planes * (sizes.cumsum(axis=1) - sizes)
 
-        values = values[:, None, None] | np.array(piece.values)
+        given = (prefixes << self.shard_bits | values)[:, None, None, None]
+        given = given | np.arange(self.planes) * self.imaginary_mask
+        given_bits = piece.fixed & (swapped | ~(self.row_mask | self.column_mask))
+        is_in_piece = (given ^ np.array(piece.values)[:, None]) & given_bits == 0
+        values = values[:, None, None] | np.array(piece.values) & ~given_bits
         row_values = (values & self.row_mask) >> self.column_bits
         column_values = values & self.column_mask
         row_ones = row_ones[..., None] - bit_counts(row_values)
         ones_left = column_ones[..., None] - bit_counts(column_values)
         widths = self.block_widths(self.column_bits - masks[1].bit_count(), ones_left)
         doubles = _choose(masks[0].bit_count(), row_ones) * widths
-        other_bits = values[..., None] ^ np.arange(self.planes) * self.imaginary_mask
-        is_in_piece = other_bits & fixed & self.imaginary_mask == 0
         owner, matrix, part, planes = np.nonzero(doubles[..., None] * is_in_piece)
         starts = offsets[owner, matrix] + planes * sizes[owner, matrix]
         columns = [column_values[owner, 0, part], ones_left[owner, matrix, part]]

@@ -18,7 +18,7 @@ WHOLE = Slice()
 
 
 class Piece(NamedTuple):
-    """Slices that a remap sends together. It swaps none of their `fixed` bits."""
+    """Slices that a remap sends together. It moves no double into them or out of them."""
 
     fixed: int = 0
     values: tuple[int, ...] = (0,)

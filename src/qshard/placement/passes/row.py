@@ -162,8 +162,8 @@ class Row(Generic[P]):
     """A slice leaves so many other bits free as well, or the kernel's lanes would stay empty."""
     lanes_share_labels: bool = False
     """Whether each bit of a sector's labels takes one more."""
-    splits_planes: bool = False
-    """Whether a slice may be just the real or the imaginary part of a sector."""
+    splits_matrices: bool = False
+    """Whether a slice of a sector may also fix its imaginary bit, and global bits."""
 
     def bits_for_lanes(self, holdings: Holdings) -> int:
         labels = holdings.stored.labels if self.lanes_share_labels else ()

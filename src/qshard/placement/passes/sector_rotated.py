@@ -84,7 +84,8 @@ def _stop_scratch(stop: RotatedPass, setting: PassSetting) -> int:
     stored, (height, width) = held.stored, _largest_matrix(held.stored)
     if stored.global_row_bits <= stop.global_axes.bit_count():
         height = max(comb(stored.row_bits, ones) for ones in set(held.matrices.row_ones.tolist()))
-        return stop_doubles(setting.threads, height, width)
+        ranges = 1 << (SLICED_ROW_BITS - 1) if ownership.ranks > 1 else 1
+        return stop_doubles(setting.threads, height, width, ranges)
     height += LANES * ownership.shards
     columns = columns_a_round(height, width, ownership.ranks)
     buffers = Results.IN_PLACE.buffers(-(-width // (ownership.ranks * columns)), overlaps=True)
@@ -132,7 +133,7 @@ ROWS: list[Row[Any]] = [
         sent=_stop_sent,
         scratch_doubles=_stop_scratch,
         coupled_bits=_stop_bits,
-        splits_planes=True,
+        splits_matrices=True,
         kernels=(_KERNEL,),
     ),
     Row(

@@ -69,7 +69,8 @@ class RotatedSweep:
         self, rank: int, counts: tuple[int, int], plane: int, part: Slice, has_lam: bool
     ) -> list[ScatteredRows]:
         stored = self._binding.format
-        of_rows = (np.array(part) & stored.row_mask) >> stored.column_bits
+        prefixes, local = np.divmod(part, 1 << stored.shard_bits)
+        of_rows = prefixes << stored.row_bits | (local & stored.row_mask) >> stored.column_bits
         fixed, value = _occupied(of_rows, self._row_axes)
         return [
             ScatteredRows(self._stops[counts[1]], matrix, is_chosen, has_lam, self._overwrites)
