@@ -83,10 +83,17 @@ class AbsentPeers:
         return [_made_up(allocate(ownership.doubles_of(self.rank))) for _ in range(count)]
 
     def exchange_buffers(
-        self, _: Team, __: object, receives: Mapping[int, np.ndarray], in_background: bool
+        self,
+        _: Team,
+        sends: Mapping[int, np.ndarray],
+        receives: Mapping[int, np.ndarray],
+        in_background: bool,
     ) -> Callable[[], None]:
-        for buffer in receives.values():
-            _made_up(buffer.reshape(-1))
+        for peer, buffer in receives.items():
+            if buffer.size == 1 and peer in sends:  # Ranks are comparing a setting.
+                buffer[:] = sends[peer]
+            else:
+                _made_up(buffer.reshape(-1))
         return lambda: None
 
 
