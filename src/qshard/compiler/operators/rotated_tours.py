@@ -24,7 +24,7 @@ from qshard.compiler.operators.tours import vectors_sent
 from qshard.numerics.gf2 import units
 from qshard.placement.costs import PLANNED
 from qshard.placement.passes.full_operators import HOP_EXCITATIONS
-from qshard.placement.passes.rotated_full import block_counts, hop_counts
+from qshard.placement.passes.rotated_full import block_counts, column_trip_counts, hop_counts
 from qshard.placement.passes.rotated_work import WorkOfADouble
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape
@@ -159,9 +159,11 @@ def _with_visits(tour: RotatedTour, shape: Shape) -> Iterator[RotatedTour]:
     visits, reach = list[Visit](), tour.column_spin
     pairs = np.array([sum(pair) for pair in combinations(units(tour.row_spin), 2)])
 
-    def merit(number: int) -> tuple[bool, int, int]:
+    def merit(number: int) -> tuple[bool, int, int, bool]:
+        """The first visit ends with the plain basis, which helps least before a stop of columns."""
         new = int(np.count_nonzero(pairs & tour.stops[number] == 0))
-        return new > 0, (reach & ~tour.stops[number]).bit_count(), new
+        next_rows = tour.stops[(number + 1) % len(tour.stops)] & tour.row_spin
+        return new > 0, (reach & ~tour.stops[number]).bit_count(), new, next_rows > 0
 
     while merit(number := max(reversed(numbers), key=merit))[0]:
         stop, rows = tour.stops[number], tour.row_spin & ~tour.stops[number]
@@ -194,7 +196,7 @@ def _counts(tour: RotatedTour) -> WorkOfADouble:
     for number, visit in enumerate(tour.visits):
         yield "rotated ends", 4
         yield "moves", 6
-        yield "rotated trips", 2 * visit.bases + 2
+        yield from column_trip_counts(2 * visit.bases + 2)
         yield "rotated layers", 8 * visit.bases
         columns = tour.column_spin & ~tour.stops[visit.stop]
         for _ in range(visit.bases + (number == 0)):

@@ -13,7 +13,7 @@ from qshard.placement.passes.row import Row, Site, sends_nothing
 from qshard.placement.rotated_scratch import thread_doubles
 
 _CACHED_ORBITALS = 15
-"""A hop reads its band once more for every two orbitals beyond these."""
+"""A hop reads its band again beyond these orbitals, which costs a trip for every three."""
 _TRIPS_FOR_A_BLOCK = 4
 """Copying its scattered parts out and back takes as long as so many plain trips."""
 
@@ -22,7 +22,13 @@ def hop_counts(kind: str, orbitals: int) -> WorkOfADouble:
     """Count a hop. A string with k electrons takes k (n - k + 1) products, and k is binomial."""
     yield "rotated members", orbitals / 2
     yield kind, orbitals * (orbitals + 1) / 4
-    yield "band trips", max(0, orbitals - _CACHED_ORBITALS) / 2
+    yield "band trips", max(0, orbitals - _CACHED_ORBITALS) / 3
+
+
+def column_trip_counts(trips: int) -> WorkOfADouble:
+    """Count trips of one vector by columns. They were measured to take longer than a sector's."""
+    yield "rotated trips", trips
+    yield "band trips", trips / 3
 
 
 def block_counts(blocks: Iterable[SpinBlock], vectors: int) -> WorkOfADouble:
@@ -47,7 +53,7 @@ def _band_counts(band_pass: BandPass, vectors: int) -> WorkOfADouble:
 
 
 def _turn_counts(turn_pass: TurnPass, vectors: int) -> WorkOfADouble:
-    yield "rotated trips", vectors
+    yield from column_trip_counts(vectors)
     yield from _chain_counts(turn_pass.bases, turn_pass.matrix.rows.bit_count(), vectors)
 
 
