@@ -74,7 +74,9 @@ This costs about 4 bits of each weight, as one rounded sum would.
 **Prefetches** follow a schedule. In ascending order, the last 44% of the cores meet no new string, so the memory would idle. Strings are asked for at an
 even pace, each as late as that allows, and on into the next band.
 
-**Five blocks of 15 orbitals** fit L2 where 19 orbitals do not, but take ten hops for five, and more copies. They took 900 for one spin. One block is counted at 400 to 500.
+**Five blocks of 15 orbitals** fit L2 where 19 orbitals do not, but take ten hops for five, and more copies. On 4 threads a pass of one spin's terms took 600 to 660 with them,
+and 520 to 620 with one block, so we first chose one. That was wrong [with all cores busy](#on-a-smaller-cache). Prefetching the blocks' copies during their hops
+([patch](rotated-kernel/prefetch_parts.patch)) gained nothing: 630 to 690 against 610 to 660.
 
 ## Layers
 
@@ -102,6 +104,26 @@ Neighbouring panels must go to one thread: with single tickets a trip took 63 ag
 We expected much from prefetching the next panel during a turn ([patch](rotated-kernel/prefetch_in_turns.patch)), since a test loop hid memory
 behind work in L2 completely. It only moved the time: the loads of a stop fell from 67 to 37, and its turns rose from 192 to 220. A turn misses L1 at every
 string, and probably needs all the fill buffers itself.
+
+## On a smaller cache
+
+An AMD EPYC with AVX2, 512 KiB of L2 a core and a reported 32 MiB of L3 ran `0be093eb` on all its 32 threads. Through the command line, in turn with release 0.3.0, H psi of
+`uccsd-32` took 1.80 s (1.73 to 1.81) against 5.29 (5.14 to 6.00), with the same energy. In an earlier sitting the release took 4.0 s there, so that machine drifts.
+
+| A stop with random weights, two runs | For each amplitude | Between | Within | Layers | Columns |
+| --- | --- | --- | --- | --- | --- |
+| 16 orbitals (a third run took 390) | 324, 337 | 617, 652 | 782, 819 | 420, 435 | 452, 457 |
+| Without stores past the caches | 427, 389 | 726, 706 | 928, 882 | 491, 447 | 686, 663 |
+| Without prefetches in layers, one run | 364 | 692 | 850 | 562 | 458 |
+| Hops prefetch again beyond 13 orbitals and not 15, one run | 350 | 683 | 861 | 444 | 483 |
+| 17 orbitals | 406, 427 | 788, 831 | 952, 1,000 | 607, 639 | 597, 627 |
+| Without stores past the caches | 564, 488 | 933, 845 | 1,180, 1,028 | 831, 705 | 1,081, 997 |
+| 19 by 13 orbitals, with 5 hops of each kind and one block | 482, 474 | 808, 797 | 858, 847 | 1,267, 1,311 | 240, 253 |
+
+At 19 orbitals the panels of 32 threads lie in memory. A layer then takes 33 where it took 6, and a hop twice as long. One block costs about 2,000, and five are counted at 1,300.
+So sides of more than 40,000 strings are cut into five.
+
+Threads idled for 8% of that stop of 16 orbitals. Since then tickets shrink towards the end of a trip, and the two vectors' turns do not wait for each other. We have no clean timing of that change.
 
 ## Rounding and damage
 

@@ -33,7 +33,7 @@ PSI, LAM, X, Y = range(4)
     HOP,
     SORT_BAND,
 ) = range(14)
-"""The kinds of step."""
+"""The kinds of step. `trips.py` runs those that reach into a matrix, and `steps.py` the others."""
 
 EXCHANGES, SKIPS_CACHES = 1, 2
 """Flags in the `COUNT` of a step that stores columns. An exchange also loads the next item's."""

@@ -22,7 +22,7 @@ Word: TypeAlias = "int | NDArray[Any] | tuple[Word, ...]"
 
 
 class PanelStep(NamedTuple):
-    """A row of the table of steps. `kernels.rotated.trips` shows what each kind reads."""
+    """A row of the table of steps. Each kind reads only some of the fields."""
 
     kind: int
     source: int = at.X
