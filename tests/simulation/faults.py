@@ -185,9 +185,9 @@ class SpotFaults(Faults):
         self._gap_s, self._struck_stages = 30, self._rng.choice([0, 0.03, 0.1])
         self._plan_withdrawal()
 
-    def at_stage(self, _, order):
+    def at_stage(self, _, order=None):
         """The leader is about to give this order."""
-        if self._draw(self._struck_stages):
+        if order and self._draw(self._struck_stages):
             self._world.counts[f"fault at {order}"] += 1
             seconds = self._rng.choice([0, 0.01, 0.3]) * self._rng.random()
             self._process.call_later(seconds, self._inflict, self._rng.choice(self._all_kinds))
