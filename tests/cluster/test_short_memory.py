@@ -7,9 +7,11 @@ import pytest
 
 import qshard
 from qshard.chemistry import jordan_wigner
-from qshard.cluster.protocol.options import Options
+from qshard.cluster.node.resources import memory_size_bytes
+from qshard.cluster.protocol.options import DEFAULTS, Options
 from qshard.compiler.planner import Planner
 from qshard.forecast import shortage
+from qshard.forecast.machines import share_for_jobs
 from qshard.forecast.memory import Memory
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
@@ -44,6 +46,13 @@ def test_a_cluster_takes_half_storage_only_if_nothing_else_fits(
     if is_half:
         train(cluster.client, "twin", 13, 1, storage="half")
         assert fingerprint(cluster.client, "run") == fingerprint(cluster.client, "twin")
+
+
+def test_a_cluster_s_plans_read_the_size_of_the_memory_and_not_what_is_free(standing):
+    (cluster := standing()).start(0)
+    machines = cluster.client._backend.machines_for(DEFAULTS)
+    (size,) = machines.sizes()
+    assert machines.memory_bytes == size.memory_bytes == share_for_jobs(memory_size_bytes())
 
 
 def test_a_run_keeps_its_bits_through_deaths_and_damage_and_on_fewer_ranks(client, arm, tmp_path):
