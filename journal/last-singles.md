@@ -34,7 +34,7 @@ A fourth label, beside those of D2h, needed no change in any kernel. Circuits wi
 | Plan for the exact pattern, and refill | Chosen |
 
 The pattern is the integrals' own, turned in Boolean arithmetic. Its entries hold a power of two above their block's root mean square. By Cauchy and Schwarz those bound the weights at any angles, so
-the checks' bounds on rounding need nothing new. One-electron stand-ins have a further root of 2. With equal sizes and two electrons, spreading them over pairs would cancel exactly.
+the checks' bounds on rounding need nothing new. One-electron stand-ins have a further root of 2. Without it they can cancel a power of two when they are spread over pairs, and a test then gets a wrong answer.
 
 `Refillable.refilled` returns a sweep that shares all tables but the weights. It knows nothing of singles: `LocalState.take_integrals` takes any function. Pair passes and rotated passes have no such method yet, since
 labels rule both out. A rotated pass would repeat its two fits on the stored bases, and must be planned for integrals of full rank.
@@ -79,7 +79,7 @@ We counted 1.65 for that pass and 1.15 for a step, and did not build it. Half st
 | Apply the singles in place, from psi into psi and lam | A new kernel, and files of two irreps |
 | Keep the plan of the whole circuit inside the plan | Chosen. Its one vector is as large as the two halves, and it costs a forward sweep |
 
-Three things went wrong.
+It had three pitfalls. We saw the first two in the code, and the fault trials found the third.
 
 - An idle thread of the team keeps its last call's arguments, and would keep the old vectors in memory. It now drops them.
 - The leader's probe runs passes of the job's own plan, and failed on a density pass.
