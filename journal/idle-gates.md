@@ -16,3 +16,5 @@ That was not built.
 **Only from 2^19 states.** We first did it in every sector. Over a thousand tests of plans and ranks kept their right
 answers. But random gates on a basis state are often idle, so three tests lost the passes that they were written
 for, and one runs a plan on another state than its start. A small sector gains nothing in return.
+
+**Not where spins may be swapped.** Without its idle gates `lucj` got other stages, and sent 5 to 9% more. So plans that cut only the rows of a square sector keep them.

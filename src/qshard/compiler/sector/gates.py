@@ -26,7 +26,7 @@ from qshard.compiler.sector.idle_rotations import without_idle_rotations
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
 from qshard.compiler.sector.skipping import with_drops, with_reach
 from qshard.compiler.sector.stages.segments import Segment, plan_segments
-from qshard.compiler.sector.stages.spin_swaps import is_transposed
+from qshard.compiler.sector.stages.spin_swaps import can_swap_spins, is_transposed
 from qshard.compiler.sector.strips.choice import StripPlanner
 from qshard.compiler.sector.strips.orders import with_orders
 from qshard.compiler.sector.strips.sizes import strip_sizes
@@ -80,7 +80,9 @@ def plan_gates(
     phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations, start = _real_rotations(phased, circuit, shape)
     spread = circuit.start_flips
-    if not is_pool and shape.sector and shape.sector.size >= _FEWEST_PRUNED_STATES:
+    is_large = shape.sector and shape.sector.size >= _FEWEST_PRUNED_STATES
+    # Without its idle gates, an orbital rotation gets stages that swap spins at a worse moment.
+    if is_large and not is_pool and not (shape.global_bits and can_swap_spins(shape)):
         flipped = union(spread) | shape.imaginary_mask
         rotations = list(without_idle_rotations(rotations, circuit.initial, flipped))
     operations = [_for_search(each, number, shape) for number, each in enumerate(rotations)]
