@@ -31,6 +31,10 @@ _HEAVY_TURNS = 5.0
 """A pass that turns the average amplitude so often is weighed apart from its light neighbours."""
 _LEAST_GAIN = 0.9
 """Blocks are copied much more quickly on some processors, so strips must win clearly."""
+_SMALL_DOUBLES, _SMALL_PENALTY = 1 << 21, 1.6
+"""A smaller shard stays in the cache, where copies are cheap and each further pass is a wait."""
+_LABELLED_COPIES = 1.5
+"""Blocks with labels have shorter runs, and need shuffles."""
 _MOST_PATHS, _DOUBLES_A_PATH = 8, 1 << 21
 """The search takes the square of its paths in time, and a larger state repays more of it."""
 
@@ -156,14 +160,19 @@ class StripPlanner:
     ) -> tuple[float, float]:
         """Price both cuts of the same rotations, for one vector."""
         rates, blocks, strips = PLANNED_RATES, 0.0, 0.0
+        copies = rates["sector gate trips"] * (
+            _LABELLED_COPIES if self._shape.group_order > 1 else 1
+        )
         for numbers, share in self._with_shares(in_blocks, flipped):
             turns = self._turns(numbers) * rates["sector gate turns"]
-            blocks += share * (rates["sector gate trips"] + turns)
+            blocks += share * (copies + turns)
         for numbers, share in self._with_shares(in_strips, flipped):
             turns = window_turns(self._members(numbers), piece.inner) * rates["sector strip turns"]
             strips += share * (rates["sector strip trips"] + turns)
         halvings = len(piece.parities)
         strips *= short_strip_factor(self._sizes.length >> halvings) / (1 << halvings)
+        if self._shape.stored_doubles >> self._shape.global_bits < _SMALL_DOUBLES:
+            strips *= _SMALL_PENALTY
         return blocks, strips / _LEAST_GAIN
 
     def _with_shares(self, passes: list[Ints], flipped: int) -> Iterator[tuple[Ints, float]]:

@@ -6,8 +6,8 @@ from qshard.compiler.gates.subspace_search import SubspaceLimits
 from qshard.state.blocks import typical_block
 from qshard.state.layout import Shape
 
-_FEWEST_DOUBLES = 1 << 21
-"""Of a shard. A smaller one stays in the cache, where copies are cheap, and has short strips."""
+_FEWEST_DOUBLES = 1 << 19
+"""Of a shard. The strips of a smaller one would be too short."""
 _LONGEST_STRIP, _SHORTEST_LIVE_PART = 1500, 100
 _MOST_INNER, _MOST_DIMENSIONS, _MOST_PARITIES = 15, 12, 3
 _TILE_DOUBLES = 95_000
