@@ -75,7 +75,8 @@ estimates anyway. Seconds on one thread, and the relative error of the gradient 
 
 We had expected an error as small as the weight. That holds only for the norm. So the weight follows the last round's
 gain, and vanishes when rounds stop gaining. The weights are integers over the whole state, so all splits keep the same
-cores. A run ends for a small gradient only by the exact matrices. Pools that take an adjoint sweep are not estimated.
+cores. A circuit is completed only by the exact matrices, and [only they give `pool_gradient`](bugs/training-pool-gradient-was-an-estimate.md).
+Pools that take an adjoint sweep are not estimated.
 
 ## Results
 

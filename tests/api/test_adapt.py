@@ -9,6 +9,7 @@ import qshard
 from qshard import chemistry
 from qshard.model import reference
 from qshard.model.expression import linear_form
+from tests.support.commands import qshard_json
 from tests.support.runs import own_folder
 
 LIH = qshard.bundled_molecule("lih")
@@ -104,8 +105,11 @@ def test_new_gates_go_among_the_old_ones_which_keep_their_order(replan, cluster,
     assert energy == pytest.approx(after.energy, abs=1e-10)
 
 
-def test_a_large_state_grows_by_estimates_and_ends_by_the_exact_gradient(cluster, tmp_path):
-    """Free fermions, of which two can move. Their energy is known in closed form."""
+def train_two_hoppers(cluster, run, steps, **limits):
+    """Train a sector that is large enough for estimates, in which only two fermions can move.
+
+    Each has the slope 0.2 until its gate is added, and then ends at the energy -hypot(0.5, 0.2).
+    """
     start, pool, terms = qshard.CircuitBuilder(24), qshard.CircuitBuilder(24), []
     for qubit in range(12):
         start.x(qubit)
@@ -114,17 +118,38 @@ def test_a_large_state_grows_by_estimates_and_ends_by_the_exact_gradient(cluster
     for low in 10, 11:
         terms += [(0.1, f"{axis}{low} Z{low + 1} {axis}{low + 2}") for axis in "XY"]
         terms.append((0.5, f"Z{low}"))
-    options = {"pool": pool.build(), "storage": "sector", "cluster": cluster, **ONE}
-    run, hamiltonian = tmp_path / "run", qshard.PauliSum.from_terms(terms)
-    found = qshard.train(start.build(), hamiltonian, run=run, steps=100, **options)
-    assert found.converged and found.energy == pytest.approx(-2 * np.hypot(0.5, 0.2), abs=1e-10)
-    assert ["estimated" in notice.message for notice in rounds_of(run)] == [True, False]
+    options = {"pool": pool.build(), "storage": "sector", "cluster": cluster, **ONE, "ranks": 2}
+    hamiltonian = qshard.PauliSum.from_terms(terms)
+    return qshard.train(start.build(), hamiltonian, run=run, steps=steps, limits=limits, **options)
 
-    run, limits = tmp_path / "complete at once", {"pool_gradient": 10.0}
-    assert qshard.train(
-        start.build(), hamiltonian, run=run, steps=9, limits=limits, **options
-    ).converged
-    assert ["estimated" in notice.message for notice in rounds_of(run)] == [False]
+
+@pytest.mark.parametrize(
+    ("limits", "are_estimated", "pool_gradient"),
+    [
+        ({}, [False, True, False], 0.0),
+        ({"max_angles": 2}, [False, False], 0.2),
+        ({"pool_gradient": 0.25}, [False, False], 0.2),
+        ({"pool_gradient": 10.0}, [False], np.hypot(0.2, 0.2)),
+    ],
+)
+def test_a_large_state_grows_by_estimates_and_ends_by_the_exact_gradient(
+    limits, are_estimated, pool_gradient, cluster, tmp_path
+):
+    found = train_two_hoppers(cluster, run := tmp_path / "run", 100, batch=1, **limits)
+    energy = -1 - len(found.params) * (np.hypot(0.5, 0.2) - 0.5)
+    assert found.converged and found.energy == pytest.approx(energy, abs=1e-10)
+    assert ["estimated" in notice.message for notice in rounds_of(run)] == are_estimated
+    assert found.pool_gradient == pytest.approx(pool_gradient, abs=1e-5)
+    assert found.pool_gradient_estimate is None
+
+
+def test_an_estimate_is_never_reported_as_the_pools_gradient(cluster, tmp_path):
+    run = tmp_path / "run"
+    stages = (train_two_hoppers(cluster, run, steps, batch=1) for steps in range(2, 20))
+    found = next(status for status in stages if status.round == 2)
+    assert found.pool_gradient == pytest.approx(np.hypot(0.2, 0.2), abs=1e-12)
+    assert found.pool_gradient_estimate == pytest.approx(0.2, abs=0.02)
+    assert qshard_json("status", run)[0]["pool_gradient_estimate"] == found.pool_gradient_estimate
 
 
 def test_pauli_generators_of_ones_own_and_the_gradient_limit(cluster, tmp_path):

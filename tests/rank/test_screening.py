@@ -19,10 +19,12 @@ from qshard.model.problem import Problem
 from qshard.placement import placement
 from qshard.placement.dealing import deal
 from qshard.placement.placement import place
+from qshard.rank.answers import answer_all
+from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.program import Program
-from qshard.rank.queries import Amplitudes
+from qshard.rank.queries import Amplitudes, Largest
 from qshard.rank.requests import Evaluate, Prepare
-from qshard.rank.screening import screen
+from qshard.rank.screening import has_few_amplitudes, neglected_share_after, screen
 from qshard.rank.worker import Worker
 from tests.support.meshes import run_on_mesh
 from tests.support.ranks import run_ranks
@@ -209,6 +211,27 @@ def test_an_estimate_is_as_close_as_asked_and_has_the_same_bits_on_any_ranks(ele
         assert all(other.tobytes() == alone.tobytes() for other in others)
         errors.append(np.linalg.norm(alone - exact) / np.linalg.norm(exact))
     assert errors[1] < 1e-4 < errors[0] < 0.3
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+@pytest.mark.parametrize("angle", [0.0, 1e-7, 1e-3])
+def test_the_first_measurement_is_exact_however_light_a_part_of_psi_is(angle, ranks, monkeypatch):
+    monkeypatch.setattr("qshard.rank.screening._FEWEST_ESTIMATED_DOUBLES", 0)
+    problem, start = molecular("fermionic"), qshard.CircuitBuilder(12).x(0).x(1).x(2).x(3)
+    problem = replace(problem, circuit=start.fermionic_double(angle, 10, 11, 0, 1).build())
+    plan, params = make_plan(problem, ranks, storage="sector"), np.zeros(0)
+
+    def judge(mesh):
+        worker = Worker(Program(plan, place(plan, ranks)), mesh, 1, Path())
+        norm = worker._forward(params, with_lam=True).norm
+        (largest,) = answer_all(worker._state, norm, (Largest(LARGEST_AMPLITUDES),))
+        return has_few_amplitudes(worker._state, largest)
+
+    (is_sparse,) = set(run_on_mesh(judge, [ranks], threads=1, deadline_s=600))
+    assert is_sparse == (angle != 1e-7)
+    shares = neglected_share_after(np.inf, plan, is_sparse), 0.0
+    found, exact = (slopes_on(plan, ranks, problem, params, share) for share in shares)
+    np.testing.assert_allclose(found, exact, rtol=0, atol=1e-12)
 
 
 @pytest.mark.parametrize(

@@ -230,13 +230,18 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         and ("half" if run.manifest["half_storage"] else run.manifest["storage"]),
         "parameters": str(len(run.params)),
         "rounds": run.round,
-        "pool gradient": run.pool_gradient is not None and f"{run.pool_gradient:.2e}",
+        "pool gradient": run.pool_gradient is not None and _pool_gradient(run),
         "optimizer": run.optimizer and run.optimizer.name,
         "coordinator": leader and f"{leader.host}, pid {leader.pid}",
         "ranks": hosts and f"{len(run.ranks)} on {counted(len(hosts), 'node')}",
         "spares": run.spares is not None and str(run.spares),
     }
     return [(name, value) for name, value in rows.items() if value]
+
+
+def _pool_gradient(run: "RunStatus") -> str:
+    exact, estimate = f"{run.pool_gradient:.2e}", run.pool_gradient_estimate
+    return exact if estimate is None else f"estimated {estimate:.1e}, last measured {exact}"
 
 
 def _moment(unix_time: float) -> str:

@@ -25,6 +25,8 @@ _LAST_STEPS_SHARE = 0.05
 _STRETCH_STEPS = 25
 _NEARLY_TRAINED = 1e-3
 """A gradient's norm, as a share of the Hamiltonian's weight."""
+_EXACT_PERIOD = 50
+"""A round with a multiple of this among its steps ends with the exact gradient of the pool."""
 
 
 class _ParameterCount(Struct, frozen=True):
@@ -79,6 +81,12 @@ class Adapt(Training):
     def _plan_step(self) -> int:
         return max(self.replanned_at, self._growth.step)
 
+    @property
+    def _may_estimate(self) -> bool:
+        growth = self._growth
+        is_exact_due = growth.step // _EXACT_PERIOD < self.step // _EXACT_PERIOD
+        return growth.layers is not None and not (growth.settling or is_exact_due)
+
     def _advance(self) -> Actions:
         return self._end_round() if self._growth.is_due else super()._advance()
 
@@ -91,23 +99,31 @@ class Adapt(Training):
         problem = yield Read(lambda run: run.blob(spec.problem))
         request = Grow(result.params, problem, before.chosen, spec.optimizer, last.optimizer)
         request = replace(request, layers=before.layers, last_gain=before.energy - result.energy)
-        may_grow = result.energy < before.energy or before.has_inserted
-        # An estimate can choose the next round, but only the exact gradient can end the run.
-        for may_estimate in before.layers is not None and not before.settling, False:
+        had_rough_slopes = before.has_inserted or before.pool_gradient_estimate is not None
+        may_grow = result.energy < before.energy or had_rough_slopes
+        # An estimate can choose a round, but only the exact gradient can complete the circuit.
+        for may_estimate in self._may_estimate, False:
             request = replace(request, may_estimate=may_estimate)
             answer: JointAnswer = yield self._again(request, result.step, result.digest)
             assert answer.outcome.grown
             grown = answer.outcome.grown
-            will_end = (before.has_converged or stalled) and not (grown.optimizer and may_grow)
-            if not (grown.is_estimated and will_end):
+            will_grow = grown.optimizer is not None and may_grow
+            completes = grown.is_last if will_grow else before.has_converged or stalled
+            if not (grown.is_estimated and completes):
                 break
         gradient, steepest = grown.pool_gradient, _NEARLY_TRAINED * grown.weight
-        growth = replace(before, pool_gradient=gradient, is_due=False, is_last=grown.is_last)
+        growth = replace(
+            before,
+            pool_gradient=before.pool_gradient if grown.is_estimated else gradient,
+            pool_gradient_estimate=gradient if grown.is_estimated else None,
+            is_due=False,
+            is_last=grown.is_last,
+        )
         what = "estimated gradient" if grown.is_estimated else "gradient"
         found = f"The pool has the {what} {gradient:.2e}, and promises {grown.pool_gain:.2e}"
         if stalled:
             found = f"The optimizer stalled in round {before.round}. {found}"
-        if grown.optimizer and may_grow:
+        if will_grow:
             yield Commit(self._next_round(growth, grown, found))
             return
         has_converged = before.has_converged

@@ -16,15 +16,18 @@ from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.rank.evaluation import total
 from qshard.rank.health import Discrepancy
 from qshard.rank.measuring import measuring
+from qshard.rank.pool_model import LARGEST_AMPLITUDES
+from qshard.rank.queries import States
 from qshard.rank.sector_density import SpinDensities, measure_densities
 from qshard.rank.state import Digest, LocalState
 from qshard.state.layout import Shape, members_of
 
 _FEWEST_ESTIMATED_DOUBLES = 1 << 19
 """The exact gradient of a smaller state takes less time than planning the round."""
-_FIRST_NEGLECTED_SHARE, _MOST_NEGLECTED_SHARE = 1e-6, 0.03
-_NEGLECTED_BY_GAIN = 1000
+_LEAST_NEGLECTED_SHARE, _MOST_NEGLECTED_SHARE, _NEGLECTED_BY_GAIN = 1e-6, 0.03, 1000
 """Shares of psi's weight. The last is multiplied by a round's gain over the weight of H."""
+_ONLY_EMPTY_CORES, _SURELY_WEIGHED = 1e-30, 1e-6
+"""This share spares every core with an amplitude of at least that size."""
 
 
 class Screened(NamedTuple):
@@ -42,16 +45,27 @@ class Screened(NamedTuple):
         return np.asarray(2 * self.measured * list(map(rotation_sign, gates)))
 
 
-def neglected_share_after(last_gain: float, plan: Plan) -> float:
-    """Choose how much of psi an estimate leaves out. As the rounds gain less, it gets finer."""
+def has_few_amplitudes(state: LocalState, largest: States) -> bool:
+    """Say on every rank whether all of psi is among rank 0's `largest`, and no part is tiny."""
+    parts = np.abs(largest.amplitudes.view(np.float64))
+    parts = parts[parts > 0]
+    has_few = len(parts) < LARGEST_AMPLITUDES and (parts >= _SURELY_WEIGHED).all()
+    return bool(state.mesh.all_reduce(np.array([has_few and state.mesh.rank == 0], np.int64))[0])
+
+
+def neglected_share_after(last_gain: float, plan: Plan, is_sparse: bool) -> float:
+    """Choose how much of psi an estimate leaves out. As the rounds gain less, it gets finer.
+
+    The first measurement is exact. That is cheap if psi `is_sparse`, since most cores are empty.
+    """
     assert plan.screening
     is_small = plan.shape.stored_doubles < _FEWEST_ESTIMATED_DOUBLES
     if is_small or plan.phases["pool"].kind != "density" or last_gain <= 0:
         return 0.0
     if last_gain == math.inf:
-        return _FIRST_NEGLECTED_SHARE
+        return _ONLY_EMPTY_CORES if is_sparse else 0.0
     share = _NEGLECTED_BY_GAIN * last_gain / plan.screening.hamiltonian_bound
-    return min(share, _MOST_NEGLECTED_SHARE)
+    return min(share, _MOST_NEGLECTED_SHARE) if share > _LEAST_NEGLECTED_SHARE else 0.0
 
 
 def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) -> Screened:
@@ -74,7 +88,7 @@ def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) ->
         *checks.sum(held, added, math.sqrt(square)),
     )
     energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
-    return Screened(energy, measured, discrepancies, neglected_share > 0)
+    return Screened(energy, measured, discrepancies, neglected_share > _ONLY_EMPTY_CORES)
 
 
 def _measure(state: LocalState, phase: str, neglected_share: float) -> SpinDensities | Floats:

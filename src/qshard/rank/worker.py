@@ -55,7 +55,7 @@ from qshard.rank.requests import (
     points_of,
 )
 from qshard.rank.saving import load_state, run_forward_between, shard_records
-from qshard.rank.screening import neglected_share_after, screen
+from qshard.rank.screening import has_few_amplitudes, neglected_share_after, screen
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 from qshard.storage.manifest import PSI
@@ -371,9 +371,10 @@ class Worker:
         queries = (Largest(LARGEST_AMPLITUDES),)
         (largest,) = self._replay.result_of(tuple[States], answer_all, state, outcome.norm, queries)
         assert isinstance(largest, States)
-        share = neglected_share_after(request.last_gain, self._plan) * request.may_estimate
+        is_sparse = has_few_amplitudes(state, largest)
+        share = neglected_share_after(request.last_gain, self._plan, is_sparse)
         screened = confirmed(
-            partial(screen, state, self._prepared, share),
+            partial(screen, state, self._prepared, share if request.may_estimate else 0.0),
             partial(self._run_circuit, request.params, True),
         )
         grown = grow(request, self._plan, screened, largest) if self._mesh.rank == 0 else None

@@ -30,7 +30,7 @@ class Growth(Struct, frozen=True, eq=False, kw_only=True):
     energy: float = field(name="energy", default=math.inf)
     """The last step before the round, and the run's result then."""
     pool_gradient: float | None = field(name="pool_gradient", default=None)
-    """Its 2-norm, when it was last measured."""
+    """Its 2-norm, when it was last measured exactly."""
     is_due: bool = field(name="is_due", default=False)
     """Whether the round has ended, so that the circuit grows before the next step."""
     is_last: bool = field(name="is_last", default=False)
@@ -47,3 +47,5 @@ class Growth(Struct, frozen=True, eq=False, kw_only=True):
     """The order of their gates. None in runs of formats 2 to 4, which append every round."""
     has_inserted: bool = field(name="has_inserted", default=False)
     """Whether a generator of this round stands before one of an earlier round."""
+    pool_gradient_estimate: float | None = field(name="pool_gradient_estimate", default=None)
+    """The newest estimate of `pool_gradient`, or None if the exact value is newer."""

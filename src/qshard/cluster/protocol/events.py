@@ -94,7 +94,7 @@ class RunStatus(Struct, frozen=True, eq=False):
     round: int | None = None
     """How often the circuit has grown, if it has a pool."""
     pool_gradient: float | None = None
-    """Its 2-norm, when it was last measured."""
+    """Its 2-norm, when it was last measured exactly."""
     progress: Progress | None = None
     """Of the step that is being computed, once that has taken a second."""
     stalled: bool = False
@@ -109,6 +109,8 @@ class RunStatus(Struct, frozen=True, eq=False):
     """Failed attempts since the run began."""
     spares: int | None = None
     """Idle slots that could replace one of its ranks. None unless it runs on a standing cluster."""
+    pool_gradient_estimate: float | None = None
+    """The newest estimate of `pool_gradient`, or None if the exact value is newer."""
 
 
 class Verdict(Struct, frozen=True, tag=True):

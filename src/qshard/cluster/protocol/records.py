@@ -283,6 +283,7 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         message=entry.activity.message,
         round=entry.growth.round if entry.growth else None,
         pool_gradient=entry.growth.pool_gradient if entry.growth else None,
+        pool_gradient_estimate=entry.growth.pool_gradient_estimate if entry.growth else None,
         progress=live.progress,
         committed_at=committed_at(entry),
         steps_per_hour=3600 / live.step_s if live.step_s else None,
