@@ -22,6 +22,8 @@ The price is a rule that nothing enforces in full: a value that is read from a v
 A kernel that runs outside an effect makes the rank refuse. The successor's vectors are NaN until it arrives. And a test moves each kind of request at every pause point.
 We first wrapped each use of `scan` by hand, and a new use appeared at once. Now `scan` records whichever of its arguments it has changed.
 
+Recording added 0.3 ms to a step of 0.9 ms on one rank, and 0.9 ms to one of 10 ms on two. So the leader turns it off for steps under 0.1 s, and private clusters never record.
+
 ## Agreeing where to pause
 
 | Option | Why not |

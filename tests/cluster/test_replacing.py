@@ -148,6 +148,14 @@ def test_every_kind_of_run_is_handed_over(standing, arm):
         assert spot.client.look_up(moved)[1].epoch <= spot.client.look_up(twin)[1].epoch
 
 
+def test_steps_that_are_too_short_to_hand_over_are_not_recorded(standing, arm):
+    first, second = (arm("rank.pause_point", "damage", step=step) for step in (1, 2))
+    cluster = standing(timeouts=replace(EAGER, settle_s=86400))
+    cluster.start(0)
+    list(train(cluster.client, "a", 2, ranks=1))
+    assert first.firings and not second.firings
+
+
 def test_a_fault_at_any_stage_costs_at_most_the_step(standing, arm):
     spot = Spot(standing)
     spot.train()

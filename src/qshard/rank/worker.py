@@ -108,7 +108,7 @@ class Worker:
     def progress(self) -> int:
         return self._state.progress
 
-    def handle(self, request: Request) -> Report:
+    def handle(self, request: Request, is_recorded: bool = True) -> Report:
         self._state.stopwatch.lap()
         self._sent_before = self._mesh.bytes_sent
         if isinstance(request, Step) and request.start is not None:
@@ -116,7 +116,8 @@ class Worker:
             self._keep_point(request.start.point)
         points = [self._point] if isinstance(request, Step) else points_of(request)
         seals = [*self._seals, self._state.program.seal]
-        if self._replay.at_pause_point:
+        self._replay.end()
+        if is_recorded and self._replay.at_pause_point:
             self._points, self._carried = points, self._carried_over()
             self._first_seals = [*seals, *self._state.seals]
             self._is_operating = isinstance(request, Operate)

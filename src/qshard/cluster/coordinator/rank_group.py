@@ -32,6 +32,8 @@ from qshard.wire.timeouts import BUSY_PATIENCE, scaled_timeout_s, timeout_among_
 
 _LATE_REPORTS_S = 0.05
 """How long other machines get to report on a failure, so that its cause can be told."""
+_MOST_GROWTH = 20
+"""A request is not recorded if it would be too short to hand over at so many times the last."""
 
 
 class RestartOnOtherRanks(Exception):
@@ -243,15 +245,19 @@ class RankGroup:
     def begin(self, request: Request) -> Round:
         begun = self._adopted.popleft() if self._adopted else None
         round_ = Round(self._machines, self.job, begun.ticket if begun else None)
+        longest_s = _MOST_GROWTH * self.last_request_s or math.inf
+        is_recorded = bool(self._stages) or self.is_worth_saving(longest_s)
         if begun:
             if not (isinstance(request, Step) and request.step == begun.step):
                 raise Failure(
                     "crash", f"the adopted ranks are at step {begun.step}, which is not due"
                 )
-            request = replace(request, save_as=begun.save_as)
+            request, is_recorded = replace(request, save_as=begun.save_as), begun.is_recorded
             round_.began_at -= begun.work_s
         self._unfinished = {old: work for old, work in self._unfinished.items() if old.awaited}
-        self._unfinished[round_] = work = orders.Work(round_.ticket, request, job=self.job)
+        self._unfinished[round_] = work = orders.Work(
+            round_.ticket, request, is_recorded, job=self.job
+        )
         self._broadcast(work)
         return round_
 

@@ -17,6 +17,7 @@ class _StepOrder:
     """A training step that was ordered, with what has become of it."""
 
     step: Step
+    is_recorded: bool
     ordered_at: float = field(default_factory=clock.now)
     answered_at: float | None = None
     answer: orders.Worked | None = None
@@ -59,7 +60,7 @@ class LaunchRecord:
         if not isinstance(work.request, Step):
             self._steps.clear()
             return
-        self._steps[work.ticket] = _StepOrder(work.request)
+        self._steps[work.ticket] = _StepOrder(work.request, work.is_recorded)
         if len(self._steps) > _KEPT_STEPS:
             del self._steps[next(iter(self._steps))]
 
@@ -79,6 +80,7 @@ class LaunchRecord:
                 each.step.save_as,
                 (each.answered_at or now) - each.ordered_at,
                 now - each.ordered_at,
+                each.is_recorded,
             )
             for ticket, each in self._steps.items()
         )

@@ -244,7 +244,7 @@ class Rank:
         fault_context(step=mesh.step, request=type(request).__name__.lower())
         fault_point("rank.request")
         self._estimator.begin(request)
-        report = self._worker.handle(request)
+        report = self._worker.handle(request, work.is_recorded)
         self._estimator.end()
         if self._gauge_writer:
             self._gauge_writer.write_if_due()

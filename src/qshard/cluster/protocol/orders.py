@@ -160,6 +160,8 @@ class Work(_JobMessage, frozen=True):
 
     ticket: int
     request: Request
+    is_recorded: bool = True
+    """Whether it has pause points, at which spares can take it over."""
 
 
 class _HandoverMessage(_JobMessage, frozen=True):
@@ -355,6 +357,7 @@ class BegunStep(Struct, frozen=True):
     work_s: float
     age_s: float = 0.0
     """Since it was ordered."""
+    is_recorded: bool = True
 
 
 class KeptRanks(Struct, frozen=True):
