@@ -16,6 +16,8 @@ A pass that turns all orbitals has no bit left to make global. Blocks had left t
 Tours take the last two together, and plans for one rank only the last. We had dismissed borrowing as useless, since it is slower than one rank on any network. But memory can force the move, and the bits must survive it.
 It took no change to a kernel. Bands of all shards, cut to a few columns, are just a narrow matrix, and the energy is summed exactly for each lane. The bits agreed at the first run.
 
+Allowing it had a price. The placement preferred even ranks at any cost, so on 1.5 times the planned ranks it borrowed: 47 vectors a step against 12 for `uccsd-32` on 3. It now gives up evenness that doubles the time.
+
 If three disjoint sets of g + 1 orbitals do not fit, as for 31 ranks at 32 qubits, a layout takes two or three stops with different spare orbitals. That costs trips and no bytes.
 A side effect is that twice the ranks now send less than they did: 29 vectors a step against 40 for `uccsd-32`, planned for 31 and placed on 62.
 
@@ -50,6 +52,8 @@ We had expected dilute sectors to keep pair passes. With dense integrals they ga
 Water is dilute *and* symmetric. At 26 and 28 qubits the first rates gave it rotated bases, which only tied (0.10 s against 0.11): pair passes skip a symmetric state's zeros, and their rates do not know.
 So with a point group the forecast must be 1.4 times better. No kind of pass could be retired: irreps, global columns, complex integrals and small sectors use them all.
 
+From 18 orbitals on, a spin's own terms go in five pieces of two bases each. On one thread of the Xeon a single block is a fifth quicker. But with all cores of an EPYC busy, a layer on its panel takes 33 ns a vector against 8 at 17 orbitals.
+
 Where the products of blocks alone would take longer, no blocks are sought, and weights are fitted only for the winner. So planning became quicker: 8 s against 11 to 13 for `uccsd-32` on 16 and 31 ranks.
 
 ## Checks
@@ -72,5 +76,5 @@ Two other things read what had changed:
 
 ## Against an outside oracle
 
-Fully entangled states with energies and gradients from ffsim and JAX: 24 qubits (complex) and 26 on 1, 2, 5, 16 and 31 ranks, and 28 on 1, 5 and 31.
-All 13 plans were rotated. The worst errors were 2.4e-14 in an energy and 1.4e-14 in a derivative.
+Fully entangled states with energies and gradients from ffsim and JAX: 24 qubits (complex) and 26 on 1, 2, 5, 16 and 31 ranks, 28 on 1, 5 and 31, 30 (complex) on 2, and 32 on 1 and 5.
+All 16 plans were rotated. The worst errors were 4.7e-14 in an energy and 2.0e-14 in a derivative.
