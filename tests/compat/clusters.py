@@ -90,7 +90,7 @@ def _replan(name, cluster):
     options = "--steps", runs.TRAININGS[name].steps, "--ranks", runs.TRAININGS[name].ranks
     qshard("resume", name, "--replan", *options, *cluster)
     found, wanted = runs.outcome(name, *cluster), runs.expected()[name]["resumed"]
-    runs.assert_energies_as_released(name, found)
+    runs.assert_as_replanned(name, found)
     assert len(found["history"]) == len(wanted["history"])
     assert abs(found["energy"] - wanted["energy"]) < 1e-9
 

@@ -25,9 +25,7 @@ from tests.support.commands import qshard_json
 
 FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4)}
 REPLANNED_FILE = FOLDERS[4] / "replanned.json"
-"""The generators and energies of each growing run, once release 0.3.0 had replanned it."""
-_TIED = "adapt-full"
-"""Symmetry ties this run's Pauli strings, so rounding decides which of them are chosen."""
+"""Each growing run's generators, energies and digests, once release 0.3.0 had replanned it."""
 ENVELOPE_BYTES = 40
 
 
@@ -292,27 +290,31 @@ def assert_as_expected(name, moment, *run, read=read_by_commands):
         assert texts[0] == texts[1], f"{key} of {name}: {texts[0]} instead of {texts[1]}"
 
 
-def assert_energies_as_released(name, found):
-    """Check a growing run's stored steps bit for bit, and its later ones to rounding.
+def assert_as_replanned(name, found):
+    """Check for the bits that release 0.3.0 got after the same `resume --replan`.
 
-    Today's planner made the later plans. On the long runs of `growing`, the optimizer amplifies a
-    change of rounding to 1e-7 by step 30.
+    The energies are checked to rounding first. If only the digests fail, see whether the planner
+    now plans this small run differently, which it may. On the long runs of `growing`, the optimizer
+    amplifies a change of rounding to 1e-7 by step 30.
     """
     stored = expected()[name]["stored"]["history"]
     assert json.dumps(found["history"][: len(stored)]) == json.dumps(stored)
     energies = [energy for _, energy, *_ in found["history"]]
-    wanted = json.loads(REPLANNED_FILE.read_text())[name]["energies"]
+    released = json.loads(REPLANNED_FILE.read_text())[name]
+    wanted = released["energies"]
     close = len(wanted) if name in TRAININGS else 12
     np.testing.assert_allclose(energies[:close], wanted[:close], rtol=0, atol=1e-10)
     np.testing.assert_allclose(energies, wanted, rtol=0, atol=1e-5)
+    for key, digest in released["digests"].items():
+        text = json.dumps(found[key], sort_keys=True)
+        assert hashlib.sha256(text.encode()).hexdigest()[:16] == digest, f"{key} of {name}: {text}"
 
 
 def assert_grown_as_released(name, run):
-    """Check the energies, and that the circuit has the generators and order of release 0.3.0."""
-    assert_energies_as_released(name, outcome(run, read=read_in_process))
+    """Check the outcome, and that the circuit has the generators and order of release 0.3.0."""
+    assert_as_replanned(name, outcome(run, read=read_in_process))
     chosen, wanted = _chosen(run), json.loads(REPLANNED_FILE.read_text())[name]["chosen"]
-    certain = len(_chosen(stored_runs()[name]) if name == _TIED else wanted)
-    assert len(chosen) == len(wanted) and chosen[:certain] == wanted[:certain]
+    assert chosen == wanted
     circuit, _ = qshard.trained_circuit(run)
     start_gates = len(stored_object(run, "problem")["circuit"]["gates"])
     atoms = (atom for gate in circuit.gates[start_gates:] for atom in linear_form(*gate.angles)[1])

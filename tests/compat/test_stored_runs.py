@@ -1,7 +1,7 @@
 """Runs that a release stored open whole, and go on with the bits that it would have got.
 
 Those with retired passes, and growing ones of earlier planners, go on closely once planned anew.
-The growing ones then get the circuit that release 0.3.0 grows, and its energies to rounding.
+The growing ones then have the circuit and the bits that release 0.3.0 gets if it plans them anew.
 """
 
 import shutil
@@ -18,11 +18,11 @@ from tests.support.commands import qshard, qshard_json
 
 OUTDATED = [*runs.RETIRED, *filter(runs.needs_new_planner, runs.ADAPTIVE)]
 OUTDATED_IN_A_ROUND = list(filter(runs.needs_new_planner, growing.PROBLEMS))
-CREDITED = "adapt-settling", "adapt-irrep-start", "grown-10"
-"""Growing runs that are passed off as today's planner's, so that their stored plans run too."""
+PLANNED_ALIKE = "adapt-settling", "adapt-irrep-start", "grown-10"
+"""Growing runs of an earlier planner, whose rounds today's planner would plan the same."""
 each_training = pytest.mark.parametrize("name", runs.TRAININGS)
 each_current_training = pytest.mark.parametrize(
-    "name", [name for name in runs.TRAININGS if name not in OUTDATED or name in CREDITED]
+    "name", [name for name in runs.TRAININGS if name not in OUTDATED or name in PLANNED_ALIKE]
 )
 
 
@@ -32,22 +32,9 @@ def copy_of(name, tmp_path):
 
 def current_copy_of(name, tmp_path):
     run = copy_of(name, tmp_path)
-    if name in CREDITED:
+    if name in PLANNED_ALIKE:
         runs.credit_to_this_planner(run)
     return run
-
-
-def assert_resumed(name, run):
-    """Check for the release's bits in every step that ran the stored plan."""
-    expected = runs.expected()[name]
-    notices = qshard_json("history", run, "--notices") if name in CREDITED else []
-    rounds = [row["step"] for row in notices if row["kind"] == "grown" and "adds" in row["message"]]
-    if later := [step for step in rounds if step >= len(expected["stored"]["history"])]:
-        history = runs.outcome(run, read=runs.read_in_process)["history"]
-        assert history[: later[0]] == expected["resumed"]["history"][: later[0]]
-        runs.assert_grown_as_released(name, run)
-    else:
-        runs.assert_as_expected(name, "resumed", run, read=runs.read_in_process)
 
 
 def files_in(run):
@@ -72,7 +59,7 @@ def test_a_run_resumes_on_another_rank_count(name, tmp_path):
     ranks = training.ranks % 3 + 1
     steps = qshard_json("resume", run, "--steps", training.steps, "--ranks", ranks, "--threads", 2)
     assert steps[0]["step"] == training.stored_steps + 1
-    assert_resumed(name, run)
+    runs.assert_as_expected(name, "resumed", run, read=runs.read_in_process)
 
 
 @each_current_training
@@ -80,7 +67,7 @@ def test_the_command_that_began_a_run_extends_it(name, tmp_path):
     run, training = current_copy_of(name, tmp_path), runs.TRAININGS[name]
     options = "--run", run, "--steps", training.steps, "--ranks", training.ranks
     runs.train(name, *options)
-    assert_resumed(name, run)
+    runs.assert_as_expected(name, "resumed", run, read=runs.read_in_process)
 
 
 @pytest.mark.parametrize("name", OUTDATED)
@@ -107,7 +94,7 @@ def test_the_program_that_began_a_run_extends_it(tmp_path):
 
 
 @pytest.mark.parametrize("by_its_program", [False, True])
-@pytest.mark.parametrize("name", sorted(growing.PROBLEMS.keys() & CREDITED))
+@pytest.mark.parametrize("name", sorted(growing.PROBLEMS.keys() & PLANNED_ALIKE))
 def test_a_run_inside_a_round_lowers_its_start_as_before(name, by_its_program, tmp_path):
     run = current_copy_of(name, tmp_path)
     runs.assert_as_expected(name, "stored", run)
@@ -116,7 +103,7 @@ def test_a_run_inside_a_round_lowers_its_start_as_before(name, by_its_program, t
         growing.train(name, run, growing.STEPS)
     else:
         qshard("resume", run, "--steps", growing.STEPS, "--ranks", 1, "--threads", 2)
-    assert_resumed(name, run)
+    runs.assert_as_expected(name, "resumed", run, read=runs.read_in_process)
     assert not before["is_due"] and 0 < before["round"] < runs.newest_entry(run)["growth"]["round"]
 
 
