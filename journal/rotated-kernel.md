@@ -29,6 +29,14 @@ whole stop by kind of step.
 
 The last column was taken before the last changes to layers and columns. Release 0.3.0 took 3,500 to 3,900 on the same cores.
 
+Planned passes on made-up amplitudes, on 4 threads of that busy machine and with nothing sent, took these core-nanoseconds for each amplitude:
+
+| Problem | Release 0.3.0 | Rotated bases |
+| --- | --- | --- |
+| `uccsd-32`, in turn | 437, 448 | 173, 181; in a later sitting 157, 170 |
+| `uccsd-34`, in turn | 572 | 226, 232 |
+| A shard of 16 at 38 qubits | 1,090, for `cluster-38` on 8 threads in a busier sitting | 314, for `uccsd-38` with one block a spin |
+
 ## One kernel that runs programs
 
 A stop has about 20 trips, which differ with the number of vectors, the sharding and the storage. Python lists their steps, and one kernel

@@ -7,3 +7,5 @@ _FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.C
 
 WIDE: bool = "+avx512f" in _FEATURES
 """It has 32 registers of 8 doubles."""
+HAS_AVX2: bool = "+avx2" in _FEATURES
+"""It has registers of 4 doubles at least."""

@@ -4,7 +4,7 @@ from typing import Any
 
 from llvmlite import ir
 
-from qshard.kernels.registers import _FEATURES, WIDE
+from qshard.kernels.registers import HAS_AVX2, WIDE
 from qshard.kernels.rotated.addresses import F64, I32, LINE
 from qshard.kernels.vector import LANES, call_llvm
 
@@ -23,6 +23,6 @@ def emit_fma(builder: Any, a: Any, b: Any, c: Any) -> Any:
 
 def emit_in_order(builder: Any, value: Any) -> Any:
     """Pin a value's place among the instructions. LLVM would sort them into long chains."""
-    if "+avx2" not in _FEATURES:
+    if not HAS_AVX2:
         return value
     return builder.asm(ir.FunctionType(PART, [PART]), "", "=v,0", [value], True)
