@@ -76,4 +76,7 @@ nothing where the cores set the pace.
 ## Evidence
 
 [The manual](../docs/internals/handover.md#measured) has the useful time. The twelve `handover` trials of `faultlab` struck 132 blows and broke no promise.
-The leader's simulation passed seeds 100,000 to 109,999, with 12,086 handovers.
+The leader's simulation passed seeds 100,000 to 109,999, with about 12,000 handovers.
+
+With a silent loss every three steps and three spares, one run had 80% of useful time, where release 0.3.0 had 62% with other moments of loss. But its twin's step of 30.5 s was timed on
+crowded cores. The run's own undisturbed steps took 29.9 s, which makes it 78%. The rehearsal can explain only about five points, so the rest is probably where its ten losses fell.
