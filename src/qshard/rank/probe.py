@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial
 from itertools import cycle
-from statistics import fmean
+from statistics import fmean, median
 from typing import NamedTuple
 
 import numpy as np
@@ -16,9 +16,10 @@ import numpy as np
 from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats
+from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
-from qshard.forecast.hardware import SMALL_MESSAGE_BYTES
-from qshard.forecast.measured import RankProbe
+from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
+from qshard.forecast.measured import RankProbe, Speeds
 from qshard.kernels.state.sums import clear
 from qshard.kernels.team import allocate
 from qshard.numerics.exact import zero_sums
@@ -73,6 +74,10 @@ def probe(state: LocalState, request: Probe) -> Floats:
     row = RankProbe(mesh.machines[mesh.rank], speed, state.team.size)
     if mesh.exchanger.tcp:
         row = _with_network(row, state, request.seconds)
+    return _gathered(mesh, row)
+
+
+def _gathered(mesh: Mesh, row: RankProbe) -> Floats:
     rows = mesh.all_gather(np.array(row, float).tobytes())
     return np.frombuffer(b"".join(rows)).reshape(mesh.ranks, -1).copy()
 
@@ -189,18 +194,30 @@ def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProb
     rounds.run(0)  # It opens the links.
     large, doubles = _long_round(state, rounds.run, _FIRST_DOUBLES, _LARGE * seconds)
     run_small = partial(rounds.run, is_small=True)
-    small, _ = _long_round(state, run_small, doubles / _GROWTH**3, _SMALL * seconds)
+    small, few_doubles = _long_round(state, run_small, doubles / _GROWTH**3, _SMALL * seconds)
     empty = _repeat(state, partial(rounds.run, 0), _EMPTY * seconds, _ROUND_TRIPS)
     gather = _repeat(state, partial(mesh.all_gather, b""), _EMPTY * seconds, _ROUND_TRIPS)
+    row = _with_rounds(row, large, small)._replace(
+        message_core_s=empty.core_s / max(1, len(rounds.peers)),
+        round_trip_s=gather.seconds / (len(set(mesh.machines)) - 1).bit_length(),
+        lost_share=mesh.links.lost_share(),
+    )
+    speeds = Speeds.of([RankProbe(*found) for found in _gathered(mesh, row).tolist()], 1, median)
+    if speeds and (limit_bytes := speeds.applied_to(Hardware()).costs.in_flight_bytes):
+        mesh.limit_in_flight(limit_bytes)  # Steps will have this limit, and lose no packets.
+        large = _repeat(state, partial(rounds.run, doubles), 0)
+        row = _with_rounds(row, large, _repeat(state, partial(run_small, few_doubles), 0))
+    mesh.limit_in_flight(state.program.placement.costs.in_flight_bytes)
+    return row
+
+
+def _with_rounds(row: RankProbe, large: _Timing, small: _Timing) -> RankProbe:
     return row._replace(
         round_bytes=large.tcp_bytes,
         round_s=large.own_s,
         round_core_s=large.core_s,
-        message_core_s=empty.core_s / max(1, len(rounds.peers)),
-        round_trip_s=gather.seconds / (len(set(mesh.machines)) - 1).bit_length(),
         small_round_bytes=small.tcp_bytes,
         small_round_s=small.own_s,
-        lost_share=mesh.links.lost_share(),
     )
 
 
