@@ -210,6 +210,17 @@ def test_links_share_the_limit_on_what_is_in_flight(limit_bytes):
     assert run_on_mesh(work, [1] * 4) == [pytest.approx(max(limit_bytes, least_of_linux), 0.1)] * 4
 
 
+@pytest.mark.parametrize("limit_bytes", [None, 1 << 20])
+def test_only_remaps_without_a_limit_in_flight_are_timed(limit_bytes):
+    def work(mesh):
+        mesh.limit_in_flight(limit_bytes)
+        for _ in range(2):
+            remap_and_check(mesh, Ownership(21, (0, 1, 2)), [(9, 21)], density=0.8)
+        return mesh.exchanger.core_share > 0
+
+    assert run_on_mesh(work, [1, 1]) == [limit_bytes is None] * 2
+
+
 @pytest.mark.parametrize(("unasked_bytes", "limit_bytes"), [(200_000, None), (32 << 20, 100_000)])
 def test_a_late_rank_is_not_flooded(monkeypatch, unasked_bytes, limit_bytes):
     monkeypatch.setattr(tcp, "_UNASKED_BYTES", unasked_bytes)

@@ -84,11 +84,12 @@ class Exchanger:
         """Start an exchange that all ranks make at once, under a new label.
 
         TCP may go on until the function that is returned has been called, and till then only
-        other remaps may be started. Ranks time some remaps, to choose their `Window`.
+        other remaps may be started. Ranks time some remaps, to choose their `Window`, unless
+        the bytes in flight are limited. The number of links then hardly matters.
         """
         self.spec = self.spec.copy()  # Exchanges that are still under way keep theirs.
         self.spec[chunks.REMAP] += 1
-        if self.tcp and exchange.volume_rows >= _MEASURED_ROWS:
+        if self.tcp and not self.tcp.in_flight_bytes and exchange.volume_rows >= _MEASURED_ROWS:
             peers = min(exchange.most_peers, len(self.shared.slots) - 1)
             window = self.windows.setdefault(peers, Window())
             if may_time and window.wants_rate:

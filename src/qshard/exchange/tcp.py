@@ -111,9 +111,9 @@ class TcpTransport:
         if may_block:
             self.drain()
         jobs = list(_jobs_of(exchange, self._monitor.rank))
-        if self._in_flight_bytes:
+        if self.in_flight_bytes:
             for job in jobs:
-                job.buffer_bytes = self._in_flight_bytes // min(len(jobs), exchange.links_in_flight)
+                job.buffer_bytes = self.in_flight_bytes // min(len(jobs), exchange.links_in_flight)
         small = [job for job in jobs if len(job.rows) <= self._workers[0].most_posted_rows]
         queue = deque(self._task(job, only_posts=True) for job in small if len(jobs) > 1)
         queue.extend(self._task(job, only_posts=False) for job in jobs)
@@ -131,7 +131,7 @@ class TcpTransport:
 
     def limit_in_flight(self, limit_bytes: int | None) -> None:
         """The links that are being served share the limit, and early peers twice as much."""
-        self._in_flight_bytes = limit_bytes
+        self.in_flight_bytes = limit_bytes
         unasked_bytes = min(2 * (limit_bytes or _UNASKED_BYTES), _UNASKED_BYTES)
         opening_bytes = unasked_bytes // (self._ranks + MOST_LINKS_IN_FLIGHT)
         for worker in self._workers:
