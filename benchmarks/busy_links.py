@@ -70,8 +70,10 @@ def timeline(network, samples, report, mbit_s):
 
 
 def answer_of(cluster, *command):
-    client = cluster.start(*command, "--json", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-    return json.loads(client.communicate()[0])
+    client = cluster.start(*command, "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    answer, errors = client.communicate()
+    assert client.returncode == 0, errors.decode()
+    return json.loads(answer)
 
 
 @contextmanager

@@ -83,15 +83,17 @@ class _Wire:
         core_s_per_byte = max(0, hardware.core_s_per_byte - counted_s)
         for volumes, peers, rounds in self._traffic.transmissions(action, phase):
             if sent := float(volumes.max()) * self._rank_bytes:
-                messages = pieces * rounds * peers
-                is_posted = sent < rounds * peers * _POSTED_BYTES
-                trips = pieces * rounds * (1 if is_posted else -(-peers // _LINKS_IN_FLIGHT))
+                rounds = max(rounds, pieces)  # The pieces of a direct pass share its rounds.
+                messages = rounds * peers
+                is_posted = sent < messages * _POSTED_BYTES
+                trips = rounds * (1 if is_posted else -(-peers // _LINKS_IN_FLIGHT))
                 bytes_s = sent * core_s_per_byte / self.cores
                 messages_s = messages * hardware.core_s_per_message / hardware.core_speed
                 latency_s = trips * hardware.round_trip_s
                 stalls = min(messages, sent / SMALL_MESSAGE_BYTES) * self._together
                 overhead_s = max(latency_s, messages_s, stalls * hardware.link_s_per_message)
-                seconds += max(sent / self._bytes_per_s, bytes_s) + overhead_s
+                link_s = sent / self._bytes_per_s - sent * counted_s / self.cores
+                seconds += max(link_s, bytes_s) + overhead_s
                 processor_s += bytes_s + messages_s / self.cores * hardware.core_speed
         return _WireCost(seconds, processor_s)
 
