@@ -42,6 +42,8 @@ _LOWEST_SLICE_BIT = 6  # shorter runs waste memory bandwidth
 _FEWEST_UNSLICED_BITS = 9  # what a shuffle needs
 _FEWEST_UNSLICED_SECTOR_BITS = 4
 _LOWEST_SLICE_COLUMN_BIT = 8  # a run of a row then has about 50 doubles
+_LOWEST_SPIN_SWAP_BIT = 7  # smaller patches take over twice as long to transpose
+_LEAST_SENT_SHARE = 1 / 16  # zeros take time too, though they are not sent
 _MOST_SHARE_OF_A_HALF = 0.72  # two of three shards
 
 Instruction: TypeAlias = Action | PipelinedRemap
@@ -80,15 +82,15 @@ def overlapped(
     """
     hops = HopChooser(ownership, machines, costs)
     actions = list(with_direct_runs(hops.split(actions), plan.phases[phase]))
+    workload = Workload(plan, ownership)
     far = {
-        at: _exchange(action, ownership, costs)
+        at: _exchange(action, workload.holdings, costs)
         for at, action in enumerate(actions)
         if isinstance(action, Travelling) and hops.leaves_a_machine(action)
     }
     exchanges = list(far.values())
     if not any(exchange.piece_bits for exchange in exchanges):
         return list(actions)
-    workload = Workload(plan, ownership)
     steps = [list(_steps(action, plan.phases[phase], workload)) for action in actions]
     gaps = [
         list(chain.from_iterable(steps[last + 1 : coming]))
@@ -108,8 +110,12 @@ def overlapped(
     return instructions
 
 
-def _exchange(remap: Travelling, ownership: Ownership, costs: Costs) -> _Exchange:
+def _exchange(remap: Travelling, holdings: Holdings, costs: Costs) -> _Exchange:
+    ownership = holdings.ownership
     rank_bytes, shard_bits = 8 * remap.vectors * ownership.most_doubles, ownership.shard_bits
+    if isinstance(remap, Remap) and remap.reached:
+        sent_share = holdings.reached(remap.reached).max() / ownership.most_doubles
+        rank_bytes = int(rank_bytes * max(sent_share, _LEAST_SENT_SHARE))
     partners = 1 << len(remap.swaps)
     if sector := ownership.sector:
         partners = min(partners * -(-ownership.shards // ownership.ranks), ownership.ranks)
@@ -148,7 +154,7 @@ def _bits_inside_ranks(ownership: Ownership) -> int:
 def _spin_swap_slices(sector: SectorFormat) -> int:
     """The highest rows, since a piece also fixes the columns that take their places."""
     end = min(sector.row_bits, sector.column_bits)
-    first = max(end - _MOST_PIECE_BITS, min(_LOWEST_SLICE_BIT, end // 2))
+    first = max(end - _MOST_PIECE_BITS, min(_LOWEST_SPIN_SWAP_BIT, max(end - 2, end // 2)))
     return mask_of(range(first, end)) << sector.column_bits
 
 
