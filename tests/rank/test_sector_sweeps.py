@@ -25,6 +25,7 @@ from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
 from qshard.rank.worker import Worker
 from qshard.state.layout import conditions_at
+from qshard.sweeps.sector.gates import direct
 from tests.support.meshes import run_on_mesh
 from tests.support.random_problems import random_pauli_sum
 from tests.support.ranks import outcome_of, run_ranks
@@ -111,6 +112,27 @@ def test_direct_exchanges_in_pieces_beside_passes_change_no_bit(kind, monkeypatc
         assert found.energy == wanted.energy
         assert found.gradient.tobytes() == wanted.gradient.tobytes()
     assert in_pieces.value
+
+
+def test_rounds_between_machines_are_fewer_and_stay_within_the_counted_buffers(monkeypatch):
+    monkeypatch.setattr(sector_gates, "_DIRECT_ROUND_DOUBLES", most := 1 << 12)
+    monkeypatch.setattr(sector_gates, "_AMPLE_DIRECT_ROUNDS", 1)
+    rng = np.random.default_rng(0)
+    circuit = doubles_then_singles(rng, 11, 5, 150)
+    plan = make_plan(Problem(circuit, random_pauli_sum(rng, 22, 30)), 4, storage="sector")
+    request = Evaluate(rng.uniform(0.5, 1, len(circuit.parameters)), True)
+    counts, borrow = multiprocessing.RawArray("i", 2), direct.borrow
+
+    def checking(work, transfers, *arguments):
+        assert max(transfer.doubles for transfer in transfers) < 1.1 * most
+        if work.rank == 0:
+            counts[work.overlaps] += len(transfers)
+        borrow(work, transfers, *arguments)
+
+    monkeypatch.setattr(direct, "borrow", checking)
+    near, far = (outcome_of(plan, 4, request, transport=way) for way in ("auto", "tcp"))
+    assert near.gradient.tobytes() == far.gradient.tobytes()
+    assert 0 < 3 * counts[True] < counts[False]
 
 
 def test_the_sweeps_send_what_the_placement_counts(monkeypatch):

@@ -1,5 +1,6 @@
 """The rows of the passes that apply gates to a sector."""
 
+import math
 from collections.abc import Iterator
 from itertools import accumulate
 from operator import mul
@@ -23,13 +24,15 @@ from qshard.placement.passes.row import (
 )
 from qshard.placement.routes import Routes, Transmission
 from qshard.state import blocks
-from qshard.state.layout import Pass, bits_of, conditions_at
+from qshard.state.layout import Layout, Pass, bits_of, conditions_at
 from qshard.state.ownership import Ownership
 from qshard.state.strings import order_of
 
 _DIRECT_ROUND_DOUBLES = 1 << 22
 """Of a rank's vectors. A round of a direct exchange packs those of them that its gate changes."""
 _MOST_DIRECT_ROUNDS = 512
+_AMPLE_DIRECT_ROUNDS = 32
+"""With so many, the link idles little while the first is packed and the last is rotated."""
 _CLASSES_A_SPECTATOR = 1.5
 """Those of one label that hold most amplitudes."""
 _MOST_BITS = 32
@@ -86,6 +89,19 @@ def direct_rounds(ownership: Ownership, vectors: int) -> int:
     return min(_MOST_DIRECT_ROUNDS, -(-vectors * ownership.most_doubles // _DIRECT_ROUND_DOUBLES))
 
 
+def rounds_between_machines(
+    direct: SectorDirectPass, layout: Layout, held: Holdings, vectors: int
+) -> int:
+    """Return fewer than `direct_rounds` if those are many, and would not fill their buffers."""
+    rounds = direct_rounds(held.ownership, vectors)
+    if rounds <= _AMPLE_DIRECT_ROUNDS:
+        return rounds
+    changed = np.max(sum(held.reached(conditions_at(half, layout)) for half in direct.halves))
+    margin = 2 if held.stored.labels else 1  # With labels, that count is an estimate.
+    filled = math.ceil(margin * rounds * changed / held.ownership.most_doubles)
+    return min(rounds, max(filled, _AMPLE_DIRECT_ROUNDS))
+
+
 def _direct_work(each: SectorDirectPass, site: Site) -> WorkCounts:
     for half in each.halves:
         doubles = site.holdings.reached(conditions_at(half, site.layout))
@@ -100,7 +116,8 @@ def _sent_directly(each: SectorDirectPass, site: Site, routes: Routes) -> Iterat
             both = (conditions_at(own, site.layout) for own in (half, half + each.reached))
             doubles += squeezed(*(held.reached(conditions, apart) for conditions in both))
         volumes = vectors * doubles / ownership.most_doubles
-        yield Transmission(volumes, routes.peers(1), direct_rounds(ownership, vectors))
+        rounds = rounds_between_machines(each, site.layout, held, vectors)
+        yield Transmission(volumes, routes.peers(1), rounds)
 
 
 def _direct_scratch(each: SectorDirectPass, setting: PassSetting) -> int:

@@ -9,7 +9,7 @@ With labels, each row of a half has those of its columns that the row holds.
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from functools import cache
+from functools import cache, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -31,7 +31,8 @@ from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
 from qshard.numerics.seals import unchanged
-from qshard.placement.passes.sector_gates import direct_rounds
+from qshard.placement.passes.row import Holdings
+from qshard.placement.passes.sector_gates import direct_rounds, rounds_between_machines
 from qshard.state.layout import bits_of
 from qshard.state.sector_format import Labelling
 from qshard.state.slices import WHOLE, Slice
@@ -40,6 +41,8 @@ from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.factors import RotationFactors
 from qshard.sweeps.sector.borrowing import RoundMemory, Transfer, borrow
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
+
+_holdings_of = lru_cache(2)(Holdings)
 
 _Name = tuple[int, int, int]
 """A half's prefix, plane and pattern as a physical index, and its matrix's two counts."""
@@ -78,12 +81,14 @@ class DirectSweep:
         self._factors = RotationFactors([each.rotation], binding.is_adjoint)
         self._vectors = 1 + binding.is_adjoint
         self._rounds = direct_rounds(binding.ownership, self._vectors)
+        held = _holdings_of(binding.ownership)
+        self._far_rounds = rounds_between_machines(each, binding.layout, held, self._vectors)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         if (part.value ^ self._ones) & part.fixed & self._fixed:
             return
         halves, (factors,) = list(self._halves(work.rank, part)), self._factors.at(work.angles)
-        count = -(-self._rounds >> part.bits)
+        count = -(-(self._far_rounds if work.overlaps else self._rounds) >> part.bits)
         rounds = [
             [own for half in halves if (own := half.in_round(number, count)).doubles]
             for number in range(count)
