@@ -27,6 +27,7 @@ _MAX_MESSAGE_BYTES = 1 << 30
 _MOST_SCHEDULE_BYTES = 24 << 20
 _OPENING_BYTES = 64 * OPENING_ROWS
 _MEASURED_ROWS = 1 << 18  # smaller exchanges are too short to time
+_LINKS_UNDER_A_LIMIT = 6  # more would overrun their small shares of it
 _CONSECUTIVE = (1 << 48) - 1  # the mask of a block that is just consecutive words
 
 
@@ -85,11 +86,13 @@ class Exchanger:
 
         TCP may go on until the function that is returned has been called, and till then only
         other remaps may be started. Ranks time some remaps, to choose their `Window`, unless
-        the bytes in flight are limited. The number of links then hardly matters.
+        the bytes in flight are limited.
         """
         self.spec = self.spec.copy()  # Exchanges that are still under way keep theirs.
         self.spec[chunks.REMAP] += 1
-        if self.tcp and not self.tcp.in_flight_bytes and exchange.volume_rows >= _MEASURED_ROWS:
+        if self.tcp and self.tcp.in_flight_bytes:
+            exchange = exchange._replace(links_in_flight=_LINKS_UNDER_A_LIMIT)
+        elif self.tcp and exchange.volume_rows >= _MEASURED_ROWS:
             peers = min(exchange.most_peers, len(self.shared.slots) - 1)
             window = self.windows.setdefault(peers, Window())
             if may_time and window.wants_rate:
