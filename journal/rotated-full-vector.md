@@ -76,8 +76,25 @@ Not built: between two stops of rows the columns could stay sorted, and their co
 | `su2-linear-28`, 8 | 260 | 113 | 2.3 |
 | `ladder-28`, 16 | 268 | 154 | 1.7 |
 | `ladder-38`, 512, on slices of 1/32 | 842 | 424 | 2.0 |
+| `su2-linear-38`, 512, on slices, side by side on 2 threads each (medians) | 668 | 334 | 2.0 |
 
-The last began at 712. Shorter chains within a spin and the kernel's hops took it to 589, and its turns and column trips to 424. Those three were timed under different loads.
+`ladder-38` began at 712. Shorter chains within a spin and the kernel's hops took it to 589, and its turns and column trips to 424. Those three were timed under different loads.
+
+The rates were fitted to these. On an EPYC with AVX2 and 512 KiB of L2 a core, which ran nothing else, the gain is smaller. These are three rounds in turn on a fresh seed, of which the host disturbed the third.
+The energies of `ladder-28` agreed to 2e-16.
+
+| Workload, ranks, threads | 0.3.0 | Now | Gain of the medians | Wanted |
+| --- | --- | --- | --- | --- |
+| `ladder-28`, 1, 8 | 250, 255, 457 | 135, 139, 285 | 1.83 | 1.6 |
+| `ladder-28`, 1, 32 | 426, 396, 440 | 272, 266, 443 | 1.57 | 1.6 |
+| `ladder-38`, 512, 32 | 1,901, 1,816, 3,058 | 1,247, 1,221, 2,043 | 1.52 | 2.0 |
+| `su2-linear-38`, 512, 32 | 1,926, 1,937, 3,128 | 1,059, 1,109, 1,727 | 1.75 | 2.0 |
+
+With all 32 threads busy, a plain trip of one vector takes 5.5 there. The 470 bytes that a double moves at 28 qubits are then 160 of the 272. At 38 qubits the band passes take two thirds of the time, since 32 bands of 12 MB overflow L3.
+Hops that are blocked for a smaller cache are the next thing to try.
+
+The projections were 10.3 days for `ladder-38` and 14.2 for `su2-linear-38`. They fell to 9.9 and 13.6 when the forecast stopped counting a remap's trip twice, which made nothing quicker.
+They assume gains of 1.9 and 2.1. At the EPYC's, both targets would be missed. The first and the last leg expose about 17 each that the neighbouring sweeps could hide.
 
 A thread of the Xeon reads a vector from memory in 1.0, and does 37 multiply-adds in that time. At 38 qubits a hop reads both vectors three times, so its floor is about 6, and it takes 5.4 with help from L3.
 A turn's floor is 2, and it takes 3.4. Own terms take 140 of the 424, and sorting, shuffles and frames 65.
