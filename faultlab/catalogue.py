@@ -159,6 +159,7 @@ SHORT: dict[str, Trial] = {
     ),
     "restart/line-search": partial(restarts.in_line_searches, circuit="complex"),
     "restart/growth": growing.restarts_around_growth,
+    "restart/insertion": partial(growing.restarts_around_growth, batch=2),
     "growth/local": growing.around_growth,
     "growth/etcd": partial(growing.around_growth, setup=Setup("etcd", small_disk=None)),
     "restart/simulation": restarts.in_a_simulation,

@@ -44,6 +44,16 @@ An estimated slope can point uphill, and L-BFGS would keep it for ever. So after
 iterate. Likewise an inserted round can gain nothing though the pool has more to give, and then the next is appended.
 Neither guard changed a figure in this table.
 
+**A batch of one is appended.** We first inserted it too. But its users want few gates, and a lone gate gained less away from
+where it was measured. These are errors in thousandths, after 40 angles or 250 steps. The Heisenberg chain of 10 spins ended at 6 angles, with no slope left.
+
+| Batch | | 8 spins | 9 | 10 | 12 | H6 1.5 Å | H6 2 Å |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Appended | 14 | 7.0 | 56 | 69 | 1.8 | 2.5 |
+| 1 | Inserted | 24 | 11 | 477 | 96 | 1.9 | 7.4 |
+| 2 | Appended | 13 | 7.4 | 45 | 68 | 1.8 | 5.2 |
+| 2 | Inserted | 13 | 9.4 | 48 | 74 | 1.9 | 7.5 |
+
 ## How runs nest
 
 Forecast seconds of the sweeps on one rank, and GB sent on 16, for the generators of two real runs.

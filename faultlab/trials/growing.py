@@ -45,10 +45,12 @@ FAULTS = (
 
 @dataclass(frozen=True)
 class GrowingJob(Job):
-    """One generator a round, and no limit that it meets. `begin` makes the run."""
+    """A run that adds `batch` generators a round, and meets no limit. `begin` makes it."""
+
+    batch: int = 1
 
     def begin(self, lab: Lab) -> None:
-        ansatz = "--ansatz", "adapt", "--batch", 1, "--pool-gain", 0, "--pool-gradient", 0
+        ansatz = "--ansatz", "adapt", "--batch", self.batch, "--pool-gain", 0, "--pool-gradient", 0
         options = "--steps", 1, "--ranks", self.ranks, "--threads", 1, "--storage", lab.storage
         (molecule := lab.folder / "FCIDUMP").write_text(
             formats.write_fcidump(random_molecule(lab.storage))
@@ -68,7 +70,7 @@ class GrowingJob(Job):
         hamiltonian = formats.read_hamiltonian(folder / "hamiltonian.txt")
         energy = reference.expectation(circuit, hamiltonian, found.status["params"])
         with tempfile.TemporaryDirectory() as other, Lab(Path(other), lab.storage) as calm:
-            alike = GrowingJob(f"{other}/reference_run", save_state="never")
+            alike = GrowingJob(f"{other}/reference_run", save_state="never", batch=self.batch)
             alike.begin(calm)
             alike.train(calm, steps).wait()
             undisturbed = alike.outcome(calm)
@@ -99,9 +101,9 @@ def around_growth(lab: Lab, setup: Setup | None = None) -> None:
         cluster.shut_down()
 
 
-def restarts_around_growth(lab: Lab) -> None:
+def restarts_around_growth(lab: Lab, batch: int = 1) -> None:
     """Everything is killed, and other ranks or an older CPU measure the pool and plan the round."""
-    job = GrowingJob(str(lab.folder / "run"))
+    job = GrowingJob(str(lab.folder / "run"), batch=batch)
     compile_kernels(lab)
     compile_kernels(lab, older_cpu())
     job.begin(lab)

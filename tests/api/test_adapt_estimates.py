@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import qshard
 from qshard.api.in_process import training
@@ -27,7 +26,7 @@ def train(monkeypatch):
             is_estimated = request.may_estimate and len(request.chosen) > 0
             are_exact.append(not is_estimated)
             if is_estimated:
-                request, slopes = estimate(request, slopes)
+                slopes = estimate(len(request.chosen), slopes)
             return next_round(request, problem, model, energy, slopes, is_estimated)
 
         monkeypatch.setattr(training, "next_round", measure)
@@ -41,12 +40,12 @@ def train(monkeypatch):
 
 
 def test_an_estimate_that_chooses_a_useless_generator_does_not_end_the_run(train):
-    def mislead(request, slopes):
+    def mislead(chosen, slopes):
         """Make four rounds append a generator whose true slope is zero."""
-        if len(request.chosen) > 4:
-            return request, slopes
+        if chosen > 4:
+            return slopes
         is_useless = np.arange(len(slopes)) == np.flatnonzero(slopes == 0)[-1]
-        return replace(request, last_gain=0.0), 0.1 * is_useless
+        return 0.1 * is_useless
 
     energy, are_exact = train(mislead, qshard.OptimizerSettings("lbfgs"), 500)
     assert energy - exact_energy(LIH) < 2e-4 and are_exact[-1]
@@ -54,5 +53,5 @@ def test_an_estimate_that_chooses_a_useless_generator_does_not_end_the_run(train
 
 def test_a_long_run_measures_the_pool_exactly_after_every_50_steps(train):
     slow = qshard.OptimizerSettings("sgd", learning_rate=1e-3)
-    _, are_exact = train(lambda request, slopes: (request, slopes), slow, 90)
+    _, are_exact = train(lambda _, slopes: slopes, slow, 90)
     assert are_exact == [True, False, False, True, False], "each round takes about 20 steps"

@@ -25,8 +25,8 @@ from tests.compiler import pinned
 LIH = qshard.bundled_molecule("lih")
 
 
-def lih_problem(pool):
-    adaptation = Adaptation(qshard.build_pool(pool, LIH), AdaptLimits())
+def lih_problem(pool, batch=None):
+    adaptation = Adaptation(qshard.build_pool(pool, LIH), AdaptLimits(batch=batch))
     return Problem(build_ansatz("adapt", LIH).circuit, jordan_wigner(LIH), adaptation=adaptation)
 
 
@@ -83,8 +83,9 @@ def test_inserted_rounds_need_far_fewer_passes_than_appended_ones():
     assert passes[0] < 0.7 * passes[1]
 
 
-def round_after(layers, last_gain):
-    problem, settings, params = lih_problem("fermionic"), OptimizerSettings("lbfgs"), np.zeros(20)
+def round_after(layers, last_gain, batch=None):
+    problem = lih_problem("fermionic", batch)
+    settings, params = OptimizerSettings("lbfgs"), np.zeros(20)
     slopes = np.random.default_rng(0).normal(size=len(problem.adaptation.pool.parameters))
     state = initial_state(settings, params)
     request = Grow(params, b"", np.arange(20), settings, state, layers, last_gain)
@@ -97,6 +98,13 @@ def test_a_round_is_appended_after_one_that_gained_little():
     assert usual.has_inserted and usual.optimizer.trials_on_estimates
     assert not stuck.has_inserted and not stuck.optimizer.trials_on_estimates
     assert all(before.max() < after.min() for before, after in pairwise(stuck.layers))
+
+
+@pytest.mark.parametrize("batch", [1, 2])
+def test_only_a_batch_of_one_is_always_appended(batch):
+    grown = round_after(tuple(np.split(np.arange(20), 4)), last_gain=10.0, batch=batch)
+    is_appended = np.concatenate(grown.layers).tolist() == list(range(20 + batch))
+    assert is_appended == (batch == 1) != grown.has_inserted
 
 
 def test_a_run_without_layers_goes_on_appending():

@@ -54,7 +54,10 @@ def next_round(
     answer = replace(answer, weight=weight, least_gain=limits.pool_gain, is_estimated=is_estimated)
     if not len(added := answer.generators):
         return answer
-    if request.layers is not None:
+    if request.layers is not None and limits.batch == 1:
+        # This batch asks for the shortest circuit, so a gate stands where its slope was measured.
+        answer = replace(answer, layers=(np.arange(chosen + 1),))
+    elif request.layers is not None:
         promised = math.fsum(slopes[added] * slopes[added] / curvatures[added]) / 2
         is_stuck = request.last_gain < _LEAST_GAIN_SHARE * min(promised, answer.pool_gain)
         generators = np.concatenate([request.chosen, added])
