@@ -108,4 +108,5 @@ A turn's floor is 2, and it takes 3.4. Own terms take 140 of the 424, and sortin
 ## What keeps electron passes
 
 They skip blocks of zeros, and a turn makes noise of them. The planner therefore asks for as many unconditional rotations as qubits. Water keeps them by cost, with a quarter of the terms.
+The rule cannot see the angles. If they are all exactly 0, a gradient at 24 qubits takes 2.1 s where 0.3.0 took 0.95.
 The bound on what the weights miss was 3e-13 to 2e-12 for H2O2 and HSOH with and without core orbitals, at 28 and 38 qubits. The budget is 3.2e-12.
