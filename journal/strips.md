@@ -44,7 +44,7 @@ memory idled while it rotated. A loop in C with 11 gates a tile gave these ns, f
 | Load the tile first, 8 strips side by side | 2.17 | 1.84 |
 | Each window prefetches a line of the next tile, strip after strip | 2.03 | 1.89 |
 | Likewise, 8 strips side by side | 1.69 | 1.53 |
-| Likewise, every other line only | 1.80 | 1.46, in a quicker minute |
+| Likewise, every other line only, in a later run | 1.80 | 1.46 |
 | Each window prefetches its place in the next batch | 1.75 | 1.44 |
 | The tile is in the cache already | 0.89 | 0.81 |
 
@@ -79,6 +79,35 @@ But we expected both to be slow on AMD's older cores, and we never timed it ther
 
 So without AVX-512 full windows go as vectors, and the other pairs one by one. That also serves processors that are not x86. Each lane has its own chain of sums, in the order of
 the windows, so a scalar loop can follow it. Compiled for AVX2 on the Xeon, strips gained 3.3 for `uccsd-mp2-28` and 1.47 for `uccsd-30`, against 3.6 and 1.44 with AVX-512.
+
+## On 32 threads
+
+These are from an idle EPYC with 32 vCPUs, AVX2 alone and 512 KiB of L2. Each is the median of two to five rounds of both sweeps, in turn, with equal gradients.
+
+| Circuit | Blocks, ns | By price | Gain | Strips alone |
+| --- | --- | --- | --- | --- |
+| `uccsd-32` | 745 | 421 | 1.77 | |
+| `uccsd-30` | 753 | 431 | 1.75 | 517 |
+| `uccsd-28` | 675 | 508 | 1.33 | |
+| `uccsd-26` | 1,025 | 982 | 1.04 | |
+| `uccsd-24` | 1,592 | 2,116 | 0.75 | |
+| `uccsd-pennylane-30` | 1,446 | 680 | 2.13 | 741 |
+| `uccsd-nature-30` | 1,212 | 676 | 1.79 | 676 |
+| `uccsd-mp2-30` | 4,358 | 1,200 | 3.6 | |
+| `uccsd-mp2-24` | 6,319 | 2,406 | 2.6 | |
+| `excite-28` | 3,713 | 2,619 | 1.42 | |
+| `uccsd-38-water` | 340 | 167 | 2.0 | 254 |
+| `uccsd-32-cr2` | 1,129 | 945 | 1.19 | 854 |
+| `fabric-28` | 1,171 | the same plan | | 1,567 |
+| `hva-28` | 1,452 | the same plan | | 2,722 |
+
+Two prices were wrong. Strips now count 1.6 times in a shard of under 2^21 doubles, which returns `uccsd-24` to blocks. And labelled blocks count 1.5 times, which gives
+Cr2's doubles to strips. We did not time that plan.
+
+A trip takes 4.6 ns there, so the 63 trips and shuffles of `uccsd-32` make 290 of its 421. We therefore expected larger tiles to win, but twice the size gave 0.81 to 1.03.
+With 11 inner axes `uccsd` gained 1.07 and `uccsd-mp2-30` 0.86. Prefetches gained only 1.0 to 1.06, and the checksum cost up to 30% of a forward sweep.
+
+The prices predict the gains well: 1.6 for `uccsd-30` and 3.6 for `uccsd-mp2-30`. They leave out sorting and restoring.
 
 ## Where it ends
 

@@ -17,6 +17,8 @@ from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import zero_sums
 from qshard.numerics.gf2 import dot
 from qshard.placement.dealing import deal, split
+from qshard.placement.sector_walk import sector_layout
+from qshard.state.layout import bring_lowest
 from qshard.state.sector import Sector
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.strips import sweep
@@ -110,6 +112,28 @@ def test_what_a_parity_rules_out_is_neither_used_nor_lost(vector, monkeypatch):
     after, sums = run_gate_passes(plan.adjoint, shape, vectors, angles, rng)
     assert sums.tobytes() == wanted.tobytes()
     assert np.isin(damage, after[vector]).all()
+
+
+def test_no_stored_double_depends_on_where_calls_end(monkeypatch):
+    """The adjoint leaves more and more strips behind, as qubits become unflipped."""
+    use_strips(monkeypatch)
+    rng, spins, operations = np.random.default_rng(2), [0x5555, 0xAAAA], []
+    for reached in 0x0FF0, 0x3FFC, 0xFFFF:
+        own = [spin & reached for spin in spins]
+        gates = [conserving_operation(rng, own, 16, True, 0) for _ in range(60)]
+        flips = [(gate, flipped_qubits(gate)) for gate in gates]
+        operations += [gate for gate, flip in flips if not (flip & ~reached or dot(flip, 0xFF))]
+    circuit, shape = circuit_and_shape(16, operations, 0xFF, spins, True)
+    passes = plan_gates(circuit, shape, None).adjoint
+    assert len({member.idle for member in passes if member.parities}) > 2
+    layout = bring_lowest(sector_layout(shape, range(16)), passes[0].lowest)
+    bound = sweep.StripSweep(passes, Binding(layout, shape, ownership := deal(shape, 1), True))
+    together = rng.normal(size=(2, ownership.doubles_of(0)))
+    apart = together.copy()
+    bound.run(bare_workspace(2, together, np.ones(1), zero_sums(1)))
+    for number in range(len(passes)):
+        bound.run(bare_workspace(1, apart, np.ones(1), zero_sums(1)), slice(number, number + 1))
+    assert np.array_equal(together, apart)
 
 
 def test_long_strips_that_are_reordered_give_the_amplitudes_of_blocks(monkeypatch):
