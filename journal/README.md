@@ -32,6 +32,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [warm-starts.md](warm-starts.md) | Carrying angles to another geometry or depth |
 | | [ansatz-order.md](ansatz-order.md) | The order of excitations, and starting points |
 | | [adapt.md](adapt.md) | Growing a circuit inside a durable run, and which generators to add |
+| | [adapt-insertion.md](adapt-insertion.md) | Where ADAPT's new gates go, and estimating its pool |
 | | [target-states.md](target-states.md) | Reaching the wanted spin and symmetry, and knowing it |
 | | [small-solutions.md](small-solutions.md) | Small active spaces without a plan, and the cost of a round |
 | | [stated-not-guessed.md](stated-not-guessed.md) | Why prose and estimates about a molecule can only refuse it |
@@ -55,6 +56,11 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [parity-stages.md](parity-stages.md) | Naming a full vector's shards by parities |
 | | [reached-amplitudes.md](reached-amplitudes.md) | Sending only what the gates have reached |
 | | [sector-kernel.md](sector-kernel.md) | Circuits that conserve electrons |
+| | [strips.md](strips.md) | Rotating excitations in place, and why blocks stay |
+| | [parity-skipping.md](parity-skipping.md) | Skipping odd excitation levels in the sweeps |
+| | [last-singles.md](last-singles.md) | Half storage, in which the last singles turn the integrals |
+| | [idle-gates.md](idle-gates.md) | Leaving out gates that act on nothing |
+| | [phased-shears.md](phased-shears.md) | Two shears for LUCJ, timed and not adopted |
 | Hamiltonians | [hamiltonian-kernel.md](hamiltonian-kernel.md) | The kernel for molecules |
 | | [hamiltonian-layouts.md](hamiltonian-layouts.md) | Few layouts that make every term local |
 | | [packed-lanes.md](packed-lanes.md) | Electron sectors and small states |
@@ -67,6 +73,10 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [irrep-hamiltonian.md](irrep-hamiltonian.md) | H psi on one irrep |
 | | [one-irrep-measured.md](one-irrep-measured.md) | One irrep beside its prototype, and at 44 qubits |
 | | [irrep-observables.md](irrep-observables.md) | Other terms, the variance and density matrices on one irrep |
+| | [rotated-bases.md](rotated-bases.md) | The fewest rotated bases, and their weights without LAPACK |
+| | [rotated-kernel.md](rotated-kernel.md) | Their kernel: its roofline, and each change's gain |
+| | [rotated-tours.md](rotated-tours.md) | A sector's tours through them, and the checks on a turned psi |
+| | [rotated-full-vector.md](rotated-full-vector.md) | Three tours for the full vector |
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
 | | [fewest-global-bits.md](fewest-global-bits.md) | One table of costs, and how many shards to take |
 | | [measured-speeds.md](measured-speeds.md) | Choosing ranks by a cluster's own speeds |
@@ -96,6 +106,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [leadership.md](leadership.md) | Choosing the leader |
 | | [failure-detection.md](failure-detection.md) | Dead, stuck or busy, and whom to blame |
 | | [long-steps.md](long-steps.md) | Witnesses of a silence, adopting a step, and keeping memory |
+| | [handover.md](handover.md) | Bringing a spare into the middle of a step |
 | | [fault-evidence.md](fault-evidence.md) | Counting one fault once, and timing without dates |
 | | [slow-machines.md](slow-machines.md) | Finding a slow machine, and when to leave it out |
 | | [damage-checks.md](damage-checks.md) | Damage in memory |

@@ -293,6 +293,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
 - [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
 - [A dead coordinator's objection kept a new one from leading the right ledger](ledger-dead-coordinators-objection-stays.md)
+- [An earlier folder made a member with a damaged log count as sound](ledger-earlier-folder-speaks-for-damaged-log.md)
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
 - [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
 - [A site's etcd was read through its first endpoint, though that led to a restored copy](ledger-first-endpoint-of-site-etcd-is-believed.md)
@@ -307,6 +308,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Each interrupted cold start left one more copy of the ledger](ledger-interrupted-imports-pile-up.md)
 - [A label vouched for an import that a damaged log had lost](ledger-label-vouches-for-lost-import.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
+- [A flipped applied index made a lone member skip confirmed steps](ledger-lone-member-skips-entries.md)
 - [After a power cut, a snapshot from before etcd grew led alone, and then displaced the real ledger](ledger-lone-snapshot-displaced-the-grown-ledger.md)
 - [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
 - [A lost page of notices hid a `--replan`, and the run then blamed a CPU](ledger-lost-page-hides-replan.md)
@@ -324,6 +326,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
 - [Lookups of a dead coordinator's name hold up a small worker's record](ledger-redials-starve-a-small-workers-record.md)
 - [A replacement coordinator led a ledger that the other two rejected](ledger-replaced-coordinator-leads-wrong-site-etcd.md)
+- [Replaced entries lent their term to those that replaced them](ledger-replaced-entries-lend-their-term.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
 - [A member that was rolled back to when it was alone passed for the quorum](ledger-rolled-back-lone-member-takes-over.md)
 - [`delete` left what a cluster's run had saved as a folder](ledger-run-resumed-as-folder-leaves-shards.md)
@@ -332,6 +335,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
 - [`sole-survivor` gave no quorum if a start took over 30 s](ledger-sole-survivor-lapses-before-revival.md)
+- [A sound copy that returned after a damaged one was not read](ledger-sound-copy-returns-unread.md)
 - [Nodes on one host that started in another order never formed a quorum](ledger-start-order-swaps-members.md)
 - [Five members that were starved of processor time founded no generation](ledger-starved-members-found-no-generation.md)
 - [`cluster status` called the ledger healthy while a member held nothing](ledger-status-healthy-with-empty-member.md)
@@ -403,6 +407,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
 - [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
+- [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
@@ -485,6 +490,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An ADAPT-VQE run failed at its next round after `--replan`](training-adapt-replan-breaks-run.md)
 - [A warm start of `lucj` lost energy where orbitals had been mixed](training-lucj-warm-start-not-exact.md)
 - [A machine that joined as a round of ADAPT-VQE began took a step unproven](training-new-machine-unproven-between-rounds.md)
+- [`pool_gradient` could be an estimate](training-pool-gradient-was-an-estimate.md)
 - [Water in joules converged 38 hartree below full CI](training-small-unit-drops-terms.md)
 - [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
 - [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
