@@ -56,7 +56,7 @@ A new machine had to reproduce the last committed digest, with all ranks. After 
 | **The successor rehearses before the pause, and the machine that leaves after it** | Chosen. Both have memory to spare just then, and no other rank waits |
 
 If the hashes differ, or the machine is gone too soon, the old proof runs between the step's answer and its commit. So a rehearsal can only spare that pass, and never accuses anybody.
-It runs all arithmetic of the forward sweep, but not the copies of a remap or the digest's kernel, which round nothing.
+At first it left out the copies of a remap and the digest's kernel, since they round nothing. That [made it weaker than the proof](bugs/rehearsal-skips-remaps-and-digests.md).
 
 After a silent loss nobody can vouch. There the ranks rehearse once before the first proof, and the leader keeps their hashes for later losses. That saves only the exchange, so
 nothing where the cores set the pace.

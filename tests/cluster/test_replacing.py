@@ -205,3 +205,22 @@ def test_after_a_loss_a_new_machine_repeats_a_rehearsal_in_place_of_a_forward_pa
         spot.seen += until_step(spot.events)
         assert len(proofs.firings) == proofs_so_far
     spot.finish()
+
+
+def test_a_machine_that_leaves_during_its_proof_is_tested_when_it_returns(standing, arm):
+    spot = Spot(standing, spares=2)
+    spot.train()
+
+    def lose_first_host():
+        spot.cluster.kill(int(spot.hosts[0][1]))
+        spot.seen += until(spot.events, lambda event: said([event], "started"))
+        spot.seen += until_step(spot.events)
+
+    proving = arm("rank.pause_point", "pause", rank=1, request="prepare")
+    spot.moving_at(proving, lose_first_host)
+    untested = proving.firings[0].where["node"]
+    assert untested in spot.workers[2:]
+    tests = arm("handover.rank", "damage", stage="Rehearse", node=untested)  # It only counts.
+    lose_first_host()
+    assert untested in spot.hosts and tests.firings
+    spot.finish()

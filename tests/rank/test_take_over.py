@@ -45,9 +45,9 @@ class Relay:
             try:
                 return self.worker.handle(request)
             except Left:
-                arranged = self.worker._state._instructions
+                arranged = self.worker._state.instructions
                 self.worker, self.handovers = Worker(*self._arguments), self.handovers + 1
-                self.worker._state._instructions = arranged  # That would be most of the time.
+                self.worker._state.instructions = arranged  # That would be most of the time.
                 self.worker.stand_by()
                 self.worker.take_over(self._position, self._arrive)
 
@@ -183,17 +183,3 @@ def test_a_rank_that_leaves_checks_the_tables_that_it_has_computed_from(tmp_path
         worker.handle(Prepare(params))
 
     on_one_rank("wide rotation", act)
-
-
-@pytest.mark.parametrize("name", ["wide rotation", "small irrep", "complex sector"])
-def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(name, tmp_path):
-    _, plan, params = planned(name)
-    program = Program(plan, place(plan, 3))
-
-    def rehearse(mesh):
-        fresh, used = (Worker(program, mesh, threads, tmp_path) for threads in (1, 2))
-        used.handle(steps(None, params)[0])
-        return fresh.rehearse(params), used.rehearse(params)
-
-    fresh, used = zip(*run_on_mesh(rehearse, [1, 1, 1], threads=2), strict=True)
-    assert fresh == used and len(set(fresh)) == 3

@@ -1,7 +1,8 @@
 """Carrying out a rank's exchanges, each part on the transport that reaches its peer."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,6 +11,7 @@ from qshard.arrays import Ints
 from qshard.errors import CorruptionError
 from qshard.exchange.collectives import Hypercube
 from qshard.exchange.fault_hook import FaultHook
+from qshard.exchange.made_up_peers import MadeUpPeers
 from qshard.exchange.monitor import WaitMonitor
 from qshard.exchange.primitive import Exchange, addresses_of
 from qshard.exchange.schedule import RemapSchedule
@@ -53,6 +55,7 @@ class Exchanger:
     ) -> None:
         self.rank, self.monitor, self.hook = monitor.rank, monitor, hook
         self.shared, self.tcp, self._cores = shared, tcp, cores
+        self._made_up: MadeUpPeers | None = None
         self.core_share = 0.0
         """Of the ranks' cores, what sending keeps busy, once that is timed. Alike on all ranks."""
         self.spec: Ints = np.zeros(chunks.SPEC_WORDS, np.int64)
@@ -74,6 +77,13 @@ class Exchanger:
         self.spec[chunks.REMAP], self.core_share = choices.remaps, choices.core_share
         for peers, fields in choices.windows.items():
             vars(self.windows.setdefault(peers, Window())).update(fields)
+
+    @contextmanager
+    def with_made_up_peers(self) -> Iterator[MadeUpPeers]:
+        """Use no network for a while. Ranks that share memory still exchange their rows."""
+        tcp, self.tcp, self._made_up = self.tcp, None, MadeUpPeers()
+        yield self._made_up
+        self.tcp, self._made_up = tcp, None
 
     def run(self, exchange: Exchange, team: Team | None = None) -> None:
         """Peers on this machine and on others are served at the same time."""
@@ -123,10 +133,13 @@ class Exchanger:
     ) -> Callable[[], None]:
         self.spec[chunks.MASK :] = exchange.mask, exchange.flip, exchange.significant
         near, futures = exchange, []
-        if self.tcp:
+        if self.tcp or self._made_up:
             is_near = self.shared.slots[exchange.jobs[:, 0]] >= 0
             far, near = (exchange._replace(jobs=exchange.jobs[at]) for at in (~is_near, is_near))
-            if len(far.jobs):
+            if self._made_up:
+                assert team, "made-up peers take no part in collectives"
+                self._made_up.trade(far, self.spec, team)
+            elif self.tcp and len(far.jobs):
                 futures = self.tcp.start(far, self.spec, may_block=may_block and not len(near.jobs))
         if len(near.jobs):
             self.monitor.guard(self.shared.run, near, self.spec, team)

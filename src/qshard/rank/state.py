@@ -88,7 +88,7 @@ class LocalState:
         self.integrals: SpinIntegrals | None = None
         """The Hamiltonian's at this point, if they depend on it."""
         self.team.scratch(program.scratch_doubles)
-        self._instructions = cache(self._arrange)
+        self.instructions = cache(self._arrange)
         self._compare_pieces_once = cache(self._compare_pieces)
         self._offsets = sealed_cache()(self._find_offsets)
         self.digest_keys = sealed_cache(2)(self._make_digest_keys)
@@ -241,7 +241,7 @@ class LocalState:
         if self.mesh.exchanger.tcp:
             self.replay.result_of(None, self._compare_pieces_once)
         with self.stopwatch.timing(label or phase):
-            instructions = self._instructions(phase, part.start, part.stop)
+            instructions = self.instructions(phase, part.start, part.stop)
             self.execute(self._overlapping_if_it_pays(instructions), phase)
 
     def skip(self, phase: str) -> None:
@@ -289,7 +289,7 @@ class LocalState:
 
     @cached_property
     def hash_of_pieces(self) -> bytes:
-        orders = (self._instructions(phase, None, None) for phase in self.program.plan.phases)
+        orders = (self.instructions(phase, None, None) for phase in self.program.plan.phases)
         pieces = [[getattr(each, "pieces", None) for each in order] for order in orders]
         return sha256(repr(pieces).encode()).digest()
 
@@ -471,13 +471,7 @@ class LocalState:
 
     def digest(self, by_place: bool = True) -> Digest:
         """Unless it is `by_place`, the whole digest is the same for any order of the amplitudes."""
-        shards = self.ownership.shards_of(self.mesh.rank)
-        sums = np.zeros((len(shards), 5), np.int64)
-        sums_of = dict(zip(shards, sums, strict=True))
-        for shard, (starts, *keys) in self.digest_keys(self.layout):
-            threads = -(-len(keys[0]) * len(keys[1]) // _DOUBLES_PER_THREAD)
-            keys = keys if by_place else [np.zeros_like(each) for each in keys]
-            self.scan(digest_grid, self.work.psi, starts, *keys, sums_of[shard], threads=threads)
+        sums = self.digest_sums(by_place)
         own = sums[:, 1:].sum(axis=0)
         own[-1:] -= self.work.checksum
         coarse, upper, lower, unexplained = self.mesh.all_reduce(own).tolist()
@@ -485,6 +479,17 @@ class LocalState:
         return Digest(
             sums[:, 0].view(np.uint64).tolist(), fine / (1 << FINE_BITS), fine, unexplained
         )
+
+    def digest_sums(self, by_place: bool = True) -> Ints:
+        """Return the sums of `digest_grid` for each of this rank's shards."""
+        shards = self.ownership.shards_of(self.mesh.rank)
+        sums = np.zeros((len(shards), 5), np.int64)
+        sums_of = dict(zip(shards, sums, strict=True))
+        for shard, (starts, *keys) in self.digest_keys(self.layout):
+            threads = -(-len(keys[0]) * len(keys[1]) // _DOUBLES_PER_THREAD)
+            keys = keys if by_place else [np.zeros_like(each) for each in keys]
+            self.scan(digest_grid, self.work.psi, starts, *keys, sums_of[shard], threads=threads)
+        return sums
 
     def _make_digest_keys(self, layout: Layout) -> list[tuple[int, Grid]]:
         return [

@@ -190,14 +190,15 @@ class DurableJob(RunJob):
 
         Return False if the ranks must first be started again, with another plan.
         """
-        instances = {machine.hello.instance for machine in group.counts.keys() - group.newcomers}
-        plan_hash, detour = self.procedure.proof_plan, self._detour
+        instances = {machine.hello.instance for machine in _first_machines(group)}
+        plan_hash, detour, departed = self.procedure.proof_plan, self._detour, set[str]()
         if plan_hash == self.load.plan_hash:
             if instances - self._proven and (ask := self.procedure.proof(self.load.plan)):
                 await self._test_new_machines(group, ask)
-            self._proven |= instances
+            departed = instances - {machine.hello.instance for machine in _first_machines(group)}
+            self._proven |= instances - departed  # Their successors may have done all the work.
         if detour:
-            self._detoured |= detour.instances
+            self._detoured |= detour.instances - departed
             self._detour, self.most_wanted = None, detour.most_wanted
             return False
         if instances - self._proven - self._detoured:
@@ -241,6 +242,11 @@ class DurableJob(RunJob):
                 if not untested <= group.counts.keys():  # One has left again.
                     raise RestartOnOtherRanks
             self._proven |= {machine.hello.instance for machine in verdicts}
+
+
+def _first_machines(group: RankGroup) -> set[Machine]:
+    """Return the group's machines, without those that have just taken ranks over."""
+    return group.counts.keys() - group.newcomers
 
 
 def _requests_ahead(group: RankGroup, reports: Reports) -> int:
