@@ -155,6 +155,7 @@ class StandInJobServer(JobServerMonitor):
     def take_over(self, predecessor, work):
         assert predecessor.stages.is_paused
         assert predecessor._work.popleft().ticket == work.ticket
+        assert not predecessor._work or sum(self.launch.roster.counts.values()) == 1
         assert (predecessor._count, predecessor._round) == (self._count, self._round)
         self._work, self._point = deque([work]), predecessor._point
         predecessor.join_mesh(replace(predecessor.launch, ticket=predecessor.stages))
