@@ -23,3 +23,5 @@ Neither test runs H psi or the adjoint. Those have the step's own checks, as the
 That also replaced the two stand-ins for streams and buffers. Real states may hold subnormal numbers, so it also asks whether the processor flushes them.
 
 Going back to the proof would have cost 0.23 of a step for each handover. Comparing digests around each real remap would have undone the overlap.
+
+A rehearsal takes 0.7 to 0.9 of the proof's processor time (`ladder-24`, `uccsd-28` and `lucj-28` on four ranks), and still no other machine waits for it.
