@@ -56,6 +56,17 @@ From 18 orbitals on, a spin's own terms go in five pieces of two bases each. On 
 
 Where the products of blocks alone would take longer, no blocks are sought, and weights are fitted only for the winner. So planning became quicker: 8 s against 11 to 13 for `uccsd-32` on 16 and 31 ranks.
 
+Larger shards, by `benchmarks/rotated_sector.py` with processor time in place of wall time. Each is one run on 4 threads of the crowded Xeon, in nanoseconds a double:
+
+| Qubits, ranks | Other passes | Rotated | Gain | Forecast gain |
+| --- | --- | --- | --- | --- |
+| 32, 1 (wall time) | 368 | 140 | 2.6 | 2.9 |
+| 34, 1 | 537 | 231 | 2.3 | 3.3 |
+| 32, 16 | 613 | 228 | 2.7 | 2.3 |
+| 38, 16 | 1,070 | 390 | 2.7 | 3.0 |
+
+On 32 vCPUs of an EPYC whose host was overloaded, the third row gained 2.2, 1.3 and 2.5. The rates were set from the small shards above, and have no term for panels that overflow the caches.
+
 ## Checks
 
 A step with a gradient needed nothing new, since the adjoint brings psi back to its start. With one vector, and for ADAPT's pool, the digest before and after had shown any changed bit.
