@@ -12,7 +12,7 @@ import qshard
 from qshard.cli.options import Json
 from qshard.cli.output import print_json, print_table, say
 from qshard.cli.planning import describe_machine
-from qshard.cluster.protocol.options import DEFAULT_NOTICE_S
+from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.errors import QshardError, RefusedError
 from qshard.units import counted, duration, size
 

@@ -14,7 +14,8 @@ from qshard.cluster.node.children import start_logging
 from qshard.cluster.node.identity import choose_coordinator, lock_folder
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.supervisor import Supervisor
-from qshard.cluster.protocol.options import DEFAULT_NOTICE_S, MAX_RANKS
+from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
+from qshard.cluster.protocol.options import MAX_RANKS
 from qshard.errors import InputError, QshardError
 from qshard.faults import fault_point
 from qshard.storage.ledger import checked_name

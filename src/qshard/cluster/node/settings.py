@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
-from qshard.cluster.protocol.options import DEFAULT_NOTICE_S
+from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.storage.directory import require_same_run
 from qshard.storage.disk import held_open
 from qshard.wire.cluster_file import ClusterFile

@@ -18,7 +18,6 @@ Transport: TypeAlias = Literal["auto", "tcp"]
 SaveState: TypeAlias = Literal["final", "never"] | int
 """When shard files are written. A number K means every K steps, and at the end."""
 
-DEFAULT_NOTICE_S = 30.0
 MAX_RANKS = 1 << 16
 _MAX_PRIORITY = 1_000_000
 _MAX_THREADS = 4096

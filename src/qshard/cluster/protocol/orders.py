@@ -13,7 +13,8 @@ from qshard.arrays import Floats
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.cluster.protocol.gauge import Gauge
-from qshard.cluster.protocol.options import DEFAULT_NOTICE_S, Transport
+from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
+from qshard.cluster.protocol.options import Transport
 from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.rank.requests import Report, Request
