@@ -23,6 +23,7 @@ from qshard.numerics.seals import arrays_in
 from qshard.placement import overlap
 from qshard.placement.costs import Costs
 from qshard.placement.moves import Remap
+from qshard.placement.passes import sector_rotated
 from qshard.placement.placement import place
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
@@ -133,6 +134,25 @@ def test_a_sign_that_flips_while_a_remap_overlaps_with_gates_is_detected(
         actions = program.placement.phases["forward"].actions
         assert len(sent) > sum(isinstance(each, Remap) for each in actions) > 0
         return sent[:: -(-len(sent) // 8)]
+
+    arguments = negate_an_amplitude, tmp_path, (1, 1, 1, 1), while_pieces_travel
+    assert missed(strike_one_of_several(program, requests, *arguments)) == []
+
+
+@pytest.mark.parametrize("gradient", [False, True])
+def test_a_sign_that_flips_between_the_slices_of_stops_is_detected(gradient, tmp_path, monkeypatch):
+    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
+    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    monkeypatch.setattr(sector_rotated, "_LOWEST_SLICED_ROW_BIT", 0)
+    plan, params = planned("rotated rows")
+    program, requests = Program(plan, place(plan, RANKS)), [Evaluate(params, gradient)]
+
+    def while_pieces_travel(moments):
+        tour = range(moments.index("before hamiltonian"), moments.index("after hamiltonian"))
+        sent = [at for at in tour if moments[at] == "after remap"]
+        actions = program.placement.phases["hamiltonian"].actions
+        assert len(sent) > sum(isinstance(action, Remap) for action in actions) > 0
+        return sent[:: -(-len(sent) // 4)]
 
     arguments = negate_an_amplitude, tmp_path, (1, 1, 1, 1), while_pieces_travel
     assert missed(strike_one_of_several(program, requests, *arguments)) == []

@@ -1,0 +1,115 @@
+# Keeping the link busy once H psi is quick
+
+[Rotated bases](rotated-bases.md) cut H psi's arithmetic to 40%, and a sharded step gained nothing: the old passes ran beside the remaps, and
+the new stops did not. The target is a step within 1.15 times its *floor*, the larger of the busiest link's time and the busiest processor's.
+**It is met in few cases.** [busy-links.md](busy-links.md) has the attempt before this one.
+
+## How it was measured
+
+`python -m benchmarks.busy_links` gives a step, its floor, the forecast after a probe, and a timeline of link and processor.
+The wire time leaves out 4.6% of packet headers, so the best possible ratio is 1.05.
+
+All figures are from 5 to 7 cores of a Xeon with a load of 45 to 140 from other work, on which the same passes varied by 60%. Namespaces shared those cores.
+The processor's time is that of the busiest core. A rank can use what its neighbour idles, so separate machines would show somewhat higher ratios.
+Most figures are one step. **No quiet machine with a core for each rank was timed.**
+
+## Where the link idles
+
+These are steps on 12 namespaces at 250 Mbit/s, with stops already sliced. Each digit stands for a hundredth of the step, and gives the tenths of it in which the busiest link sent, or its core worked.
+
+```text
+uccsd-28
+link 0379778787788795886994159999965999888697953999998699959999981797998954788695778689787997989888597000
+core 8884546847886887548468995555388664571776267878886555499966659769876459997847999874549335463453846998
+lucj-28
+link 0007999962999991059999989999349999999999379999986999999999779989785999999999950379999999995100000010
+core 9999995689976557999654522114896343243433982231539788778747689822337999465688799999997469479999999997
+su2-linear-24
+link 2229999996999996399997898999998997039999889305988898859999999999935998999899995999999999993012103000
+core 8994324348423355425433113332552434990232232597434333551243522301299932131443545223394425449999318887
+adapt-28
+link 0261797886269967996998300079999864008999997079997974007999997219999985699999860898799947995033360000
+core 5689677567961367445344999975242799993434439964541289999353289893243547772551699944774598578999949587
+uccsd-mp2-28
+link 2778658677647746688678884887778579697795976968687889777879889778789877757889546788886697576798887342
+core 8564685656765566557655556454553754625438265244655454565565554467364464676464645656455764666336655456
+```
+
+| Suspect | What we found |
+| --- | --- |
+| Stops in rotated bases | All of their time: 4.0 of 43.1 s in the forecast of `uccsd-40`, and 7.9 of 80.6 for `lucj-40` |
+| The transport | With no arithmetic, an all-to-all took 1.25 times its wire time on 12 ranks, and up to 1.36 on 31 |
+| Another link is the busiest in each exchange | Under 2%, but 9 to 14% for `uccsd-mp2` on 12 ranks, where a direct exchange leaves some ranks out |
+| The sweeps' ends | While the state is nearly all zeros there is nothing to send. That is 13% of a step of `lucj-28` on 12 ranks |
+| BBR's pacing after the peers change | Wrong. CUBIC and Reno were within 1% |
+| Links' threads that wait for a core or the GIL | Wrong. Time slices of 0.1 ms and a switch interval of 0.2 ms changed nothing |
+
+## Each change by itself
+
+| Change | Before | After | Of what |
+| --- | --- | --- | --- |
+| Peers in the order of a hash of `rank ^ peer` | 1.25 | 1.09 | An all-to-all on 12 ranks, over its wire time. On 16 and 31 it was within the noise |
+| 6 links for 16, while the bytes in flight are limited | 1.23, 1.36 | 1.09, 1.09 | The same on 31 ranks. 16 links resent 500 packets, and 6 under 10 |
+| No trials of the number of links under that limit | | | Not timed alone |
+| Stops sliced by an unturned row | 43.1 | 40.9 | Forecast seconds of `uccsd-40`, of which 0.5 are from quicker kernels |
+| Stops sliced by rows and by real and imaginary parts | 80.6 | 74.5 | The same for `lucj-40`, of which 1.1 |
+| Stops sliced by a rank's shards | 1.31 | under 1.2 | The forecast of a 38-qubit step on 15 ranks over that on 16 |
+| Spin swaps leave 7 bits to a patch, not 5 | 0.160 | 0.067 | A rank's seconds of transposing, `uccsd-28` on 12. Its tables fell from 17 to 2 MiB |
+| Pieces sized by the bytes that are not zeros | | | Not timed alone. A remap that sent nothing had taken 0.07 to 0.11 s in 16 pieces |
+| Direct exchanges of large shards fill their buffers | 0.68 to 0.79 | 0.55 to 0.59 | Seconds in rounds of 5 and of 38 MB, two ranks of 3 threads over loopback |
+| The probe times a lossy network under the limit | +18% | +1% | The forecast's error for `uccsd-28` on 12, at two different rates, and with the next row |
+| The forecast counts a direct pass's rounds once, not in each piece | 184 | 157 | Forecast seconds of `uccsd-mp2-40`. No step became quicker |
+
+**The order of peers.** With 12 ranks, distances 12 to 15 pair only ranks 4 to 7 with 8 to 11, and in ascending order they all come last.
+A tournament's order, `(rank + peer) % ranks`, gave 1.10 there too, but 1.15 to 1.18 on 16 ranks, where the hash gave 1.10.
+[peer_orders.py](busy-wire/peer_orders.py) compares the three.
+
+**Slicing a stop.** Its trips alternate between rows and columns, so only a bit that no layer turns can cut it. The planner leaves one such row for
+lost ranks. A band is made in place over 8 neighbouring rows, so the slice must consist of few long ranges. The placement therefore follows the rows
+through the tour's remaps, and starts with an order that has those rows highest. We considered a shuffle of rows before each stop instead, but it
+would have to wait for both halves, and so undo the overlap on one side.
+
+We had thought that enough, until a test found a step on 15 ranks 31% slower than on 16. After a loss that row is global. But it then lies inside each
+rank, so whole shards are the slices. The remap swaps that bit, and its cells pair up as a spin swap's do. That also slices the stops of 12 ranks.
+
+**What failed.**
+
+| Attempt | Result |
+| --- | --- |
+| Four rounds in each slice of a direct pass ([direct_rounds.patch](busy-wire/direct_rounds.patch)) | 0.99 s for 0.99, and 3.79 for 3.84, on two parts of an adjoint sweep on 4 ranks |
+| Keeping a direct pass's tables between steps | 0.99 for 0.99, and 4.00 for 3.84 |
+| Two pieces of a direct run for four | 0.99 for 0.99 |
+| Messages from 32 KiB, not 128, so that 31 small shards get pieces | `uccsd-28` took 7.15 s for 6.90, with a quarter more processor time and twice the lost packets |
+
+A message costs about 0.15 ms of processor time here. The transport was not redesigned, since it now fills a link to within 4% of what the headers allow.
+
+## Steps
+
+STEPS
+
+## Projections
+
+By `plan`, for 40 qubits on 32 machines of 64 vCPUs and 30 Gbit/s. ADAPT is `benchmarks/adapt_stand_in.py`, whose gain is from [its order](adapt-insertion.md).
+
+| Steps an hour | Release 0.3.0 | Now | If the link never idled | Target |
+| --- | --- | --- | --- | --- |
+| `uccsd` | 83 | 89 | 98 | 100 |
+| ADAPT | 28 | 81 | 90 | 60 |
+| `lucj` | 45 | 49 | 56 | 55 |
+| `uccsd-mp2` | 19 | MP2 | 27 | 45 |
+
+The third column is the busiest link's bytes at 90% of its rate. Most of the last row's gain is the mended forecast.
+
+## What is left
+
+Overlap alone cannot reach three of those targets. In order of the forecast gain:
+
+1. **Apply the rows' own terms where the adjoint has those orbitals as columns.** They commute with the other spin's last rotations, and add exactly nothing to those angles'
+   derivatives. So the adjoint can undo those rotations, make its spin swap, and only then add the own terms to lam. No panels are borrowed: 5.3 s less for `uccsd-40` (103 an hour)
+   and 10.5 for `lucj-40` (57). It needs two more phases, with lam's checks between them, and changes the rounding.
+2. **Send less for `uccsd-mp2`.** Its 261 exchanges are two thirds adjoint. A kept copy of psi at each exchange would halve those, but also changes the rounding.
+3. **Hide the other half of each stop** (1.7 s of `uccsd-40`). The middle stop could give one half to each remap, if a pipeline could begin before the last has ended.
+   That takes a bit that both remaps keep, and a point at which ranks can still pause. The first stop's column blocks could be a pass of their own, which any high row slices.
+4. **Slice every pass by shards** where ranks hold several. On small shards many gate passes leave no bit free, and shards cost no lanes.
+5. **Choose the shards of a small state by time.** `uccsd-28` on 12 ranks is forecast at 5.9 s in 16 shards and 8.1 in 32, but the limit of 1.4 on the fullest rank's memory rules 16 out.
+   The gain is 11% at 30 qubits, 7% at 32 and none at 38.
