@@ -85,7 +85,38 @@ A message costs about 0.15 ms of processor time here. The transport was not rede
 
 ## Steps
 
-STEPS
+Seconds, at about 0.5 Gbit/s for each core: 12 ranks on 6 cores at 250 Mbit/s, and 31 on 7 at 100. The rows of 12 ranks came before the changes to the number of links and of pieces.
+ADAPT is a grown circuit of 28 qubits.
+
+| Workload | Ranks | Step | Wire | Processor | Over the floor | `plan` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uccsd-28` | 12 | 8.90 | 6.86 | 5.3 | 1.30 | +1% |
+| `lucj-28` | 12 | 10.33 | 7.70 | 6.7 | 1.34 | -3% |
+| `su2-linear-24` | 12 | 13.23 | 10.12 | 6.4 | 1.31 | -2% |
+| ADAPT | 12 | 9.98 | 6.67 | 6.1 | 1.50 | 0% |
+| `uccsd-mp2-28` | 12 | 32.8 | 24.6 | 16.6 | 1.33 | +10% |
+| `uccsd-28` | 31 | 7.94 | 6.03 | 4.1 | 1.32 | +16% |
+| `lucj-28` | 31 | 8.77 | 6.96 | 4.7 | 1.26 | +18% |
+| `su2-linear-24` | 31 | 20.8 | 18.2 | 9.4 | 1.14 | +18% |
+| ADAPT | 31 | 13.5 | 9.84 | 8.5 | 1.37 | +20% |
+| `uccsd-mp2-28` | 31 | 41.9 | 34.0 | 26.9 | 1.23 | +20% |
+
+On 31 ranks the probe's slowest rank found 87% of the link's rate, and its slowest core a speed of 0.1. Round trips explain under 3% of the error. We did not refit to such noisy steps.
+`su2-linear-24` on 31 ranks has a good ratio for a bad reason: with rotated bases its busiest link carries 20% more than in release 0.3.0.
+
+With all changes, on 12 ranks. Energies agreed between the releases to all 11 printed decimals. The machine's load differed between their runs.
+
+| Workload | Mbit/s | Steps | Wire | Processor | Over the floor | Release 0.3.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uccsd-28` | 100 | 20.05 | 17.17 | 4.7 | 1.17 | |
+| | 250 | 8.52, 8.60 | 6.86 | 4.2 | 1.25 | 9.58, 9.86: 1.40 |
+| | 407 | 5.80, 5.82 | 4.21 | 3.8 | 1.38 | |
+| `lucj-28` | 100 | 21.24 | 19.18 | 4.2 | 1.11 | |
+| | 250 | 9.03, 9.05 | 7.67 | 3.9 | 1.18 | 11.83, 11.68: 1.47 |
+| | 490 | 6.24, 5.88 | 3.91 | 3.8 | 1.55 | |
+
+Where wire and processor take equally long, the ratio is no better than before. The sweeps' ends compute with nothing to send, and H's tour sends with little to compute.
+No order of work moves the one behind the other, so a step's real floor is the sum of its stretches' floors.
 
 ## Projections
 
@@ -96,7 +127,7 @@ By `plan`, for 40 qubits on 32 machines of 64 vCPUs and 30 Gbit/s. ADAPT is `ben
 | `uccsd` | 83 | 89 | 98 | 100 |
 | ADAPT | 28 | 81 | 90 | 60 |
 | `lucj` | 45 | 49 | 56 | 55 |
-| `uccsd-mp2` | 19 | MP2 | 27 | 45 |
+| `uccsd-mp2` | 19 | 24 | 27 | 45 |
 
 The third column is the busiest link's bytes at 90% of its rate. Most of the last row's gain is the mended forecast.
 
@@ -107,7 +138,7 @@ Overlap alone cannot reach three of those targets. In order of the forecast gain
 1. **Apply the rows' own terms where the adjoint has those orbitals as columns.** They commute with the other spin's last rotations, and add exactly nothing to those angles'
    derivatives. So the adjoint can undo those rotations, make its spin swap, and only then add the own terms to lam. No panels are borrowed: 5.3 s less for `uccsd-40` (103 an hour)
    and 10.5 for `lucj-40` (57). It needs two more phases, with lam's checks between them, and changes the rounding.
-2. **Send less for `uccsd-mp2`.** Its 261 exchanges are two thirds adjoint. A kept copy of psi at each exchange would halve those, but also changes the rounding.
+2. **Send less for `uccsd-mp2`.** The adjoint has 60% of its bytes. A kept copy of psi at each exchange would halve those, but also changes the rounding.
 3. **Hide the other half of each stop** (1.7 s of `uccsd-40`). The middle stop could give one half to each remap, if a pipeline could begin before the last has ended.
    That takes a bit that both remaps keep, and a point at which ranks can still pause. The first stop's column blocks could be a pass of their own, which any high row slices.
 4. **Slice every pass by shards** where ranks hold several. On small shards many gate passes leave no bit free, and shards cost no lanes.

@@ -53,7 +53,7 @@ def main(machines, mbit_s, megabytes, rank=None, *hosts):
         addresses, ranks = [sandbox.addresses[name] for name in network.names], []
         for number, name in enumerate(network.names):
             pinned = "taskset", "-c", network.cores_of[name]
-            command = *pinned, sys.executable, *sys.argv, number, *addresses
+            command = *pinned, sys.executable, __file__, *sys.argv[1:], number, *addresses
             ranks.append(sandbox.spawn(command, name))
         for process in ranks:
             process.wait()
