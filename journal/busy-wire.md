@@ -48,7 +48,7 @@ core 856468565676556655765555645455375462543826524465545456556555446736446467646
 
 | Change | Before | After | Of what |
 | --- | --- | --- | --- |
-| Peers in the order of a hash of `rank ^ peer` | 1.25 | 1.09 | An all-to-all on 12 ranks, over its wire time. On 16 and 31 it was within the noise |
+| Peers in the order of a hash of `rank ^ peer` | 1.25 | 1.09 | An all-to-all on 12 ranks with 8 links, over its wire time. With 16 links both gave 1.15. On 16 and 31 ranks the gain was within the noise |
 | 6 links for 16, while the bytes in flight are limited | 1.23, 1.36 | 1.09, 1.09 | The same on 31 ranks. 16 links resent 500 packets, and 6 under 10 |
 | No trials of the number of links under that limit | | | Not timed alone |
 | Stops sliced by an unturned row | 43.1 | 40.9 | Forecast seconds of `uccsd-40`, of which 0.5 are from quicker kernels |
