@@ -62,3 +62,10 @@ def test_a_run_saves_and_repairs_the_whole_circuit_s_state(cluster, tmp_path):
     assert_whole_state_is_saved()
     with pytest.raises(qshard.InputError, match="planned with --storage half"):
         qshard.resume(run, steps=4, storage="irrep", cluster=cluster)
+
+
+def test_a_simulation_that_was_given_half_storage_resumes(cluster, tmp_path):
+    circuit, _, params = inputs_of(coupled_cluster(0, "butadiene", 8), tmp_path)
+    options = {"run": tmp_path / "run", "largest": 3, "storage": "half", "cluster": cluster}
+    first, again = (qshard.simulate(circuit, params, **options) for _ in range(2))
+    assert first.amplitudes == again.amplitudes

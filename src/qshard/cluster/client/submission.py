@@ -136,6 +136,8 @@ def require_storage(entry: RunEntry | None, given: Options) -> None:
     """A run keeps the storage of its plan. "auto" accepts any, and "irrep" any with a symmetry."""
     if entry is None or given.storage in (None, "auto"):
         return
+    if given.storage == "half" and entry.spec.kind == "simulate":
+        return  # Without a Hamiltonian, the planner reads it as "auto".
     goal, manifest = records.goal_of(entry), entry.manifest
     planned = goal.options.storage if goal else given.storage
     kind = procedure_of(entry.spec.kind)  # Vectors that are loaded are always of the run's plan.
