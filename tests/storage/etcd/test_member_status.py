@@ -5,6 +5,9 @@ import errno
 import os
 import signal
 from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
 
 from qshard.cluster.etcd import member, member_status
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -18,6 +21,7 @@ from qshard.cluster.etcd.member_status import (
 )
 from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.wire import gate
+from qshard.wire.cluster_file import Timeouts
 from tests.storage.etcd.test_damaged_members import log_file
 from tests.storage.etcd.test_member import cut_off_from_peers
 from tests.support.etcd import EtcdCluster, await_news, commit_steps, eventually, saved_steps
@@ -112,6 +116,10 @@ def test_members_whose_every_handshake_is_late_still_found_a_generation(tmp_path
         assert saved_steps(cluster) == 2
 
 
+def with_timeouts(**timeouts):
+    return SimpleNamespace(timeouts=Timeouts(**timeouts))
+
+
 def test_a_member_that_never_answers_earns_no_patience(monkeypatch):
     timeouts_s = []
 
@@ -123,8 +131,30 @@ def test_a_member_that_never_answers_earns_no_patience(monkeypatch):
 
     async def ask_thrice():
         dialer = PatientDialer()
-        return [await ask_member_statuses(None, [1], dialer=dialer) for _ in range(3)]
+        return [await ask_member_statuses(with_timeouts(), [1], dialer=dialer) for _ in range(3)]
 
     monkeypatch.setattr(member_status, "connect_to_supervisor", paused)
     assert asyncio.run(ask_thrice()) == [{}, {}, {}]
     assert timeouts_s == [ASK_S, LONGEST_ASK_S, ASK_S, ASK_S]
+
+
+@pytest.mark.parametrize("connect_s", [10, 12, 60])
+def test_a_member_is_reached_if_its_handshakes_fit_in_connect_s(monkeypatch, connect_s):
+    now_s, handshake_s, channel = [0.0], connect_s - 0.1, SimpleNamespace(close=lambda: None)
+
+    async def slow(cluster, index, timeout_s):
+        now_s[0] += min(handshake_s, timeout_s)
+        if timeout_s < handshake_s:
+            raise TimeoutError
+        return channel
+
+    async def connect_twice():
+        dialer, cluster = PatientDialer(), with_timeouts(connect_s=connect_s)
+        with pytest.raises(TimeoutError):
+            await dialer.connect(cluster, 1)
+        await dialer._probes[1]
+        return await dialer.connect(cluster, 1)
+
+    monkeypatch.setattr(member_status, "connect_to_supervisor", slow)
+    monkeypatch.setattr(member_status, "time", SimpleNamespace(monotonic=lambda: now_s[0]))
+    assert asyncio.run(connect_twice()) is channel

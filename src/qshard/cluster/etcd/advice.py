@@ -33,8 +33,8 @@ def way_out(action: MemberAction, cluster: ClusterFile, statuses: Statuses, fold
     )
     return (
         f". Start {missing}, empty if the disk is lost. If it runs, give it this release and "
-        f"secret, and open its supervisor port. To go on without what others may hold, "
-        f"{_give_word(folder)}"
+        "secret, open its supervisor port, and raise connect_s if it is slow. To go on without "
+        f"what others may hold, {_give_word(folder)}"
     )
 
 

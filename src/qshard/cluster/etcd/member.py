@@ -24,13 +24,13 @@ from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import (
     ASK_S,
-    LONGEST_ASK_S,
     MemberStatus,
     PatientDialer,
     Statuses,
     StatusQuery,
     ask_member_statuses,
     folders_of,
+    longest_handshake_s,
 )
 from qshard.cluster.etcd.program import FULL_DISK, EtcdProcess, find_etcd
 from qshard.cluster.etcd.rejoin import DEADLOCKS, MemberAction, Quorum
@@ -144,7 +144,7 @@ class EtcdMember:
                 key=cluster.key,
                 label=supervisor_label(self._index),
                 kind=_Query,
-                timeout_s=LONGEST_ASK_S,
+                timeout_s=longest_handshake_s(cluster),
             )
         except OSError as error:
             problem = InputError(f"cannot listen on {cluster.listen}:{port}: {error.strerror}")

@@ -18,7 +18,7 @@ from qshard.wire.cluster_file import ClusterFile
 
 ASK_S = 2.0
 LONGEST_ASK_S = 12.0
-"""For a handshake between supervisors that are short of processor time."""
+"""For a handshake between supervisors that are short of processor time, or more by `connect_s`."""
 _MARGIN = 4
 _DECAY = 0.9
 
@@ -117,6 +117,11 @@ async def connect_to_supervisor(
     )
 
 
+def longest_handshake_s(cluster: ClusterFile) -> float:
+    """Give the most time that a handshake may earn. After one decay, it is still `connect_s`."""
+    return max(LONGEST_ASK_S, cluster.timeouts.connect_s / _DECAY)
+
+
 class PatientDialer:
     """Connects to supervisors, and waits longer for those that have lately been slow.
 
@@ -143,14 +148,14 @@ class PatientDialer:
 
     async def _probe(self, cluster: ClusterFile, member: int) -> None:
         with suppress(OSError):
-            (await self._timed_connect(cluster, member, LONGEST_ASK_S)).close()
+            (await self._timed_connect(cluster, member, longest_handshake_s(cluster))).close()
 
     async def _timed_connect(
         self, cluster: ClusterFile, member: int, timeout_s: float
     ) -> Channel[MemberStatus]:
         began = time.monotonic()
         channel = await connect_to_supervisor(cluster, member, timeout_s)
-        earned_s = min(_MARGIN * (time.monotonic() - began), LONGEST_ASK_S)
+        earned_s = min(_MARGIN * (time.monotonic() - began), longest_handshake_s(cluster))
         self._timeouts_s[member] = max(earned_s, self._timeouts_s.get(member, 0.0))
         return channel
 
