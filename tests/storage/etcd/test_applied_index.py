@@ -4,10 +4,11 @@ import os
 import re
 import shutil
 import signal
+from contextlib import ExitStack
 
 import pytest
 
-from qshard.cluster.etcd import witness
+from qshard.cluster.etcd import folder_copy, witness
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.names import is_taken
@@ -120,3 +121,15 @@ def test_a_lone_member_applies_its_log_whatever_its_index_claims(tmp_path, claim
             assert claim == "far more"
             give_word(alone)
         assert stored_values(alone.client, 0, "/qshard") == expected
+
+
+def test_a_folder_that_ends_with_a_deletion_is_read_without_a_copy(tmp_path, monkeypatch):
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as alone, ExitStack() as stack:
+        disk = MemberDisk(alone.folders[0])
+        commit_steps(alone, 1)
+        delete_run(alone.ledger.run_log("run"))
+        eventually(lambda: disk.applied_index() == disk.position()[1])
+        alone.stop(0)
+        monkeypatch.setattr(folder_copy, "_replayed", lambda *_: pytest.fail("it was copied"))
+        copy = folder_copy.open_copy(disk.data, stack, alone.file.timeouts)
+        assert copy.listing.position == disk.position()

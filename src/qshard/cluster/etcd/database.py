@@ -22,6 +22,7 @@ _IS_BRANCH, _IS_LEAF = 1, 2
 _KEY_FIELD, _VALUE_FIELD = 1, 5
 _REVISION_BYTES = 17
 """A deletion has one more."""
+_TRANSACTION_FIELD, _COMPARE_FIELD, _RANGE_FIELD, _DELETE_FIELD = 6, 1, 1, 3
 _UNREADABLE = OSError, struct.error, LookupError, OverflowError, ValueError, TypeError
 
 
@@ -62,6 +63,16 @@ def last_put(path: Path) -> tuple[bytes, bytes] | None:
             if value is not None:
                 return key, bytes(value)
     return None
+
+
+def only_deletes(request: memoryview) -> bool:
+    """Tell whether a request in etcd's log is a transaction that can store no value."""
+    with suppress(*_UNREADABLE, StopIteration):
+        kind, transaction = next(_byte_fields(_Bytes(0, request)))
+        fields = _byte_fields(transaction)
+        operations = (body.data[0] >> 3 for number, body in fields if number != _COMPARE_FIELD)
+        return kind == _TRANSACTION_FIELD and {*operations} <= {_RANGE_FIELD, _DELETE_FIELD}
+    return False
 
 
 def last_revision(path: Path) -> int:

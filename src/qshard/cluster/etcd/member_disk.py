@@ -183,8 +183,9 @@ class MemberDisk:
     def checked_index(self) -> int:
         """Find how far the log shows the database to have got, since its index has no checksum.
 
-        That is the entry which wrote its last value. Any later ones that it has applied have at
-        most deleted something, and may be repeated. If the log lacks that entry, the index stands.
+        That is the entry which wrote its last value, or a deletion right after it. Any later ones
+        that it has applied have at most deleted something, and may be repeated. If the log lacks
+        that entry, the index stands.
         """
         applied, log = self.applied_index(), WriteAheadLog(self._log_folder)
         writes = log.find_puts(*put) if (put := last_put(self.database)) else []

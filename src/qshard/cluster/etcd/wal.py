@@ -15,6 +15,7 @@ from typing import BinaryIO
 import numpy as np
 from numpy.typing import NDArray
 
+from qshard.cluster.etcd.database import only_deletes
 from qshard.numerics.jit import kernel
 from qshard.storage.disk import BAD_DATA
 from qshard.storage.ledger import NOWHERE, Position
@@ -63,7 +64,10 @@ class WriteAheadLog:
         return max(begun, default=0)
 
     def find_puts(self, key: bytes, value: bytes) -> list[int]:
-        """List the entries that ask to store this value. Call it before any other reading."""
+        """List the entries that ask to store this value, and the deletions right after them.
+
+        Call it before any other reading.
+        """
         self._sought = _bytes_field(1, key) + _bytes_field(2, value)
         self.position()
         return self._found
@@ -129,7 +133,7 @@ class WriteAheadLog:
         crc = (self._crc or claimed) if kind == _CHAIN else crc32c(data, self._crc)
         if crc != claimed or kind not in (_METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT):
             return False
-        fields = _leading_integers(data)[0]
+        fields, request = _leading_integers(data)
         if kind == _ENTRY:
             term, index = fields.get(2, 0), fields.get(3, 0)
             if 0 < self._last_index < index - 1:
@@ -138,7 +142,8 @@ class WriteAheadLog:
                 self._overwrite(term, index)
             self._position, self._last_index = (term, index), index
             self._first_index_by_term.setdefault(term, index)
-            if self._sought and self._sought in record:
+            is_later_deletion = index - 1 in self._found[-1:] and only_deletes(request)
+            if is_later_deletion or (self._sought and self._sought in record):
                 self._found.append(index)
         elif kind == _SNAPSHOT:
             self.snapshot = fields.get(2, 0), fields.get(1, 0)
