@@ -91,5 +91,8 @@ An index that flips downwards is left alone. etcd then repeats entries, but appe
 A name remembers only its last deletion. So a mending folder creates no run under a name that has had one, and is then kept as `superseded`.
 As in any import, the unconfirmed end of its log counts too.
 
+A third independent test found that [a mending folder went too soon](bugs/ledger-mending-folder-removed-too-soon.md), and that the check of the index
+[made a start after a deletion copy every folder](bugs/ledger-start-after-deletion-copies-folders.md).
+
 What remains: a returning folder mends a few seconds after its member serves. If the log lacks the entry that wrote the last value, as just after a member was sent a database, the index is believed
 unless another copy refutes it. The random histories still damage no bytes.

@@ -1,10 +1,14 @@
 """Sound folders that return after the ledger has gone on from a damaged copy of theirs."""
 
+import os
 import shutil
+import signal
+from threading import Event
 
 import pytest
 
 from qshard.cluster.admin.backups import import_folders
+from qshard.cluster.etcd import folder_copy, folder_import
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.names import is_taken
 from qshard.storage.view import RunView
@@ -12,7 +16,13 @@ from tests.storage.etcd.test_damaged_members import await_applied
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_importing import spoil
 from tests.storage.etcd.test_unread_folders import give_word
-from tests.support.etcd import EtcdCluster, await_no_old_folders, eventually, saved_steps
+from tests.support.etcd import (
+    EtcdCluster,
+    await_no_old_folders,
+    commit_steps,
+    eventually,
+    saved_steps,
+)
 from tests.support.runs import begun_run, commit_step, delete_run
 
 
@@ -69,3 +79,72 @@ def test_a_covered_folder_mends_what_was_imported_from_a_damaged_one(tmp_path, w
             import_folders(cluster.file, [damaged])
         await_no_old_folders(cluster)
         check_that_the_last_member_mends(cluster)
+
+
+@pytest.fixture
+def lacking_a_run(tmp_path):
+    """Members 0 and 1 serve without a run of three steps, whose only copy is on member 2."""
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        begun_run(cluster.ledger.run_log("filler"))
+        await_applied(cluster, 2)
+        shutil.copyfile(MemberDisk(cluster.folders[2]).database, tmp_path / "early database")
+        commit_steps(cluster, 3)
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(2)
+        await_applied(cluster, 0, 1)
+        cluster.stop(1, 0)
+        spoil(MemberDisk(cluster.folders[0]), b"/runs/run", b"/ruos/run")
+        shutil.rmtree(cluster.folders[1])
+        cluster.start(0, 1)
+        give_word(cluster)
+        assert not is_taken(cluster.ledger.run_log("run"))
+        yield cluster
+
+
+def test_a_returning_folder_is_kept_if_etcd_refuses_its_log(lacking_a_run, tmp_path, monkeypatch):
+    cluster, folder = lacking_a_run, lacking_a_run.folders[2]
+    shutil.copyfile(tmp_path / "early database", MemberDisk(folder).database)
+    with monkeypatch.context() as patch:
+        patch.setattr(folder_copy, "_run_alone", lambda *_: "too many open files")
+        cluster.start(2)
+        cluster.await_serving(2)
+        await_no_old_folders(cluster)
+    assert (folder / "superseded").exists()
+    import_folders(cluster.file, [folder / "superseded"])
+    assert saved_steps(cluster) == 3
+
+
+def test_a_folder_stays_until_its_own_member_holds_what_it_has_mended(lacking_a_run, monkeypatch):
+    cluster, is_paused, import_ledger = lacking_a_run, Event(), folder_import.import_ledger
+
+    def import_without_own_member(*arguments, **options):
+        if not is_paused.is_set():
+            os.kill(cluster.members[2].pid, signal.SIGSTOP)
+            is_paused.set()
+        return import_ledger(*arguments, **options)
+
+    def is_sealed():
+        return any(cluster.folders[2].glob("sealed.*"))
+
+    monkeypatch.setattr(folder_import, "import_ledger", import_without_own_member)
+    cluster.start(2)
+    assert is_paused.wait(90)
+    eventually(lambda: not is_sealed() or "2 keeps an old folder" in "".join(cluster.news))
+    assert is_sealed()
+    os.kill(cluster.members[2].pid, signal.SIGCONT)
+    await_no_old_folders(cluster)
+    assert saved_steps(cluster) == 3
+
+
+def test_an_import_of_the_present_generation_has_no_later_files_removed(tmp_path):
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        commit_steps(cluster, 1)
+        for index in 1, 2:
+            disk = MemberDisk(folder := cluster.folders[index])
+            eventually(lambda disk=disk: disk.record)
+            cluster.stop(index)
+            disk.disown()
+            cluster.start(index)
+            cluster.await_serving(index)
+            assert (folder / "superseded").exists()
+            import_folders(cluster.file, [folder / "superseded"])

@@ -18,12 +18,14 @@ from qshard.errors import QshardError
 from qshard.faults import fault_point
 from qshard.storage.etcd.access import peer_urls
 from qshard.storage.etcd.gate import GatedClient, name_key, serving_key
-from qshard.storage.etcd.generation_record import GenerationRecord, update_record
+from qshard.storage.etcd.generation_record import GenerationRecord, member_record, update_record
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
 from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
 from qshard.storage.etcd.voters import Voters
 from qshard.storage.ledger import NOWHERE
 from qshard.wire.cluster_file import ClusterFile
+
+_CATCH_UP_S = 3.0
 
 
 class ShortfallError(QshardError):
@@ -87,10 +89,14 @@ class FolderImport:
         """Take from a covered folder what damage has cost the ledger. False if it may hold more."""
         with ExitStack() as stack:
             history = self._open([folder], stack)
+            is_whole = not self._shortfall(history)
             if not (history.ledger and history.has_served):
-                return not history.errors
+                return is_whole
             report = self._announce(import_ledger(self._ledger, history.ledger, is_covered=True))
-        return not report.unread and all(run.outcome != "deleted" for run in report.runs)
+        # A member answers a linearizable read only once it holds all that was committed before.
+        member_record(self._client, self._index, _CATCH_UP_S)
+        has_deleted_run = any(run.outcome == "deleted" for run in report.runs)
+        return is_whole and not (report.unread or has_deleted_run)
 
     def _open(self, group: Sequence[Folder], stack: ExitStack) -> StoredHistory:
         def open_folder(folder: Folder) -> LedgerCopy:

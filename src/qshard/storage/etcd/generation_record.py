@@ -65,9 +65,11 @@ class GenerationRecord(Struct, frozen=True):
         return position <= max(former, default=NOWHERE)
 
     def extended(self, imported: Mapping[str, Position]) -> GenerationRecord:
-        """This record, with these positions wherever they are further on."""
-        further = {name: end for name, end in imported.items() if not self.covers(name, end)}
-        further.pop(self.generation, None)
+        """Add the positions that are further on, and that are about other generations."""
+        of_others = (name for name in imported if self.generation not in name.split(" "))
+        further = {
+            name: imported[name] for name in of_others if not self.covers(name, imported[name])
+        }
         return replace(self, imported=self.imported | further)
 
     def lacking(self, *generations: str) -> GenerationRecord:
