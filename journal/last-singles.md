@@ -102,6 +102,7 @@ The variance sends the odd terms through Pauli passes: 3.3 s against 0.75 at 28 
 
 The last three rows are from before the shorter tour. Against the kernels of release 0.3.0, half storage had gained 1.64 for `uccsd-30`. Rotated bases and strips gained more, so one parity does not pay.
 Pair doubles keep one for each orbital, of which four are used, and that does. Half storage must be forecast 15% quicker. An estimate in its favour comes first and takes 15 to 150 ms, so no `uccsd` above is planned twice.
+At first it left out the turning, so dilute sectors with pair doubles were planned twice in vain: 4.0 s instead of 1.2 for 3+3 electrons in 44 qubits, and 2.0 s instead of 0.5 for 4+4 in 32.
 
 **When memory decides.** The two storages round differently, so whatever chooses between them becomes part of "started alike".
 

@@ -46,14 +46,17 @@ def half_may_pay(plan: Plan, circuit: LoweredCircuit, ranks: int) -> bool:
     )
     half_ns = _LEAST_SHARE_OF_SWEEPS * (whole_ns - operator_ns)
     half_ns += (1 + _OPERATOR_SHARE) * measuring_ns
-    return half_ns < _MOST_SHARE * whole_ns * (1 << parities - 1)
+    return half_ns / (1 << parities - 1) + _turning_ns(plan) < _MOST_SHARE * whole_ns
 
 
 def half_pays(half: Plan, plan: Plan, ranks: int) -> bool:
     """Tell whether a step of the `half` plan is clearly the quicker, and idles no more ranks."""
-    turning_ns = _TURNING_NS * (half.qubits // 2) ** 5
-    is_quicker = _cost(half, ranks) + turning_ns < _MOST_SHARE * _cost(plan, ranks)
+    is_quicker = _cost(half, ranks) + _turning_ns(half) < _MOST_SHARE * _cost(plan, ranks)
     return is_quicker and most_ranks(half) >= min(ranks, most_ranks(plan))
+
+
+def _turning_ns(plan: Plan) -> int:
+    return _TURNING_NS * (plan.qubits // 2) ** 5
 
 
 def _cost(plan: Plan, ranks: int) -> float:

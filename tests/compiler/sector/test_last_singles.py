@@ -1,5 +1,7 @@
 """Which last gates form an orbital rotation, in circuits as users write and export them."""
 
+from itertools import product
+
 import numpy as np
 import pennylane as qml
 import pytest
@@ -202,3 +204,16 @@ def test_with_memory_to_spare_only_several_parities_pay(name, layers, order):
     planner = Planner(Problem(circuit, jordan_wigner(molecule)), storage="auto")
     assert planner.plan(1).shape.sector.order == order
     assert ("halved" in vars(planner)) == (order > 1), "it was planned twice in vain"
+
+
+def test_half_storage_is_not_planned_if_turning_the_integrals_alone_costs_a_step():
+    builder = qshard.CircuitBuilder(44)
+    for qubit in range(6):
+        builder.x(qubit)
+    for filled, empty in product(range(0, 6, 2), range(6, 44, 2)):
+        builder.double_excitation(builder.parameter(), empty, empty + 1, filled, filled + 1)
+    for qubit in range(42):
+        builder.fermionic_single(builder.parameter(), qubit, qubit + 2)
+    planner = Planner(Problem(builder.build(), jordan_wigner(qshard.hubbard(22))), storage="auto")
+    assert not planner.plan(1).shape.is_half
+    assert "halved" not in vars(planner)
