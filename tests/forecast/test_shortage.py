@@ -1,12 +1,15 @@
 """The size of the memory decides on half storage, and what happens to be free does not."""
 
 import pytest
+from msgspec.structs import replace
 
 import qshard
 from qshard import codec
 from qshard.compiler.planner import Planner
 from qshard.forecast.machines import Machines, MachineSize
+from qshard.forecast.memory import MIB, Memory
 from qshard.forecast.sizing import plan_for_job
+from qshard.placement.placement import place
 from tests.compiler import pinned
 
 GIB = 1 << 30
@@ -47,3 +50,11 @@ def test_a_forecast_chooses_as_a_job_does(planner):
     assert (roomy.half_storage, short.half_storage, short.machines_needed) == (False, True, 1)
     assert short.memory_per_rank_bytes < 0.62 * roomy.memory_per_rank_bytes
     assert short.disk_per_save_bytes == roomy.disk_per_save_bytes
+
+
+@pytest.mark.parametrize(("observables", "measured_mib"), [(0, 70), (1, 161)])
+def test_the_forecast_for_a_dilute_half_covers_its_turned_integrals(observables, measured_mib):
+    operator = qshard.PauliSum.from_terms([(1.0, "Z0")])
+    problem = replace(pinned.coupled_cluster(18, 2), observables=(operator,) * observables)
+    plan = Planner(problem, storage="half").plan(1)
+    assert Memory(plan, place(plan, 1).ownership, 1).by_rank[0] > measured_mib * MIB

@@ -1,6 +1,7 @@
 """Half storage gives the whole circuit's numbers, with the same bits on any ranks."""
 
 import platform
+import weakref
 from functools import cache
 from itertools import count
 from unittest.mock import patch
@@ -24,11 +25,13 @@ from qshard.rank import last_singles, orbital_rotation
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes, Expectations, Largest
 from qshard.rank.requests import Evaluate, Prepare, Probe, Step
+from qshard.rank.worker import Worker
 from tests.compiler import pinned
 from tests.support import damage
 from tests.support.halves import doubles_then_singles
 from tests.support.instruction_sets import output_with_avx2
 from tests.support.integrals import random_operator
+from tests.support.meshes import run_on_mesh
 from tests.support.molecules import hubbard_chain
 from tests.support.ranks import outcome_of, run_ranks
 from tests.support.sectors import spin_qubits
@@ -146,6 +149,25 @@ def struck_case(kind):
 )
 def test_damage_to_an_amplitude_or_a_sum_is_detected_or_harmless(kind, strike, tmp_path):
     assert damage.missed(damage.strike_at_each_moment(*struck_case(kind), strike, tmp_path)) == []
+
+
+def test_the_last_point_s_tables_are_freed_before_the_next_are_made(tmp_path):
+    program, (request,) = struck_case("energy")
+
+    def serve(mesh):
+        worker = Worker(program, mesh, 1, tmp_path)
+        worker.handle(request)
+        state, are_freed = worker._state, []
+        tables = weakref.ref(state._sweeps["hamiltonian"])
+
+        def integrals():
+            are_freed.append(tables() is None)
+            return state.integrals
+
+        state.take_integrals(integrals)
+        return are_freed
+
+    assert run_on_mesh(serve, [1]) == [[True, True]]
 
 
 def a_refilled_weight(worker):

@@ -25,6 +25,8 @@ _STRING_BYTES = 320
 """Of shared tables, for each string of a sector's sides. It counts if one side has nearly all."""
 _DENSITY_BYTES = 480
 """For each element of a two-particle matrix: three pairs of spins, and copies of their sums."""
+_REFILL_BYTES, _LEAVING_BYTES = 560, 800
+"""Likewise, with half storage: a rank's own tables of H, and its Pauli terms for the variance."""
 
 
 class Reserve(NamedTuple):
@@ -39,11 +41,11 @@ class Memory:
 
     def __init__(self, plan: Plan, ownership: Ownership, threads: int) -> None:
         scratch = max(threads * _THREAD_BYTES, scratch_bytes(plan, ownership, threads))
-        densities = _density_bytes(plan)
+        densities, turned = _density_bytes(plan), _turned_bytes(plan)
         peers = max(0, min(ownership.ranks, _MOST_COUNTED_PEERS) - _PEERS_IN_SMALLEST)
         least = _SMALLEST_RANK_BYTES + _PEER_BYTES * peers
         self.by_rank = [
-            vectors + max(usual, least + panels) + densities
+            vectors + max(usual, least + panels + turned) + densities
             for rank, panels in enumerate(_sector_scratch_bytes(plan, ownership, threads))
             for vectors in [8 * plan.vectors * ownership.doubles_of(rank)]
             # A tile's scratch is touched only as far as the vectors fill it.
@@ -104,3 +106,10 @@ def _density_bytes(plan: Plan) -> int:
     vectors = (phase.vectors for phase in plan.phases.values() if phase.kind == "density")
     planes = 1 if plan.shape.real else 2
     return _DENSITY_BYTES * (plan.qubits // 2) ** 4 * planes * max(vectors, default=0)
+
+
+def _turned_bytes(plan: Plan) -> int:
+    """Count what each rank makes of a step's turned integrals. An analysis makes more."""
+    if not plan.whole:
+        return 0
+    return (_REFILL_BYTES + _LEAVING_BYTES * bool(plan.whole.analysis)) * (plan.qubits // 2) ** 4

@@ -186,6 +186,7 @@ class LocalState:
             integrals = compute()
             return integrals, planned.refilled(integrals)
 
+        self._sweeps = self.program.sweeps  # This frees the last point's tables first.
         (self.integrals, sweep), seal = made_twice("step's integrals", refill)
         self._sweeps = self.program.sweeps | {"hamiltonian": sweep}
         self._seals.append(seal)
