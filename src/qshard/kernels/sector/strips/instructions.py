@@ -19,6 +19,7 @@ from qshard.kernels.vector import (
     broadcast,
     call_llvm,
     instruction,
+    prefetch_address,
     vector,
     vector_pointer,
 )
@@ -52,6 +53,11 @@ def _both(builder: Any, first: Any, second: Any) -> Any:
 def _negated(builder: Any, value: Any, signs: Any, more_signs: Any) -> Any:
     bits = builder.xor(builder.bitcast(value, signs.type), builder.xor(signs, more_signs))
     return builder.bitcast(bits, value.type)
+
+
+@instruction(types.void, ARRAY, types.intp)
+def prefetch_to_l1(builder: Any, data: Any, index: Any) -> None:
+    prefetch_address(builder, builder.gep(data, [index]), 3)
 
 
 @instruction(vector, ARRAY, types.intp)

@@ -8,6 +8,7 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.checksum import add_words, sum_of_words
 from qshard.kernels.sector.gates.instructions import set_entry
 from qshard.kernels.sector.strips import tables as t
+from qshard.kernels.sector.strips.instructions import prefetch_to_l1
 from qshard.kernels.sector.strips.tiles import extent
 from qshard.kernels.vector import LANES, load, prefetch, select, splat, word
 from qshard.numerics.jit import inlined, kernel
@@ -111,12 +112,20 @@ def catch_up(sizes: Ints, needed: int, psi: Floats, lam: Floats, words: Ints) ->
 
 @kernel
 def checksum_of_ranges(sizes: Ints, psi: Floats, ranges: Ints) -> int:
-    """Return their share of psi's checksum. In the adjoint, which has other checks, it is 0."""
+    """Return their share of psi's checksum. In the adjoint, which has other checks, it is 0.
+
+    A range is too short for the processor's own prefetcher, so each one prefetches the next.
+    """
     total = splat(0.0)
     for number in range(0, len(ranges) if sizes[t.VECTORS] == 1 else 0, 2):
-        place, last = word(ranges, number), word(ranges, number + 1)
-        while place + LANES <= last:
-            total, place = add_words(total, load(psi, place)), place + LANES
-        total = add_words(total, select((2 << last - place) - 1, load(psi, place), splat(0.0)))
+        first, last = word(ranges, number), word(ranges, number + 1)
+        line = first & -LANES
+        to_next = word(ranges, min(number + 2, len(ranges) - 2)) - line
+        values = select(-1 << first - line, load(psi, line), splat(0.0))
+        while line + LANES <= last:
+            prefetch_to_l1(psi, line + to_next)
+            total, line = add_words(total, values), line + LANES
+            values = load(psi, line)
+        total = add_words(total, select((2 << last - line) - 1, values, splat(0.0)))
     checksum: int = sum_of_words(total)
     return checksum
