@@ -112,7 +112,7 @@ The prices predict the gains well: 1.6 for `uccsd-30` and 3.6 for `uccsd-mp2-30`
 ## Where it ends
 
 Committed steps through the command line, with the new H psi, against release 0.3.0 on 4 threads of the crowded Xeon: `uccsd-mp2-30` gained 2.7 and `lucj-30` 1.8, in one pair of runs each.
-`uccsd-pennylane-30` gained 1.66 and 1.87, under our aim of 2.0. Its forward sweep gained only 1.0 and 1.2 there, against 1.5 when timed alone, and we do not know why.
+`uccsd-pennylane-30` gained 1.66 and 1.87, under our aim of 2.0. Its forward sweep gained only 1.0 and 1.2 there, against 1.5 when timed alone. See [the profile](strip-profile.md).
 
 On one thread of the Xeon a trip of `uccsd-mp2-28` costs about 1.3 ns in the adjoint and 1.9 forwards, against the bound of 1.1.
 
