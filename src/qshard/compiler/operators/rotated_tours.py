@@ -29,7 +29,7 @@ from qshard.placement.passes.rotated_work import WorkOfADouble
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape
 
-_FEWEST_AXES, _FEWEST_SHARD_BITS = 24, 18
+_FEWEST_AXES, _FEWEST_SHARD_BITS = 24, 21
 """In a smaller state or shard, fitting the weights and starting the passes cost what they save."""
 _MOST_VECTORS_SENT = 9.0
 """By a tour, unless electron passes need more."""
