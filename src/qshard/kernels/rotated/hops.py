@@ -52,7 +52,7 @@ def hop(group: int, x: int, y: int, within: int, first_core: int, spare: int) ->
     `first_core` is the mask of the first core's electrons and of the occupied spectators.
     """
     read, written = splat(0.0), splat(0.0)
-    opened, closed = 0, word_at(group, at.START)
+    opened, closed = 0, 0
     members, weights = word_at(group, at.MEMBERS), spare + _WEIGHTS_AT
     if within:
         _weigh_core(within, word_at(group, at.PAIR_BYTES), first_core, weights)
@@ -75,8 +75,8 @@ def hop(group: int, x: int, y: int, within: int, first_core: int, spare: int) ->
             multiply_by_core(members, upper, weights, own_x, own_y, lower, schedule, cores)
         else:
             multiply_by_lane(members, upper, weights, own_x, own_y, lower, schedule, cores)
-        for string in range(closed, word_at(chunk, at.END_CLOSED)):
-            written = add_bits(written, load_at(y + LINE * string))
+        for index in range(closed, word_at(chunk, at.END_CLOSED)):
+            written = add_bits(written, load_at(y + entry_at(word_at(group, at.CLOSED), index)))
         opened, closed = word_at(chunk, at.END_OPENED), word_at(chunk, at.END_CLOSED)
     balance: int = sum_of_words(written) - sum_of_words(read)
     return balance

@@ -31,7 +31,7 @@ PSI, LAM, X, Y = range(4)
     TURN,
     WEIGH_LANES,
     HOP,
-    SORT_BAND,
+    SORT_BANDS,
 ) = range(14)
 """The kinds of step. `trips.py` runs those that reach into a matrix, and `steps.py` the others."""
 
@@ -56,9 +56,9 @@ SIGN_BEFORE, SIGN_AFTER, TURN_ENTRY_BYTES = range(4, 7)
 NEGATED = 8
 """The byte of a minus sign. In the entries of a gather it is added to the offset."""
 
-MEMBERS, LOWER_MEMBERS, START, PAIR_BYTES, CHUNK_COUNT = range(5)
-CHUNKS, LOWER, UPPER, OPENED, SCHEDULE = range(5, 10)
-"""The words that describe the cores of one electron count. Its strings begin at `START`."""
+MEMBERS, LOWER_MEMBERS, PAIR_BYTES, CHUNK_COUNT = range(4)
+CHUNKS, LOWER, UPPER, OPENED, CLOSED, SCHEDULE = range(4, 10)
+"""The words that describe the cores of one electron count."""
 CORES, FIRST_CORE, ANCHOR, FIRST_LOWER, FIRST_UPPER, END_OPENED, END_CLOSED, CHUNK_WORDS = range(8)
 """The words of a chunk. The anchor is its first core's, and moves on by a vector for each core."""
 OFFSET, COLUMN, ROW, MEMBER_BYTES = 0, 4, 6, 8

@@ -9,7 +9,7 @@ from qshard.kernels.rotated.addresses import word_at
 from qshard.kernels.rotated.columns import exchange_columns, load_columns, store_columns
 from qshard.kernels.rotated.panels import add_each_lane
 from qshard.kernels.rotated.rows import load_rows, store_rows
-from qshard.kernels.rotated.sorting import sort_band
+from qshard.kernels.rotated.sorting import sort_bands
 from qshard.kernels.rotated.steps import SLOTS_AT, open_scratch, run_panel_step, spare_of
 from qshard.kernels.team import fetch_add, finish, take, wait_until
 from qshard.kernels.vector import LANES, splat
@@ -71,11 +71,18 @@ def _run_step(step: Ints, item: int, end: int, own: Ints, matrix: Ints, items: I
     spare, first, balance = spare_of(own), LANES * item, 0
     if kind in (at.LOAD_COLUMNS, at.STORE_COLUMNS):
         balance = _move_columns(step, item, end, own, matrix[at.WIDTH], items)
-    elif kind in (at.LOAD_ROWS, at.STORE_ROWS, at.SORT_BAND):
-        if kind == at.SORT_BAND:
-            slot, sign, masks = step[at.SOURCE], 2 * detail - 1, step[at.WEIGHTS] + 8 * first
-            balance, words, total = sort_band(source, step[at.COUNT], table, masks, detail)
-        elif kind == at.LOAD_ROWS:
+    elif kind == at.SORT_BANDS:
+        lam, masks = target if step[at.TARGET] == at.LAM else 0, step[at.WEIGHTS] + 8 * first
+        balance, words, total, overlap = sort_bands(
+            source, lam, step[at.COUNT], table, masks, detail
+        )
+        sign = 2 * detail - 1
+        own[_CHECKSUM_AT] += sign * words
+        if lam:
+            add_each_lane(own, overlap * splat(sign), spare, LANES)
+            add_each_lane(own[LIMBS:], total * splat(sign), spare, LANES)
+    elif kind in (at.LOAD_ROWS, at.STORE_ROWS):
+        if kind == at.LOAD_ROWS:
             slot, sign = step[at.SOURCE], -1
             balance, words, total = load_rows(matrix, slot, item, target, table, spare)
         else:

@@ -80,9 +80,7 @@ class BandSweep:
         own, columns = self._pass, strings_of(order).sorted
         width, finds_lam = len(columns), has_lam and not own.overwrites
         if own.sorts:
-            yield from self._sorting(order, rows, finds_lam, undoes=False)
-        if own.sorts and finds_lam:
-            yield PanelStep(at.OVERLAP, at.PSI, at.LAM, width, detail=-1)
+            yield self._sorting(order, rows, finds_lam, undoes=False)
         if has_lam and own.overwrites:
             yield PanelStep(at.CLEAR, target=at.LAM, length=width)
         if own.basis.between is not None:
@@ -93,17 +91,14 @@ class BandSweep:
             )
         yield from self._terms(at.PSI, at.LAM, columns) if has_lam else self._energies(columns)
         yield from block_steps(own.blocks, columns, self._orbitals, has_lam)
-        if own.unsorts and has_lam:
-            yield PanelStep(at.OVERLAP, at.PSI, at.LAM, width, detail=1)
         if own.unsorts:
-            yield from self._sorting(order, rows, has_lam, undoes=True)
+            yield self._sorting(order, rows, has_lam, undoes=True)
 
-    def _sorting(
-        self, order: SideOrder, rows: Ints, has_lam: bool, undoes: bool
-    ) -> Iterator[PanelStep]:
+    def _sorting(self, order: SideOrder, rows: Ints, has_lam: bool, undoes: bool) -> PanelStep:
+        """Return the step that sorts and subtracts the vectors' overlap, or unsorts and adds it."""
         moves, masks = _moves_of(order), self._bits.sign_masks(rows, LINE.bit_length() - 1)
-        for slot in (at.PSI, at.LAM)[: 1 + has_lam]:
-            yield PanelStep(at.SORT_BAND, slot, slot, len(moves), moves, masks, undoes)
+        last = at.LAM if has_lam else at.PSI
+        return PanelStep(at.SORT_BANDS, at.PSI, last, len(moves), moves, masks, undoes)
 
     def _terms(self, source: int, target: int, columns: Ints) -> Iterator[PanelStep]:
         """Add the constant and the terms between the spins from one panel to another."""

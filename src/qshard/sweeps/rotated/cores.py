@@ -9,7 +9,8 @@ from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.numerics.seals import sealed_cache
 from qshard.state.strings import strings
-from qshard.sweeps.rotated.orders import Entries, highest_bits
+from qshard.sweeps.rotated.core_order import core_order, use_times
+from qshard.sweeps.rotated.orders import Entries
 
 
 class Cores(NamedTuple):
@@ -20,10 +21,11 @@ class Cores(NamedTuple):
     lower: Ints
     upper: Ints
     opened: Entries
+    closed: Entries
 
     @property
     def anchors(self) -> Ints:
-        """For each core, the offset in the panel from which its members' offsets count."""
+        """For each core in turn, the offset in the panel from which its members' offsets count."""
         firsts = self.chunks[:, at.ANCHOR] - LINE * self.chunks[:, at.FIRST_CORE]
         repeated = np.repeat(firsts, self.chunks[:, at.CORES])
         return repeated + LINE * np.arange(len(repeated))
@@ -33,8 +35,9 @@ class Cores(NamedTuple):
 def cores_of(orbitals: int, electrons: int, start: int, lanes: int) -> Cores:
     """Return the tables for strings that lie in a panel from number `start` on.
 
-    Each weight has so many `lanes`. The first chunk is the longest, and every other one's lower
-    members are as those at its end.
+    Each weight has so many `lanes`. Consecutive cores with the same upper members form a *run*.
+    The first run is the longest, and every other one's lower members are as those at its end.
+    A chunk is as much of a run as the hop takes without a jump.
     """
     members = orbitals - electrons + 1
     lower = at.lower_members(members)
@@ -50,23 +53,29 @@ def cores_of(orbitals: int, electrons: int, start: int, lanes: int) -> Cores:
     low_numbers -= np.arange(counts[0])[:, None]
     numbers, high_orbitals = find_members(cores[lasts])
     last_anchors = numbers[:, 0] - low_numbers[-1, 0]
-    needed = np.searchsorted(cores, every - highest_bits(every))
-    opened = np.argsort(needed, kind="stable")
 
-    chunks = np.empty((len(lasts), at.CHUNK_WORDS), np.int64)
-    chunks[:, at.CORES], chunks[:, at.FIRST_CORE] = counts, lasts + 1 - counts
-    chunks[:, at.ANCHOR] = LINE * (start + last_anchors + 1 - counts)
-    chunks[:, at.FIRST_LOWER] = at.MEMBER_BYTES * lower * (counts[0] - counts)
-    chunks[:, at.FIRST_UPPER] = at.MEMBER_BYTES * (members - lower) * np.arange(len(lasts))
-    chunks[:, at.END_OPENED] = np.searchsorted(needed[opened], lasts, "right")
-    following = np.append(cores, 1 << orbitals)[lasts + 1]
-    chunks[:, at.END_CLOSED] = start + np.searchsorted(every, following)
+    order = core_order(orbitals, electrons, is_between=lanes > 1)
+    all_runs = np.searchsorted(lasts, order)
+    firsts = np.flatnonzero(np.append(True, (np.diff(order) != 1) | (np.diff(all_runs) != 0)))
+    ends, runs = np.append(firsts[1:], len(order)), all_runs[firsts]
+    until_last = lasts[runs] - order[firsts]
+    times = use_times(orbitals, electrons, order)
+    opened, closed = (np.argsort(times[:, use], kind="stable") for use in (0, -1))
+
+    chunks = np.empty((len(firsts), at.CHUNK_WORDS), np.int64)
+    chunks[:, at.CORES], chunks[:, at.FIRST_CORE] = ends - firsts, firsts
+    chunks[:, at.ANCHOR] = LINE * (start + last_anchors[runs] - until_last)
+    chunks[:, at.FIRST_LOWER] = at.MEMBER_BYTES * lower * (counts[0] - 1 - until_last)
+    chunks[:, at.FIRST_UPPER] = at.MEMBER_BYTES * (members - lower) * runs
+    chunks[:, at.END_OPENED] = np.searchsorted(times[opened, 0], ends)
+    chunks[:, at.END_CLOSED] = np.searchsorted(times[closed, -1], ends)
     return Cores(
         members,
         chunks,
         _records(low_numbers, low_orbitals, lanes)[:, :lower].ravel(),
         _records(numbers - last_anchors[:, None], high_orbitals, lanes)[:, lower:].ravel(),
         (LINE * (start + opened)).astype(np.uint32),
+        (LINE * (start + closed)).astype(np.uint32),
     )
 
 

@@ -4,7 +4,7 @@ A hop needs most strings early. Asked for only then, they would arrive late, and
 idle for the rest of the hop. So they are asked for at an even pace, each as late as that allows.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -14,13 +14,14 @@ from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.vector import LANES
 from qshard.numerics.seals import sealed_cache
 from qshard.state.strings import strings
+from qshard.sweeps.rotated.core_order import core_order, use_times
 from qshard.sweeps.rotated.cores import cores_of
-from qshard.sweeps.rotated.orders import Entries, highest_bits
+from qshard.sweeps.rotated.orders import Entries
 from qshard.sweeps.rotated.weights import steps_after
 
 _CORES_AHEAD = 48
-_NEAR_ORBITALS = 15
-"""The strings that differ only in so many orbitals stay in L2 while a hop works on them."""
+_CORES_IN_CACHE = 3000
+"""A string stays in the cache while a hop takes so many cores."""
 _HASTE = 1.1
 """The fastest pace, over the mean one."""
 
@@ -35,9 +36,9 @@ def fetches_of(
     """
     wanted, needed, anchors, steps, ends = [], [], [], [], [0]
     for electrons, start in groups:
-        for numbers, cores in _misses(orbitals, electrons):
-            wanted.append(start + numbers)
-            needed.append(ends[-1] + cores - _CORES_AHEAD)
+        numbers, cores = _misses(orbitals, electrons, is_between=bool(width))
+        wanted.append(start + numbers)
+        needed.append(ends[-1] + cores - _CORES_AHEAD)
         anchors.append(cores_of(orbitals, electrons, start, LANES if width else 1).anchors)
         steps.append(steps_after(strings(orbitals, electrons - 1), orbitals))
         ends.append(ends[-1] + len(steps[-1]))
@@ -57,14 +58,9 @@ def fetches_of(
     return np.split(table, ends[1:-1])
 
 
-def _misses(orbitals: int, electrons: int) -> Iterator[tuple[Ints, Ints]]:
-    """Yield the strings to fetch, and the cores that need them, all by number.
-
-    A string is needed anew for each of its far electrons, and once for all near ones.
-    """
-    cores = strings(orbitals, electrons - 1)
-    fetched = strings(orbitals, electrons)[:: at.STRINGS_A_FETCH]
-    far = (fetched & 1 << orbital for orbital in range(_NEAR_ORBITALS, orbitals))
-    for removed in highest_bits(fetched & (1 << _NEAR_ORBITALS) - 1), *far:
-        chosen = np.flatnonzero(removed)
-        yield at.STRINGS_A_FETCH * chosen, np.searchsorted(cores, (fetched - removed)[chosen])
+def _misses(orbitals: int, electrons: int, is_between: bool) -> tuple[Ints, Ints]:
+    """Return the numbers of the strings to fetch, and after how many cores each is needed."""
+    order = core_order(orbitals, electrons, is_between)
+    times = use_times(orbitals, electrons, order)[:: at.STRINGS_A_FETCH]
+    chosen, uses = np.nonzero(np.diff(times, prepend=-_CORES_IN_CACHE) >= _CORES_IN_CACHE)
+    return at.STRINGS_A_FETCH * chosen, times[chosen, uses]

@@ -67,11 +67,10 @@ def hop_step(
     sizes = (
         cores.members,
         at.lower_members(cores.members),
-        group[1],
         8 * pair_doubles(orbitals),
         len(cores.chunks),
     )
-    tables = cores.chunks, cores.lower, cores.upper, cores.opened, fetches
+    tables = cores.chunks, cores.lower, cores.upper, cores.opened, cores.closed, fetches
     weights, first_core = 0 if within is None else within, (1 << group[0] - 1) - 1
     return PanelStep(at.HOP, *slots, 0, sizes + tables, weights, first_core)
 
