@@ -91,7 +91,7 @@ The energies of `ladder-28` agreed to 2e-16.
 | `su2-linear-38`, 512, 32 | 1,926, 1,937, 3,128 | 1,059, 1,109, 1,727 | 1.75 | 2.0 |
 
 With all 32 threads busy, a plain trip of one vector takes 5.5 there. The 470 bytes that a double moves at 28 qubits are then 160 of the 272. At 38 qubits the band passes take two thirds of the time, since 32 bands of 12 MB overflow L3.
-Hops that are blocked for a smaller cache are the next thing to try.
+[Hops ordered for a smaller cache](rotated-traffic.md) came next, and gained little.
 
 The projections were 10.3 days for `ladder-38` and 14.2 for `su2-linear-38`. They fell to 9.9 and 13.6 when the forecast stopped counting a remap's trip twice, which made nothing quicker.
 They assume gains of 1.9 and 2.1. At the EPYC's, both targets would be missed. The first and the last leg expose about 17 each that the neighbouring sweeps could hide.
