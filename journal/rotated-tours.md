@@ -94,3 +94,4 @@ Two side effects remain, and the manual names both:
 
 Fully entangled states with energies and gradients from ffsim and JAX: 24 qubits (complex) and 26 on 1, 2, 5, 16 and 31 ranks, 28 on 1, 5 and 31, 30 (complex) on 2, and 32 on 1 and 5.
 All 16 plans were rotated. The worst errors were 4.7e-14 in an energy and 2.0e-14 in a derivative.
+A real state of 34 qubits, on 1 and 16 ranks, was within 6.8e-14 and 1.3e-14.

@@ -236,6 +236,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
+- [A simulation that was given half storage could not resume](half-storage-simulation-not-resumed.md)
+- [Ranks with half storage took more memory than was forecast](half-storage-tables-not-counted.md)
 - [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
 - [An import dropped the plan before an ADAPT run's last growth](import-dropped-the-plan-before-a-growth.md)
 - [The etcd that applies an old log could take a private cluster's port](import-took-a-private-clusters-port.md)
@@ -312,6 +314,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [After a power cut, a snapshot from before etcd grew led alone, and then displaced the real ledger](ledger-lone-snapshot-displaced-the-grown-ledger.md)
 - [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
 - [A lost page of notices hid a `--replan`, and the run then blamed a CPU](ledger-lost-page-hides-replan.md)
+- [A returning folder was removed before its runs were safe](ledger-mending-folder-removed-too-soon.md)
 - [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
 - [A new member never joined a large ledger while runs trained](ledger-new-member-never-joins-while-runs-train.md)
 - [The folders above a member's log were not synced](ledger-node-folders-not-synced.md)
@@ -336,6 +339,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
 - [`sole-survivor` gave no quorum if a start took over 30 s](ledger-sole-survivor-lapses-before-revival.md)
 - [A sound copy that returned after a damaged one was not read](ledger-sound-copy-returns-unread.md)
+- [A cold start after a deletion copied every folder](ledger-start-after-deletion-copies-folders.md)
 - [Nodes on one host that started in another order never formed a quorum](ledger-start-order-swaps-members.md)
 - [Five members that were starved of processor time founded no generation](ledger-starved-members-found-no-generation.md)
 - [`cluster status` called the ledger healthy while a member held nothing](ledger-status-healthy-with-empty-member.md)
@@ -408,6 +412,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
 - [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
+- [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
@@ -445,6 +450,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The history recorded a stop one step too early](record-stop-recorded-at-wrong-step.md)
 - [Threads that shared a connection got the energy of another Hamiltonian](record-threads-get-other-problem.md)
 - [A bit that flipped while a variance was formed gave a wrong variance](record-variance-outside-parities-unchecked.md)
+- [A rehearsal passed machines that the proof would have refused](rehearsal-skips-remaps-and-digests.md)
 - [A `train` that had finished stopped a later `resume` on the same Connection](requests-finished-call-stops-later-resume.md)
 - [A hung shard folder on one drained node held every submission for 30 s at each stop](requests-idle-hung-mount-blocks-all-commands.md)
 - [A refused call on a shared Connection stopped another thread's training](requests-refused-call-stops-other-thread.md)
