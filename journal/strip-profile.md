@@ -52,3 +52,12 @@ Both releases ran at the same time, with one thread a rank. Each figure is the g
 | `uccsd-26`, `kupccgsd-26`, `uccsd-28-water` | 2.1, 1.46, 1.94 |
 | `excite-28-cr2`, `uccsd-30-n2` | 2.4, 1.06 |
 | On 4 ranks: `uccsd-26`, `uccsd-pennylane-26`, `excite-26`, `uccsd-30-cr2` | 1.30, 1.29, 1.03, 0.96 |
+
+We then [priced sorting and restoring](strips/priced_sorting.patch), at two permutations and a trip for each run with parities. That gave the 6 strip passes of `uccsd-pennylane-26` on 4 ranks
+back to blocks, and 5 of the 41 of `uccsd-30-cr2`. Their sweeps gained 1.00 and 1.00 to 1.03, so the prices stay.
+Blocks alone took 2.5 times as long as strips on that Cr2, which contradicts its 0.96 above. Both plans shared one process and its cache of shuffles, so we do not trust that figure.
+
+## Where it ends
+
+One first step of each release, at the same time on one thread each, gained 2.19 for `uccsd-32` and 1.89 for `uccsd-pennylane-30`. The latter's three phases alone gained 2.06.
+Their forward sweeps gained 1.70 and 1.76. H psi is now 48% and 38% of those steps.
