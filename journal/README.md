@@ -57,6 +57,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [reached-amplitudes.md](reached-amplitudes.md) | Sending only what the gates have reached |
 | | [sector-kernel.md](sector-kernel.md) | Circuits that conserve electrons |
 | | [strips.md](strips.md) | Rotating excitations in place, and why blocks stay |
+| | [strip-profile.md](strip-profile.md) | Where a step with strips spends its time, and sizes near their thresholds |
 | | [parity-skipping.md](parity-skipping.md) | Skipping odd excitation levels in the sweeps |
 | | [last-singles.md](last-singles.md) | Half storage, in which the last singles turn the integrals |
 | | [idle-gates.md](idle-gates.md) | Leaving out gates that act on nothing |

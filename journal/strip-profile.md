@@ -51,7 +51,7 @@ Both releases ran at the same time, with one thread a rank. Each figure is the g
 | Without strips, at 24 qubits: `uccsd`, `-pennylane`, `-nature`, `excite`, `kupccgsd` | 1.33, 1.26, 1.05, 1.09, 1.26 |
 | `uccsd-26`, `kupccgsd-26`, `uccsd-28-water` | 2.1, 1.46, 1.94 |
 | `excite-28-cr2`, `uccsd-30-n2` | 2.4, 1.06 |
-| On 4 ranks: `uccsd-26`, `uccsd-pennylane-26`, `excite-26`, `uccsd-30-cr2` | 1.30, 1.29, 1.03, 0.96 |
+| On 4 ranks: `uccsd-26`, `uccsd-pennylane-26`, `excite-26`, `uccsd-28-cr2`, `uccsd-30-cr2` | 1.30, 1.29, 1.03, 0.98, 0.96 |
 
 We then [priced sorting and restoring](strips/priced_sorting.patch), at two permutations and a trip for each run with parities. That gave the 6 strip passes of `uccsd-pennylane-26` on 4 ranks
 back to blocks, and 5 of the 41 of `uccsd-30-cr2`. Their sweeps gained 1.00 and 1.00 to 1.03, so the prices stay.
