@@ -78,6 +78,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [rotated-kernel.md](rotated-kernel.md) | Their kernel: its roofline, and each change's gain |
 | | [rotated-tours.md](rotated-tours.md) | A sector's tours through them, and the checks on a turned psi |
 | | [rotated-full-vector.md](rotated-full-vector.md) | Three tours for the full vector |
+| | [rotated-traffic.md](rotated-traffic.md) | Their traffic through memory at 38 qubits, and an order of cores for the cache |
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
 | | [fewest-global-bits.md](fewest-global-bits.md) | One table of costs, and how many shards to take |
 | | [measured-speeds.md](measured-speeds.md) | Choosing ranks by a cluster's own speeds |
@@ -102,6 +103,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [coordination.md](coordination.md) | The processes, and their cost for each step |
 | | [fewer-bytes.md](fewer-bytes.md) | What the saved bytes gain in timed steps, and the targets that they miss |
 | | [busy-links.md](busy-links.md) | Why limited links idled, and what keeps them busy |
+| | [busy-wire.md](busy-wire.md) | Where the link still idles, the order of peers, and stops in slices |
 | | [launch.md](launch.md) | Launching on 512 machines |
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |
