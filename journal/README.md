@@ -79,6 +79,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [rotated-tours.md](rotated-tours.md) | A sector's tours through them, and the checks on a turned psi |
 | | [rotated-full-vector.md](rotated-full-vector.md) | Three tours for the full vector |
 | | [rotated-traffic.md](rotated-traffic.md) | Their traffic through memory at 38 qubits, and an order of cores for the cache |
+| | [rotated-measured.md](rotated-measured.md) | Whole steps against release 0.3.0: every run, and the misses |
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
 | | [fewest-global-bits.md](fewest-global-bits.md) | One table of costs, and how many shards to take |
 | | [measured-speeds.md](measured-speeds.md) | Choosing ranks by a cluster's own speeds |
