@@ -79,6 +79,7 @@ Each was `.ci/run` in a fresh clone with an empty kernel cache, on 32 virtual co
 | d44d5896 | 26, beside other work | 71 s | 42 s | 19 minutes, 384 core-minutes | 4 failures, one of them [a race for a port](bugs/import-took-a-private-clusters-port.md) |
 | 9594fdda | 26, beside other work | 119 s | 81 s | Ended after 16 minutes | The load reached 400, and two cases of `test_the_square_outside_the_sector` failed |
 | 6cc4f142 | 18 | 136 s | 95 s | 31 minutes, 665 core-minutes | Passed |
+| 99cb5829, with 670 more tests and two more large kernels | 18 | 107 s | 66 s | 32 minutes, 705 core-minutes | Passed |
 
 The two failures' traces were lost. Those cases make ranks meet very often, and took 260 s in the third run, so they probably met their guard of 300 s against hangs. It is now 900 s.
 I first suspected that kernels were no longer being cached. They were. A passing run within 20 minutes has not been shown.
