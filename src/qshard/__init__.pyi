@@ -25,6 +25,7 @@ from .api.parameter_sweep import sweep as sweep
 from .api.planning import plan as plan
 from .api.probing import SiteProbe as SiteProbe
 from .api.probing import probe as probe
+from .api.run_states import RunState as RunState
 from .api.runs import delete as delete
 from .api.runs import history as history
 from .api.runs import status as status

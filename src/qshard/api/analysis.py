@@ -21,6 +21,7 @@ from qshard.api.inputs import (
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.questions import Questions
+from qshard.api.run_states import StateSource, state_of
 from qshard.api.sector import SectorAnalysis, sector_from, sector_operators
 from qshard.arrays import Complexes, Floats
 from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder, qubit_map
@@ -62,6 +63,7 @@ def analyze(
     params: ParamsLike = None,
     *,
     run: RunLike | None = None,
+    state: int = 0,
     observables: Iterable[OperatorLike] = (),
     variance: bool = False,
     density_matrices: bool = False,
@@ -76,13 +78,15 @@ def analyze(
 ) -> Analysis:
     """Analyse a circuit's state, or a `run`'s result, whose state is computed afresh.
 
+    `state` chooses among a run's several states, and 0 is the lowest.
     `electrons` (up, down) and `spin_order` are needed only if no molecule gives them. The
     `variance` needs two vectors and a second forward pass.
     """
     began = time.perf_counter()
     electrons = None if electrons is None else electron_counts(electrons)
     with started(resources) as (connection, options):
-        subject, values = subject_of(connection, circuit, hamiltonian, params, run, spin_order)
+        source = subject_of(connection, circuit, hamiltonian, params, run, spin_order, state)
+        subject, values = source.problem, source.params
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
         order = spin_order or notes.spin_order
         notes = replace(notes, spin_order=order, orbitals=notes.orbitals or qubits // 2)
@@ -171,20 +175,23 @@ def subject_of(
     params: ParamsLike,
     run: RunLike | None,
     spin_order: SpinOrder | None,
-) -> tuple[Problem, Floats]:
+    state: int = 0,
+) -> StateSource:
     if circuit is not None and run is None:
+        if state:
+            raise InputError("a circuit has one state. Only a run may have several")
         if hamiltonian is None:
             problem = Problem(load_circuit(circuit))
         else:
             problem = load_problem(circuit, hamiltonian, spin_order or "interleaved")
-        return problem, load_params(params, problem.circuit)
+        return StateSource(problem, load_params(params, problem.circuit))
     if run is None or any(each is not None for each in (circuit, hamiltonian, params)):
         raise InputError(
             "analyse either a circuit or a run. A run has its own Hamiltonian and parameters; "
             "give another operator as an observable"
         )
     found = connection.client.find(run_ref(run))
-    problem, values = connection.client.result(found)
-    if (stored := ChemistryNotes.order_of(problem)) and spin_order not in (None, stored):
+    source = state_of(connection, found, state)
+    if (stored := ChemistryNotes.order_of(source.problem)) and spin_order not in (None, stored):
         raise InputError(f"the run {found.name} has {stored} spins, not {spin_order}")
-    return problem, values
+    return source

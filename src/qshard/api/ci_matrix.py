@@ -29,6 +29,7 @@ def ci_matrix(
     params: ParamsLike = None,
     *,
     run: RunLike | None = None,
+    state: int = 0,
     electrons: tuple[int, int] | None = None,
     spin_order: SpinOrder | None = None,
     **resources: Unpack[Resources],
@@ -36,10 +37,12 @@ def ci_matrix(
     """A circuit's state, or a `run`'s, as [alpha string, beta string] in PySCF's order and signs.
 
     Only these amplitudes come to this process, as real numbers if they all are. `electrons`
-    (alpha, beta) and `spin_order` are needed only if no molecule gives them.
+    (alpha, beta) and `spin_order` are needed only if no molecule gives them. `state` chooses
+    among a run's several states.
     """
     with started(resources) as (connection, options):
-        subject, values = subject_of(connection, circuit, molecule, params, run, spin_order)
+        source = subject_of(connection, circuit, molecule, params, run, spin_order, state)
+        subject, values = source.problem, source.params
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
         counts = notes.electrons if electrons is None else electron_counts(electrons)
         order = spin_order or notes.spin_order

@@ -5,9 +5,10 @@ from typing import TypeAlias, Unpack
 
 import numpy as np
 
-from qshard.api.connection import Connection, Resources, RunLike, run_ref, started
+from qshard.api.connection import Connection, Resources, RunLike, started
 from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params
 from qshard.api.notes import ChemistryNotes
+from qshard.api.run_states import RunState, state_of
 from qshard.arrays import Floats
 from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import InputError
@@ -16,8 +17,8 @@ from qshard.model.problem import Problem
 from qshard.rank.queries import Amplitudes, States
 from qshard.rank.requests import Prepare
 
-StateLike: TypeAlias = RunLike | Circuit | tuple[CircuitLike, ParamsLike]
-"""A run, a circuit with its parameters, or a `Circuit` that has none."""
+StateLike: TypeAlias = RunLike | RunState | Circuit | tuple[CircuitLike, ParamsLike]
+"""A run or one of its states, a circuit with its parameters, or a `Circuit` that has none."""
 
 
 def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> complex:
@@ -53,7 +54,10 @@ def _load_state(connection: Connection, state: StateLike) -> tuple[Problem, Floa
         circuit = load_circuit(state[0])
         return Problem(circuit), load_params(state[1], circuit)
     if isinstance(state, str | PathLike | RunRef):
-        return connection.client.result(run_ref(state))
+        state = RunState(state)
+    if isinstance(state, RunState):
+        source = state_of(connection, state.run, state.state)
+        return source.problem, source.params
     raise InputError(
         f"a state is a run or a pair (circuit, parameters), and not a {type(state).__name__} alone"
     )

@@ -20,6 +20,9 @@ def analyze(
     hamiltonian: Annotated[Path | None, HAMILTONIAN] = None,
     *,
     params: ParamsFile = None,
+    state_number: Annotated[
+        int, Option("--state", metavar="K", help="One of a run's several states. 0 is the lowest.")
+    ] = 0,
     observable: Annotated[
         list[Path] | None, Option(help="Another operator to measure. May be repeated.")
     ] = None,
@@ -44,6 +47,7 @@ def analyze(
         **subject,
         hamiltonian=hamiltonian,
         params=params,
+        state=state_number,
         observables=observable or (),
         variance=variance,
         density_matrices=density_matrices is not None,

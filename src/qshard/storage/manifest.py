@@ -45,6 +45,8 @@ class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
     """Random, and chosen by the client that creates the run. Read it with `identity_of`."""
     origin: str = field(name="origin", default="")
     """The identity that the run had before an import gave it a new one."""
+    settings: bytes = field(name="settings", default=b"")
+    """MessagePack that only the run's own kind reads. It is part of the run's identity."""
 
     def __post_init__(self) -> None:
         """Work out the kind of a run of formats 1 to 4, which do not store it."""

@@ -123,6 +123,8 @@ class Run(RunView):
             ]
         if spec.kind != self.spec.kind:
             changes.append(f"its job was {self.spec.kind!r} and is now {spec.kind!r}")
+        elif spec.settings != self.spec.settings:
+            changes.append("its settings differ")
         return changes
 
     def begin_epoch(

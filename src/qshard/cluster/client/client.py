@@ -120,6 +120,7 @@ class Client:
         save_state: SaveState | None = None,
         options: Options = _NONE_GIVEN,
         kind: str = "",
+        settings: bytes = b"",
     ) -> RunEvents:
         """Start a run of any kind that has steps, or resume it if it was started alike."""
         kind = kind or ("adapt" if problem.adaptation else "train")
@@ -132,7 +133,9 @@ class Client:
         goal = calls.GivenGoal(*check_schedule(steps, save_state), options)
         plan = self._planner(problem, self._job_options(entry, options))
         stored = partial(self._stored_object, run, "problem")
-        creation = submission.creation_for(kind, entry, problem, params, optimizer, plan, stored)
+        creation = submission.creation_for(
+            kind, entry, problem, params, optimizer, plan, stored, settings
+        )
         return self._submit(calls.Submit(run, goal, creation))
 
     def resume(

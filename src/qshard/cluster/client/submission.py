@@ -63,6 +63,7 @@ def creation_for(
     optimizer: OptimizerSettings | None,
     plan: MakePlan,
     fetch_stored_problem: Callable[[], bytes],
+    settings: bytes = b"",
 ) -> calls.Creation:
     """A run that exists is not planned again."""
     params, count = np.array(params, np.float64), len(problem.circuit.parameters)
@@ -86,6 +87,7 @@ def creation_for(
         grows=problem.adaptation is not None,
         curvatures=estimate_curvatures(problem) if preconditioned else None,
         identity=identity_of(entry.spec) if entry else calls.new_token(),
+        settings=settings,
     )
     return calls.Creation(spec, encoded, planned)
 
