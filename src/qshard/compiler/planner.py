@@ -37,6 +37,7 @@ from qshard.compiler.tapering.operators import leaving_terms, with_tapered_opera
 from qshard.compiler.tapering.search import find_tapering
 from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import Layers
+from qshard.model.pauli import check_width
 from qshard.model.problem import Problem
 from qshard.placement.placement import cost, place, quickest
 from qshard.placement.planned_rates import PLANNED_RATES
@@ -44,7 +45,6 @@ from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
 from qshard.state.sector import Storage
 from qshard.state.tapering import Tapering
 
-MAX_QUBITS = 50
 _NEAR_TIE = 1.1
 """Forecasts cannot tell such plans apart, so the one with tapered qubits is taken."""
 _MOST_UNCOMPARED_QUBITS = 18
@@ -369,8 +369,7 @@ def make_plan(
 
 def _check(problem: Problem, layout: Sequence[int] | None) -> None:
     qubits = problem.circuit.qubits
-    if qubits > MAX_QUBITS:
-        raise InputError(f"the circuit has {qubits} qubits, and the limit is {MAX_QUBITS}")
+    check_width(qubits)
     if layout is not None and sorted(layout) != list(range(qubits)):
         raise InputError(
             f"the layout must name each of the qubits 0 to {qubits - 1} once, "

@@ -12,6 +12,7 @@ from qshard.errors import InputError
 from qshard.model.numbers import complex_number, number_array
 
 MAX_QUBITS = 62
+"""The one limit on qubits. An index is a signed word, with one bit more for imaginary parts."""
 IMAGINARY_TOLERANCE = 1e-10
 MAX_COEFFICIENT = 1e100
 _MOST_IMAGINARY_SHARE = 1e-6
@@ -25,6 +26,16 @@ _FACTOR_MASKS = {
     for spelling in (letter, letter.lower())
     for qubit in range(MAX_QUBITS)
 }
+
+
+def check_width(qubits: int) -> None:
+    """Raise `InputError` if a circuit has more qubits than an index can name."""
+    if qubits > MAX_QUBITS:
+        raise InputError(
+            f"the circuit has {qubits} qubits, and at most {MAX_QUBITS} are allowed. Leave out "
+            f"idle ones, or for a molecule choose an active space of up to {MAX_QUBITS // 2} "
+            "orbitals"
+        )
 
 
 class PauliSum(Struct, frozen=True, eq=False):

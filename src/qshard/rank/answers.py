@@ -81,8 +81,7 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
             return States(indices, _amplitudes(state, indices))
         case Samples(shots, seed):
             times, indices = _arrivals(state, shots, seed)
-            narrow = np.min_scalar_type((1 << state.program.plan.qubits) - 1)
-            return Shots(_first_of_all(state, times, indices.astype(narrow), shots))
+            return Shots(_first_of_all(state, times, indices, shots))
         case Counts(shots, seed):
             return _tally(state, shots, seed)
         case Marginals(qubits):
@@ -259,11 +258,11 @@ def _tally(state: LocalState, shots: int, seed: int) -> Tally:
     """Early arrivals are among the first `shots`, but for a chance of 1e-20, and need no order."""
     times, indices = _arrivals(state, shots, seed)
     late = times >= shots - 10 * math.sqrt(shots) - 50
-    early = np.column_stack(np.unique(indices[~late], return_counts=True)).astype(float)
+    early = np.column_stack(np.unique(indices[~late], return_counts=True))
     (taken,) = state.mesh.all_reduce(np.array([np.count_nonzero(~late)]))
     last = _first_of_all(state, times[late], indices[late], shots - taken)
     del times, indices
-    seen, counts = joined_on_first_rank(state, early).astype(np.int64).T
+    seen, counts = joined_on_first_rank(state, early).T
     seen, counts = np.append(seen, last), np.append(counts, np.ones_like(last))
     order = np.argsort(seen, kind="stable")  # It is quick on runs that are sorted already.
     starts = np.flatnonzero(np.diff(seen[order], prepend=-1))
@@ -273,16 +272,20 @@ def _tally(state: LocalState, shots: int, seed: int) -> Tally:
 def _first_of_all(state: LocalState, keys: Floats, indices: Ints, count: int) -> Ints:
     """The `count` indices with the least keys on any rank, the lower index first among equals."""
 
-    def shorten(rows: Floats) -> Floats:
-        return rows[_order(rows[:, 0], rows[:, 1])[:count]] if len(rows) > 1.5 * count else rows
+    def least(rows: Ints) -> Ints:
+        return _order(rows[:, 0].view(np.float64), rows[:, 1])[:count]
 
-    # Indices have at most 50 bits, so they are exact as doubles.
-    rows = joined_on_first_rank(state, shorten(np.column_stack([keys, indices])), shorten)
-    first: Ints = rows[_order(rows[:, 0], rows[:, 1])[:count], 1].astype(np.int64)
+    def shorten(rows: Ints) -> Ints:
+        return rows[least(rows)] if len(rows) > 1.5 * count else rows
+
+    # A double would round an index of over 53 bits, so the keys travel as integers instead.
+    own = np.column_stack([keys.view(np.int64), indices])
+    rows = joined_on_first_rank(state, shorten(own), shorten)
+    first: Ints = rows[least(rows), 1]
     return first
 
 
-def _order(keys: Floats, indices: Floats) -> Ints:
+def _order(keys: Floats, indices: Ints) -> Ints:
     """As `np.lexsort((indices, keys))`, which takes ten times as long as sorting integers.
 
     Each integer holds a rounded key above its position. Those that round alike are sorted again.

@@ -30,18 +30,18 @@ def add_everywhere(state: LocalState, totals: Ints) -> None:
 
 
 def joined_on_first_rank(
-    state: LocalState, rows: Floats, shorten: Callable[[Floats], Floats] = lambda rows: rows
-) -> Floats:
-    """Every rank's rows, with `shorten` applied after each join. The other ranks get none."""
+    state: LocalState, rows: Ints, shorten: Callable[[Ints], Ints] = lambda rows: rows
+) -> Ints:
+    """Join all ranks' rows on rank 0, and `shorten` them after each join. Others get none."""
     for parent, child in _tree(state):
         count, exchange = np.array([float(len(rows))]), state.work.exchange_buffers
         exchange(dict.fromkeys(parent, count), dict.fromkeys(child, theirs := np.zeros(1)))
         own = len(rows)
         if theirs[0]:
-            rows = np.concatenate([rows, np.empty((int(theirs[0]), rows.shape[1]))])
+            rows = np.concatenate([rows, np.empty((int(theirs[0]), rows.shape[1]), np.int64)])
         exchange(
-            dict.fromkeys(parent if own else (), rows.ravel()),
-            dict.fromkeys(child if theirs[0] else (), rows[own:].ravel()),
+            dict.fromkeys(parent if own else (), rows.ravel().view(np.float64)),
+            dict.fromkeys(child if theirs[0] else (), rows[own:].ravel().view(np.float64)),
         )
         rows = rows[:0].copy() if parent else shorten(rows)
     return rows

@@ -114,8 +114,9 @@ class NonZeros(Struct, frozen=True, tag=True, eq=False):
 
 
 class Shots(Struct, frozen=True, tag=True, eq=False):
-    indices: NDArray[Any]
-    """Of the narrowest unsigned type, since they may be millions."""
+    """The sampled basis states, in the order in which they were drawn."""
+
+    indices: Ints
 
 
 class Tally(Struct, frozen=True, tag=True, eq=False):

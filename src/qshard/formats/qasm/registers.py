@@ -6,7 +6,7 @@ from typing import TypeAlias, cast
 from qshard.errors import InputError
 from qshard.formats.qasm.expressions import ExpressionReader, checked_index
 from qshard.formats.qasm.values import QubitName, Unknown, Variable
-from qshard.model.pauli import MAX_QUBITS
+from qshard.model.pauli import check_width
 
 QubitOperand: TypeAlias = int | Sequence[int]
 
@@ -139,10 +139,7 @@ class Registers:
         return int(token[1:])
 
     def _grow(self, count: int) -> None:
-        if count > MAX_QUBITS:
-            raise InputError(
-                f"the circuit has {count} qubits, and at most {MAX_QUBITS} are allowed"
-            )
+        check_width(count)
         self.qubit_count = count
 
 

@@ -26,6 +26,8 @@ from qshard.state.layout import Parities, Shape
 _CHUNK_GATES = 8192
 """So many gates are searched at a time, so that time and memory grow only with their number."""
 _MOST_PARITIES = 3
+_MOST_CONSTRAINTS = 63
+"""The qubits and those parities share the bits of a signed word."""
 _GATES_A_PASS = 12
 _MOST_EFFORT = 1 << 30
 
@@ -115,11 +117,11 @@ def _joined(segments: Sequence[Segment]) -> Iterator[Segment]:
 def _lasting_parities(flips: Ints, shape: Shape) -> list[int]:
     """The parities of several qubits that hold for longest, in the circuit's own order."""
     spanned = Basis(dict.fromkeys(flips.tolist())).vectors
-    found = Basis()
-    for length in range(len(spanned), max(0, len(spanned) - _MOST_PARITIES), -1):
+    found, most = Basis(), min(_MOST_PARITIES, _MOST_CONSTRAINTS - shape.qubits)
+    for length in range(len(spanned), max(0, len(spanned) - most), -1):
         fixed, _, others = fixed_by(reached_by(spanned[:length], 0, shape))
         known = Basis([*units(fixed), *stored_parities(shape), *found.vectors])
-        found.extend(known.extend(others), _MOST_PARITIES)
+        found.extend(known.extend(others), most)
     return found.vectors
 
 

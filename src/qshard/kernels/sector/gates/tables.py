@@ -44,7 +44,7 @@ LABEL_MASKS = 90
 """For each bit of a label, the bits of the physical index whose labels have it."""
 AXES = 98
 """For each bit of the physical index, its axis."""
-IN_PLACE = AXES + 52
+IN_PLACE = AXES + 64
 """Whether its blocks are rotated one by one where they are stored, and not as lanes of a copy."""
 PASS_COLUMNS = IN_PLACE + 1
 
