@@ -39,8 +39,8 @@ def product(left: Numbers, right: Numbers) -> Numbers:
 def _times(left: Numbers, right: Numbers) -> Numbers:
     """Multiply entries. NumPy fuses a product of two complex numbers on some CPUs."""
     if np.iscomplexobj(left) and np.iscomplexobj(right):
-        return left.real * right + 1j * (left.imag * right)
-    return np.asarray(left * right)
+        return np.asarray(left.real * right + 1j * (left.imag * right))
+    return left * right
 
 
 def _length(vector: Numbers) -> float:
