@@ -139,16 +139,9 @@ class SelectedCi:
 
     def _perturb(self, energies: Floats, vectors: Numbers) -> Floats:
         """Epstein-Nesbet corrections. It also ranks the determinants that give them."""
-        count = max(_MOST_COUPLINGS // len(self._hamiltonian.flips), 1)
         importance = 0.3 ** np.minimum(np.arange(len(energies)), 1)
-        largest = np.argsort(-(abs(vectors) ** 2) @ importance, kind="stable")[:count]
-        parts = [self._leaving(op, largest) for op in (self._hamiltonian, self._penalty)]
-        sources, targets, values = map(np.concatenate, zip(*parts, strict=True))
-        values[len(parts[0][0]) :] *= self.shift
-        sizes = abs(values) * abs(vectors).max(axis=1)[sources]
-        kept = sizes > _NEGLIGIBLE * sizes.max(initial=0)
-        sources, targets, values = sources[kept], targets[kept], values[kept]
-        outside, places = np.unique(targets, return_inverse=True)
+        largest = np.argsort(-(abs(vectors) ** 2) @ importance, kind="stable")
+        outside, sources, places, values = self._couplings_out(largest, vectors)
         diagonal, gains = determinant_energies(self.molecule, outside), []
         for energy, vector in zip(energies, vectors.T, strict=True):
             terms = values * vector[sources]
@@ -160,6 +153,21 @@ class SelectedCi:
         scores = importance @ np.array(gains)
         self._promising = outside[np.argsort(-scores, kind="stable")[: np.count_nonzero(scores)]]
         return np.asarray(-np.sum(gains, axis=1))
+
+    def _couplings_out(self, ranked: Ints, vectors: Numbers) -> tuple[Ints, Ints, Ints, Numbers]:
+        """Find the determinants outside that the first of `ranked` couple to.
+
+        Return them, and each coupling's source, place among them, and value.
+        """
+        largest = ranked[: max(_MOST_COUPLINGS // len(self._hamiltonian.flips), 1)]
+        parts = [self._leaving(op, largest) for op in (self._hamiltonian, self._penalty)]
+        sources, targets, values = map(np.concatenate, zip(*parts, strict=True))
+        values[len(parts[0][0]) :] *= self.shift
+        sizes = abs(values) * abs(vectors).max(axis=1)[sources]
+        kept = sizes > _NEGLIGIBLE * sizes.max(initial=0)
+        sources, targets, values = sources[kept], targets[kept], values[kept]
+        outside, places = np.unique(targets, return_inverse=True)
+        return outside, sources, places, values
 
     def _leaving(self, operator: Couplings, among: Ints) -> tuple[Ints, Ints, Numbers]:
         """Sources, targets and elements, to determinants of this symmetry outside the selection."""
@@ -175,23 +183,32 @@ class SelectedCi:
 
     def _with_spin_partners(self, wanted: Ints, size: int) -> Ints:
         """The first of `wanted`, each with the other spins on its open shells unless too many."""
-        count, chosen = self.molecule.orbitals, set[int]()
+        chosen = set[int]()
         for determinant in wanted.tolist():
             if determinant in chosen:
                 continue
             if len(chosen) >= size:
                 break
-            alpha, beta = determinant & ((1 << count) - 1), determinant >> count
-            open_shells, ups = alpha ^ beta, (alpha & ~beta).bit_count()
-            if not self.molecule.restricted or math.comb(open_shells.bit_count(), ups) > size // 2:
+            if not self.molecule.restricted or self._arrangement_count(determinant) > size // 2:
                 chosen.add(determinant)
-                continue
-            bits = np.array([1 << k for k in range(count) if open_shells >> k & 1], np.int64)
-            up = _arrangements(len(bits), ups) @ bits
-            partners = (alpha & beta | up) | (alpha & beta | open_shells ^ up) << count
-            is_alike = label_of(partners ^ determinant, self._labels) == 0
-            chosen.update(partners[is_alike].tolist())
+            else:
+                chosen.update(self._spin_partners(determinant).tolist())
         return np.array(sorted(chosen), np.int64)
+
+    def _arrangement_count(self, determinant: int) -> int:
+        """Count the ways to put the determinant's spins on its open shells."""
+        beta, alpha = divmod(determinant, 1 << self.molecule.orbitals)
+        return math.comb((alpha ^ beta).bit_count(), (alpha & ~beta).bit_count())
+
+    def _spin_partners(self, determinant: int) -> Ints:
+        """List those ways that have the determinant's symmetry."""
+        count = self.molecule.orbitals
+        beta, alpha = divmod(determinant, 1 << count)
+        open_shells, ups = alpha ^ beta, (alpha & ~beta).bit_count()
+        bits = np.array([1 << k for k in range(count) if open_shells >> k & 1], np.int64)
+        up = _arrangements(len(bits), ups) @ bits
+        partners: Ints = (alpha & beta | up) | (alpha & beta | open_shells ^ up) << count
+        return partners[np.flatnonzero(label_of(partners ^ determinant, self._labels) == 0)]
 
 
 def determinant_energies(molecule: Molecule, determinants: Ints) -> Floats:

@@ -5,7 +5,7 @@ The energy of a determinant does not tell: in C2 the lowest one belongs to an ex
 
 import math
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,6 +23,8 @@ from qshard.chemistry.selected_ci import Couplings, Root, SelectedCi, determinan
 from qshard.chemistry.symmetry import determinant_of, is_of_target, symmetry_labels
 from qshard.errors import InputError
 from qshard.model.symmetry import label_of
+
+_Ci = TypeVar("_Ci", bound=SelectedCi)
 
 SIZES = 64, 256, 1024
 """Determinants in each round. Only those symmetries go on that may still have the lowest state."""
@@ -119,7 +121,8 @@ def _surveyed(molecule: Molecule) -> tuple[list[SelectedCi], float]:
         hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
         spaces, best, correlation, left_out = list[SelectedCi](), math.inf, 0.0, math.inf
         for each in _multiplicities(molecule):
-            for count, space in enumerate(_spaces(_with_multiplicity(molecule, each), hamiltonian)):
+            own = spaces_of(_with_multiplicity(molecule, each), hamiltonian, SelectedCi)
+            for count, space in enumerate(own):
                 height = (space.lowest_determinant - 2 * correlation - best) / unit
                 is_usual = count < _USUAL_SYMMETRIES
                 if not is_usual and (height > -DEGENERATE or count == _MOST_SYMMETRIES):
@@ -230,8 +233,8 @@ def _with_multiplicity(molecule: Molecule, multiplicity: int | None) -> Molecule
     return replace(molecule, electrons=electrons, occupied=None, target=target)
 
 
-def _spaces(molecule: Molecule, hamiltonian: Couplings) -> Iterator[SelectedCi]:
-    """One for each symmetry that the target allows, in the order of their lowest determinants."""
+def spaces_of(molecule: Molecule, hamiltonian: Couplings, kind: type[_Ci]) -> Iterator[_Ci]:
+    """Yield a CI for each symmetry that the target allows, by their lowest determinants."""
     determinants, is_whole = _low_determinants(molecule)
     determinants = determinants[is_of_target(molecule, determinants)]
     energies = determinant_energies(molecule, determinants) / molecule.energy_unit
@@ -241,7 +244,7 @@ def _spaces(molecule: Molecule, hamiltonian: Couplings) -> Iterator[SelectedCi]:
     penalty = state_penalty(molecule, axial_momentum(molecule), "blocked")
     operators = hamiltonian, Couplings(penalty)
     for first in np.sort(np.unique(found, return_index=True)[1]):
-        yield SelectedCi(molecule, operators, labels, determinants[found == found[first]], is_whole)
+        yield kind(molecule, operators, labels, determinants[found == found[first]], is_whole)
 
 
 def _low_determinants(molecule: Molecule) -> tuple[Ints, bool]:
