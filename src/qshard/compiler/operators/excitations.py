@@ -120,8 +120,8 @@ def _find_part(
     terms: Terms, shape: Shape, spin_choices: list[int], unit: float, projects: bool
 ) -> Excitations:
     chosen = np.flatnonzero(has_fermion_shape(terms))
-    keys, group, members, tables = _tabulate(terms[chosen])
-    x = keys >> 6
+    watched, group, members, tables = _tabulate(terms[chosen])
+    x = members.sum(axis=1)
     options = [(_conserving(members, spins), spins) for spins in spin_choices]
     allowed, spin_up = max(options, key=lambda option: _clean(tables, option[0], unit)[0].sum())
     accepted, residue = _clean(tables, allowed, unit)
@@ -133,7 +133,7 @@ def _find_part(
     double, hop = kept & (bit_counts(x) == 4), kept & (bit_counts(x) == 2)
     hop_x, row = np.unique(x[hop], return_inverse=True)
     amplitudes = np.zeros((len(hop_x), shape.axes + 1))
-    amplitudes[row, (keys[hop] & 63) - 1] = tables[hop, 1]
+    amplitudes[row, watched[hop] - 1] = tables[hop, 1]
     doubles = Doubles(x[double], np.ascontiguousarray(tables[double][:, PAIR_PATTERNS]))
     hops, rest = _with_diagonal(Hops(hop_x, amplitudes), terms[~taken])
     return Excitations(spin_up, (Moves(doubles, hops),), rest, residue + dropped)
@@ -180,18 +180,19 @@ def _extra_z(terms: Terms) -> Ints:
 def _tabulate(terms: Terms) -> tuple[Ints, Ints, Ints, Floats]:
     """Group terms by flip and watched mode.
 
-    It gives the groups' keys, each term's group, each group's flipped modes, and its matrix
-    element for every occupation of those.
+    It gives the `_place` of each group's watched mode, each term's group, each group's flipped
+    modes, and its matrix element for every occupation of those.
     """
-    keys, group = np.unique((terms.x << 6) | _place(_extra_z(terms)), return_inverse=True)
-    members = lowest_members(keys >> 6, 4)
+    flips, flip_of = np.unique(terms.x, return_inverse=True)
+    keys, group = np.unique((flip_of << 6) | _place(_extra_z(terms)), return_inverse=True)
+    members = lowest_members(flips[keys >> 6], 4)
     tables = np.zeros((len(members), 2, 2, 2, 2))
     own = (terms.z[:, None] & members[group] != 0).astype(np.int64)
     tables[group, own[:, 3], own[:, 2], own[:, 1], own[:, 0]] = terms.coefficients
     for axis in 4, 3, 2, 1:
         empty, full = tables.take(0, axis), tables.take(1, axis)
         tables = np.stack([empty + full, empty - full], axis)
-    return keys, group, members, tables.reshape(-1, 16)
+    return keys & 63, group, members, tables.reshape(-1, 16)
 
 
 def _conserving(members: Ints, spin_up: int) -> NDArray[np.bool_]:
