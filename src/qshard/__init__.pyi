@@ -10,6 +10,7 @@ from .api.clusters import cluster_lift as cluster_lift
 from .api.clusters import cluster_status as cluster_status
 from .api.clusters import cluster_up as cluster_up
 from .api.connection import Connection as Connection
+from .api.correlations import Correlations as Correlations
 from .api.evaluation import Evaluation as Evaluation
 from .api.evaluation import Simulation as Simulation
 from .api.evaluation import evaluate as evaluate
@@ -61,6 +62,7 @@ from .formats import read_circuit as read_circuit
 from .formats import read_hamiltonian as read_hamiltonian
 from .formats import read_params as read_params
 from .formats import write_qasm as write_qasm
+from .formats.lattices import read_bonds as read_bonds
 from .model.adaptation import AdaptLimits as AdaptLimits
 from .model.builder import CircuitBuilder as CircuitBuilder
 from .model.circuit import Circuit as Circuit

@@ -3,7 +3,7 @@
 CHEMICAL_ACCURACY = 1.6e-3
 """In hartree."""
 
-_SIZES = ("B", "KiB", "MiB", "GiB", "TiB", "PiB")
+_SIZES = ("B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB")
 _DURATIONS = ((2 * 86400, 86400, "days"), (2 * 3600, 3600, "h"), (120, 60, "min"), (1, 1, "s"))
 
 UNLIMITED_STEPS = 1 << 40

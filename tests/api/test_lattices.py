@@ -3,7 +3,7 @@ import pytest
 
 import qshard
 from qshard import chemistry
-from qshard.chemistry.lattices import parse_lattice
+from qshard.formats.lattices import parse_lattice
 
 
 def test_known_exact_energies():
@@ -18,7 +18,13 @@ def test_known_exact_energies():
 
 
 @pytest.mark.parametrize(
-    "text", ["heisenberg 3x3 delta=0.5", "heisenberg 8 j=-1 down=2 periodic", "heisenberg 7 down=5"]
+    "text",
+    [
+        "heisenberg 3x3 delta=0.5",
+        "heisenberg 8 j=-1 down=2 periodic",
+        "heisenberg 7 down=5",
+        "heisenberg 3x3 j2=0.7",
+    ],
 )
 def test_the_reference_of_a_spin_lattice(text, cluster):
     lattice = parse_lattice(text)
@@ -43,6 +49,9 @@ def test_hva_starts_from_the_ground_state_of_the_hopping(electrons, cluster):
         ("heisenberg 5x2", "adapt", 2e-3),
         ("heisenberg 4x2", None, 2e-3),
         ("heisenberg 3x3 delta=0.5", "adapt", 2e-3),
+        ("heisenberg 3x2 j2=0.6", None, 2e-3),
+        ("heisenberg bonds=0-1,0-2,0-3", None, 2e-3),  # Its lowest state is a triplet.
+        ("hubbard bonds=0-1,1-2,0-2:-0.5,2-3", "adapt", 2e-3),
     ],
 )
 def test_solve(text, ansatz, error, cluster, tmp_path):
@@ -66,6 +75,19 @@ def test_solve(text, ansatz, error, cluster, tmp_path):
         "heisenberg 1",
         "heisenberg 4 down=5",
         "hubbard 8x8",
+        "hubbard 8x4",
+        "hubbard 4 j2=1",
+        "heisenberg 4 j2=nan",
+        "heisenberg 4 j=1 j=2",
+        "heisenberg bonds=0-1,1-0",
+        "heisenberg bonds=0-0",
+        "heisenberg bonds=1-2,2-3",
+        "heisenberg bonds=0-62",
+        "heisenberg 2 bonds=0-1,1-2",
+        "heisenberg 2x2 bonds=0-1",
+        "heisenberg bonds=0-1 periodic",
+        "heisenberg bonds=0-1 j2=1",
+        "heisenberg bonds=missing.csv",
     ],
 )
 def test_bad_lattices_are_refused(text):

@@ -8,6 +8,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.api.connection import Connection, Resources, RunLike, log, run_ref, started
+from qshard.api.correlations import (
+    Correlations,
+    orbital_correlations,
+    spin_correlations,
+    spin_operators,
+    summed_over_spin,
+)
 from qshard.api.evaluation import Simulation, cost_fields
 from qshard.api.inputs import (
     CircuitLike,
@@ -55,6 +62,7 @@ class Analysis(Simulation, frozen=True, eq=False):
     """x, y and z of the whole molecule's dipole, about the origin of its coordinates."""
     orbital_basis: OrbitalBasis | None = None
     """The orbitals of the density matrices, for a geometry or a PySCF object."""
+    correlations: Correlations | None = None
 
 
 def analyze(
@@ -67,6 +75,7 @@ def analyze(
     observables: Iterable[OperatorLike] = (),
     variance: bool = False,
     density_matrices: bool = False,
+    correlations: bool = False,
     amplitudes: Iterable[int] = (),
     largest: int = 8,
     marginals: Iterable[int] = (),
@@ -81,6 +90,9 @@ def analyze(
     `state` chooses among a run's several states, and 0 is the lowest.
     `electrons` (up, down) and `spin_order` are needed only if no molecule gives them. The
     `variance` needs two vectors and a second forward pass.
+
+    `correlations` are between orbitals or sites if a molecule, `electrons` or `spin_order` says
+    that there are electrons. Otherwise each qubit is a spin.
     """
     began = time.perf_counter()
     electrons = None if electrons is None else electron_counts(electrons)
@@ -96,6 +108,16 @@ def analyze(
             raise InputError("the variance needs a Hamiltonian")
         if (density_matrices or electrons) and not fermionic:
             raise InputError(f"the circuit's {qubits} qubits are not two for each orbital")
+        has_orbitals = fermionic and (
+            density_matrices or electrons or spin_order or ChemistryNotes.order_of(subject)
+        )
+        of_orbitals = bool(correlations and has_orbitals)
+        if of_orbitals and (notes.spinors or not _shares_orbitals(operator, notes)):
+            raise InputError(
+                "correlations need orbitals that both spins share; use restricted orbitals, or "
+                "ask for the density matrices"
+            )
+        pairs = spin_operators(qubits) if correlations and not has_orbitals else []
 
         own = [load_operator(each, order) for each in observables]
         spins = sector_operators(notes) if fermionic else []
@@ -103,14 +125,15 @@ def analyze(
             hamiltonian.orbital_basis if isinstance(hamiltonian, Molecule) else orbitals_of(subject)
         )
         dipole = dipole_operators(basis, notes)
-        measured = *own, *spins, *dipole, *([operator] if operator and not variance else [])
-        over_orbitals = density_matrices and not notes.spinors
+        measured = *own, *spins, *dipole, *pairs, *([operator] if operator and not variance else [])
+        over_orbitals = of_orbitals or (density_matrices and not notes.spinors)
         fermions = order if over_orbitals else None
         problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
         queries: tuple[Query, ...] = *questions.queries, Expectations()
         if over_orbitals:
-            queries = *queries, DensityMatrices(by_spin=not _shares_orbitals(operator, notes))
+            by_spin = of_orbitals or not _shares_orbitals(operator, notes)
+            queries = *queries, DensityMatrices(by_spin)
 
         session = connection.session(problem, options)
         moments = session.request(Evaluate(values, variance=True)) if variance else None
@@ -121,6 +144,12 @@ def analyze(
         matrices = next((each for each in rest if isinstance(each, Matrices)), None)
         if density_matrices and notes.spinors:
             matrices = _spinor_matrices(connection, options, subject.circuit, values, order)
+        correlated = None
+        if pairs:
+            correlated = spin_correlations(qubits, found[len(own + spins + dipole) :][: len(pairs)])
+        elif of_orbitals and matrices:
+            correlated = orbital_correlations(matrices)
+            matrices = summed_over_spin(matrices) if density_matrices else None
         if moments:
             result = replace(result, seconds=result.seconds + moments.seconds)
 
@@ -143,6 +172,7 @@ def analyze(
             two_rdm=matrices.two if matrices else None,
             dipole_au=means.values[len(own) + len(spins) :][:3].copy() if dipole else None,
             orbital_basis=basis,
+            correlations=correlated,
             **cost_fields(result, began),
         )
 

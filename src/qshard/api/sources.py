@@ -13,12 +13,12 @@ from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
 from qshard.chemistry.axial import BrokenAxisError, axial_momentum
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
-from qshard.chemistry.lattices import is_lattice, parse_lattice
 from qshard.chemistry.molecule import log
 from qshard.chemistry.states.pyscf_labels import has_chosen_wfnsym
 from qshard.chemistry.states.survey import lowest_levels
 from qshard.errors import InputError
 from qshard.formats.fcidump import fcidump_molecule, is_fcidump
+from qshard.formats.lattices import is_lattice, parse_lattice
 from qshard.formats.text import read_text
 from qshard.model.numbers import whole_number, whole_numbers, whole_pair
 from qshard.paths import FilePath

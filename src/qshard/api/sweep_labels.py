@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from qshard.chemistry.lattices import is_lattice
 from qshard.errors import InputError
+from qshard.formats.lattices import is_lattice
 
 _LONGEST = 48
 _EXTENSION = re.compile(r"\.[A-Za-z]\w*$")

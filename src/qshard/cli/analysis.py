@@ -13,6 +13,7 @@ from qshard.cli.states import StateOptions, print_state
 
 if TYPE_CHECKING:
     from qshard.api.analysis import Analysis
+    from qshard.api.correlations import Correlations
 
 
 def analyze(
@@ -30,6 +31,9 @@ def analyze(
     density_matrices: Annotated[
         Path | None, Option(metavar="FILE.npz", help="Write one_rdm, two_rdm and their orbitals.")
     ] = None,
+    correlations: Annotated[
+        bool, Option("--correlations", help="Of spin and density, between sites or orbitals.")
+    ] = False,
     state: StateOptions,
     electrons: Annotated[
         str | None, Option(metavar="UP,DOWN", help="The sector to check, if no FCIDUMP gives it.")
@@ -51,6 +55,7 @@ def analyze(
         observables=observable or (),
         variance=variance,
         density_matrices=density_matrices is not None,
+        correlations=correlations,
         electrons=pair(electrons, "--electrons"),
         spin_order=spin_order,
         **state.keywords(usual_largest=True),
@@ -62,6 +67,8 @@ def analyze(
         print_table([*analysis_rows(found), *zip(observable or (), found.observables, strict=True)])
         print()
         print_state(found, found.sector)
+        if found.correlations:
+            _print_correlations(found.correlations)
     if density_matrices is not None:
         _save_matrices(found, density_matrices)
 
@@ -76,6 +83,22 @@ def analysis_rows(found: "Analysis") -> list[tuple[str, object]]:
     if found.dipole_au is not None:
         rows["dipole (a.u.)"] = " ".join(f"{value:.6f}" for value in found.dipole_au.round(6) + 0.0)
     return [(name, value) for name, value in rows.items() if value is not None]
+
+
+def _print_correlations(found: "Correlations") -> None:
+    """Print a row for each mean on a site, and then a matrix for each product."""
+    means = {"<Sz>": found.sz, "<n>": found.density, "<n_up n_down>": found.double_occupancy}
+    tables: dict[str, dict[Any, Any]] = {"spin" if found.density is None else "orbital": means}
+    products = {"<Sz Sz>": found.sz_sz, "<S.S>": found.spin_spin, "<n n>": found.density_density}
+    tables |= {name: dict(enumerate(rows)) for name, rows in products.items() if rows is not None}
+    for title, rows in tables.items():
+        cells = [
+            [name, *(f"{value: .6f}" for value in row.round(6) + 0.0)]
+            for name, row in rows.items()
+            if row is not None
+        ]
+        print_table([[title, *(f" {site}" for site in range(len(found.sz)))], *cells])
+        print()
 
 
 def _save_matrices(found: "Analysis", path: Path) -> None:

@@ -190,7 +190,7 @@ def solve(
     """From a molecule to its trained and analysed ground state. The same command resumes."""
     from qshard.api.connection import run_name
     from qshard.api.molecules import DEFAULT_STEPS
-    from qshard.chemistry.lattices import is_lattice
+    from qshard.formats.lattices import is_lattice
 
     keywords = resources.keywords
     with qshard.Connection(resources.cluster) as connection:

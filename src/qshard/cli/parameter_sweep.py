@@ -68,7 +68,7 @@ def sweep(
 ) -> None:
     """Train many geometries or starts side by side, and print one table. It resumes like solve."""
     from qshard.api.sweep_labels import labelled
-    from qshard.chemistry.lattices import is_lattice
+    from qshard.formats.lattices import is_lattice
 
     if params and starts is not None:
         raise InputError("give either --starts or --params")

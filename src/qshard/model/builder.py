@@ -21,7 +21,7 @@ from qshard.model.expression import (
 )
 from qshard.model.gates import GATES, MAX_UNITARY_QUBITS, string_qubits
 from qshard.model.numbers import number_array, whole_number
-from qshard.model.pauli import MAX_QUBITS
+from qshard.model.pauli import MAX_QUBITS, check_width
 
 _UNITARY_TOLERANCE = 1e-11
 _SINGLE_PRECISION_ERROR = 1e-5
@@ -149,7 +149,8 @@ def _checked_gates(gates: list[Gate], circuit: Circuit) -> tuple[list[Gate], boo
 
 def validate(circuit: Circuit) -> None:
     """Raise `InputError`, naming the gate, unless the circuit can be run."""
-    if not 1 <= circuit.qubits <= MAX_QUBITS:
+    check_width(circuit.qubits)
+    if circuit.qubits < 1:
         raise InputError(f"a circuit has 1 to {MAX_QUBITS} qubits, not {circuit.qubits}")
     _check_names(circuit.parameters)
     for place, gate in enumerate(circuit.gates):

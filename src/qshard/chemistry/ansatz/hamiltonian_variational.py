@@ -10,7 +10,8 @@ import numpy as np
 
 from qshard.chemistry.ansatz.builder import Ansatz, AnsatzBuilder, MolecularBuilder
 from qshard.chemistry.ansatz.jastrow import rotate_real_orbitals
-from qshard.chemistry.lattices import Bond, SpinLattice
+from qshard.chemistry.bonds import Bond, dimers
+from qshard.chemistry.lattices import SpinLattice
 from qshard.chemistry.molecule import Molecule, SpinOrder
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit, Gate
@@ -49,27 +50,52 @@ def hubbard_hva(molecule: Molecule, spin_order: SpinOrder, layers: int | None, s
 
 
 def heisenberg_hva(lattice: SpinLattice, layers: int | None, seed: int) -> Ansatz:
-    """From singlets, exchange on every bond. By default a layer for every two sites."""
-    builder = _dimer_state(lattice, seed)
+    """Build layers of exchange on every bond, after dimers. By default one for every two sites.
+
+    On a plain antiferromagnetic grid the lowest state has the least total spin (Lieb and Mattis),
+    and the circuit keeps the singlets' spin. Other couplings may favour any spin, so there the
+    dimers and the ZZ rotations have angles of their own.
+    """
+    is_spin_known = lattice.j >= 0 and not lattice.j_by_bond
+    builder = _singlets(lattice, seed) if is_spin_known else _free_dimers(lattice, seed)
     for layer in range(layers or lattice.qubits // 2):
         for p, q in _in_rounds(list(lattice.bonds))[::-1]:
             angle = along = builder.parameter(f"bond{layer}_{p}_{q}", builder.noise(_NOISE))
-            if lattice.delta != 1:
+            if lattice.delta != 1 or not is_spin_known:
                 along = builder.parameter(f"zz{layer}_{p}_{q}", builder.noise(_NOISE))
             builder.gates.append(Gate("xx_plus_yy", (p, q), (2.0 * angle, 0.0)))
             builder.gates.append(Gate("rzz", (p, q), (along,)))
     return builder.finish()
 
 
-def _dimer_state(lattice: SpinLattice, seed: int) -> AnsatzBuilder:
-    """Singlets on sites (0, 1), (2, 3), ..., or triplets if j < 0. Spins left over are parallel."""
+def _singlets(lattice: SpinLattice, seed: int) -> AnsatzBuilder:
+    """Start from singlets on sites (0, 1), (2, 3) and so on. Spins left over are parallel."""
     pairs = min(lattice.down, lattice.qubits - lattice.down)
     rest = range(2 * pairs, lattice.qubits) if lattice.down > pairs else ()
     builder = AnsatzBuilder(lattice.qubits, [*range(0, 2 * pairs, 2), *rest], seed)
-    angle = math.copysign(math.pi / 2, lattice.j)
     builder.gates += [
-        Gate("single_excitation", (k, k + 1), (angle,)) for k in range(0, 2 * pairs, 2)
+        Gate("single_excitation", (k, k + 1), (math.pi / 2,)) for k in range(0, 2 * pairs, 2)
     ]
+    return builder
+
+
+def _free_dimers(lattice: SpinLattice, seed: int) -> AnsatzBuilder:
+    """Start near singlets on the strongest bonds, or triplets on ferromagnetic ones.
+
+    A pair whose sites are bound more strongly to others starts between the two, since those may
+    align it, as in a ferrimagnet.
+    """
+    couplings, up = lattice.couplings, lattice.qubits - lattice.down
+    pairs = dimers(lattice.qubits, couplings)[: min(lattice.down, up)]
+    down = {p for p, _ in pairs}
+    if lattice.down > up:
+        down = set(range(lattice.qubits)) - {q for _, q in pairs}
+    builder = AnsatzBuilder(lattice.qubits, sorted(down), seed)
+    for p, q in pairs:
+        nearby = [abs(j) for bond, j in couplings.items() if j and {p, q} & {*bond}]
+        start = math.pi / 2 * couplings.get((p, q), 0.0) / max(nearby, default=1.0)
+        angle = builder.parameter(f"dimer_{p}_{q}", start + builder.noise(_NOISE))
+        builder.gates.append(Gate("single_excitation", (p, q), (angle,)))
     return builder
 
 
