@@ -109,7 +109,8 @@ class LoneRank:
         load_entries()
         self.plan, self.placement, self._threads = plan, place(plan, ranks), threads
         self._workload = Workload(plan, self.placement.ownership)
-        work = (each for _, work in self._workload.of_step(self.placement.phases) for each in work)
+        self._phases = self.placement.in_a_step(plan)
+        work = (each for _, work in self._workload.of_step(self._phases) for each in work)
         self.rank = int(np.argmax(sum(NANOSECONDS[kind] * counts for kind, counts in work)))
         self._state = LocalState(Program(plan, self.placement), AbsentPeers(self.rank), threads)
         self._state.begin(np.linspace(0.1, 1, plan.parameter_count), with_lam=True)
@@ -133,7 +134,7 @@ class LoneRank:
                 yield Timed(name if is_pass else "shuffles", seconds["other"], core_s, counts)
 
     def _one_by_one(self, name: str) -> Iterator[Action]:
-        for action in self.placement.phases[name].actions:
+        for action in self._phases[name].actions:
             if isinstance(action, PassRange):
                 yield from single_passes(action, self.plan.phases[name])
             elif not isinstance(action, Remap):

@@ -76,7 +76,7 @@ def busiest_link(plan: Plan, placement: Placement) -> float:
     return sum(
         float(each.volumes.max())
         for name in plan.chains[0]
-        for action in placement.phases[name].actions
+        for action in placement.in_a_step(plan)[name].actions
         for each in traffic.transmissions(action, plan.phases[name])
     )
 

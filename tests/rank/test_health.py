@@ -83,8 +83,8 @@ def test_damage_to_h_psi_is_detected_beside_terms_that_cancel(coupling, unit, da
         worker, left = Worker(program, mesh, 1, Path()), [damage] * times
         state, run = worker._state, worker._state.run
 
-        def run_and_damage(phase, *label):
-            run(phase, *label)
+        def run_and_damage(phase, *label, **options):
+            run(phase, *label, **options)
             if phase == "hamiltonian" and left:
                 state.work.lam[77] += left.pop()
 

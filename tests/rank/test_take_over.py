@@ -17,9 +17,10 @@ from qshard.placement.placement import place
 from qshard.rank.position import RankPosition
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes, DensityMatrices
-from qshard.rank.requests import Grow, Operate, Outcome, Prepare, Step
+from qshard.rank.requests import Evaluate, Grow, Operate, Outcome, Prepare, Step
 from qshard.rank.worker import Worker
 from tests.compiler.pinned import PROBLEMS, excitations
+from tests.rank import test_late_terms as late_terms
 from tests.rank import test_rotated_sectors as rotated_sectors
 from tests.rank import test_rotated_vector as rotated_vector
 from tests.rank.test_half_storage import problem_of
@@ -71,6 +72,8 @@ def planned(name):
     if name == "rotated sector":
         plan = rotated_sectors.rotated_plan(rotated_sectors.problem_of("real"), 2)
         return None, plan, rotated_sectors.PARAMS
+    if name == "late terms":
+        return None, late_terms.planned("uccsd", True), late_terms.problem_of("uccsd")[1]
     make, ranks, storage = OWN_PROBLEMS.get(name) or PROBLEMS[name]
     plan = make_plan(problem := make(), ranks, storage=storage)
     return problem, plan, np.linspace(0.1, 0.9, plan.parameter_count)
@@ -91,6 +94,10 @@ def steps(_, params, optimizer=LBFGS):
 
 def energies(problem, params):
     return steps(problem, params, SPSA)
+
+
+def variances(_, params):
+    return [Evaluate(params, True, True)]
 
 
 def growth(problem, params):
@@ -121,6 +128,7 @@ def operations(_, params):
         *itertools.product(["rotated vector", "rotated sector"], [steps, energies]),
         *itertools.product(["wide rotation", "small irrep"], [steps, operations]),
         ("wide rotation", stages),
+        *itertools.product(["late terms"], [steps, variances]),
         ("tapered", steps),
         ("half", steps),
         ("grown sector", growth),

@@ -16,7 +16,7 @@ from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
 from qshard.arithmetic.rotated_full import VisitPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorSweepPass
-from qshard.arithmetic.sector_molecular import MolecularPass
+from qshard.arithmetic.sector_molecular import LateTermsPass, MolecularPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.model.expression import Angle
@@ -43,6 +43,7 @@ class Phase(Struct, frozen=True):
         | HamiltonianPass
         | VisitPass
         | MolecularPass
+        | LateTermsPass
         | DensityPass
         | SectorPauliPass
         | SectorDensityPass,
@@ -51,7 +52,8 @@ class Phase(Struct, frozen=True):
     vectors: int = field(name="vectors", default=1)
     """2 if lam takes part."""
     stops: tuple[int, ...] = field(name="stops", default=())
-    """The passes before which a simulation can be saved and resumed."""
+    """The passes before which a simulation can be saved and resumed. With late terms, the
+    Hamiltonian stops before its pass for them, and the adjoint sweep after its own."""
     constant: float = field(name="constant", default=0.0)
     """An operator's identity term, which its passes leave out."""
     spin_order: Literal["interleaved", "blocked"] = field(name="spin_order", default="interleaved")
@@ -135,6 +137,17 @@ class Plan(Struct, frozen=True):
         """The orders in which phases run. The others branch off the first, at `BRANCH_POINTS`."""
         step = tuple(name for name in STEP_PHASES if name in self.phases)
         return step, self.analysis, *([self.screening.phases] if self.screening else [])
+
+    @property
+    def has_late_terms(self) -> bool:
+        """Whether the adjoint sweep applies the terms of the Hamiltonian's last pass."""
+        return "backward" in self.phases and bool(self.phases["backward"].stops)
+
+    @property
+    def before_adjoint(self) -> slice:
+        """The actions of the Hamiltonian's phase that are to run if the adjoint sweep follows."""
+        assert self.phases["hamiltonian"].stops or not self.has_late_terms
+        return slice(-1 if self.has_late_terms else None)
 
     @property
     def tiles(self) -> set[int]:

@@ -96,3 +96,6 @@ class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
     @property
     def on_rows(self) -> bool:
         return True
+
+    def on_columns(self, rows: int) -> RotatedPass:
+        return RotatedPass(tile=rows, terms=RotatedTerms(column_blocks=self.blocks))

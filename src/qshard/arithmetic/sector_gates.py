@@ -1,16 +1,18 @@
 """The stored passes of a forward or adjoint sweep on a sector."""
 
 from collections.abc import Iterator
-from functools import lru_cache
+from functools import lru_cache, reduce
+from operator import xor
 from typing import ClassVar, Self, TypeAlias
 
 from msgspec import field
 from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import RealRotation
+from qshard.arithmetic.operations import tested_qubits
 from qshard.arithmetic.reach import fixed_by
 from qshard.numerics.gf2 import dot, eliminate, units
-from qshard.state.layout import Layout, Parities, Pass
+from qshard.state.layout import Layout, Parities, Pass, Shape
 
 
 class PhasedRotation(RealRotation, frozen=True, array_like=True, tag="PhasedTurn"):
@@ -58,6 +60,10 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
         """Say whether these axes can be made global at no cost to the pass."""
         return not (self.tile | self.unflipped) & axes
 
+    def spares_rows(self, shape: Shape) -> bool:
+        is_confined = self.free or self.unflipped & shape.sides[1].axes
+        return not is_confined and all(spares_rows(turn, shape) for turn in self.rotations)
+
     def confined(self, unflipped: int, initial: int) -> Self:
         """Return the pass that acts only where the `unflipped` qubits are as in `initial`."""
         return replace(self, unflipped=unflipped, initial=initial & unflipped)
@@ -72,6 +78,9 @@ class SectorStripPass(SectorGatePass, frozen=True, kw_only=True, tag="SectorStri
 
     parities: Parities = field(name="parities", default=())
     """The circuit has kept these so far. Amplitudes that fail one are left alone."""
+
+    def spares_rows(self, shape: Shape) -> bool:
+        return not self.parities and super().spares_rows(shape)
 
     def patterns(self) -> Iterator[tuple[int, int]]:
         """Yield each rotation's `tied_pattern`, with the tile's unflipped qubits added."""
@@ -124,6 +133,17 @@ class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
 
 
 SectorSweepPass: TypeAlias = SectorGatePass | SectorStripPass | SectorDirectPass
+
+
+def spares_rows(rotation: RealRotation, shape: Shape) -> bool:
+    """Say whether it commutes with every fermionic term within the rows.
+
+    On them it may only have its Jordan-Wigner string, or that times their parity, which is fixed.
+    """
+    rows, flipped = shape.sides[1].axes, rotation.x & ~shape.imaginary_mask
+    string = reduce(xor, (unit - 1 for unit in units(flipped)), 0)
+    is_touched = (flipped | tested_qubits(rotation.conditions)) & rows
+    return not is_touched and (rotation.z ^ string) & rows in (0, rows)
 
 
 @lru_cache(1 << 15)

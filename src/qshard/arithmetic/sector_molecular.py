@@ -4,10 +4,11 @@ Axes are Jordan-Wigner modes in ascending order. The first index of every table 
 the real part or, if there is one, the imaginary part.
 """
 
-from typing import TypeAlias
+from typing import Self, TypeAlias
 
 import numpy as np
 from msgspec import field
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass
@@ -47,6 +48,19 @@ class SameSpinPass(Pass, frozen=True, kw_only=True, tag="SameSpinPass"):
     two_body: Floats = field(name="two_body")
     overwrites: bool = field(name="overwrites", default=False)
     """Set on an operator's first pass, before which lam holds garbage."""
+
+    def on_columns(self, rows: int) -> Self | None:
+        return replace(self, on_rows=False, global_axes=0) if self.on_rows else None
+
+
+class LateTermsPass(Pass, frozen=True, kw_only=True, tag="LateTermsPass"):
+    """In an adjoint sweep, adds to lam the terms of the Hamiltonian's last pass, which is skipped.
+
+    They commute with all gates that were undone before, and so add nothing to those derivatives.
+    """
+
+    terms: SameSpinPass | RotatedPass = field(name="terms")
+    """They lie within the columns of the transposed matrix, and leave psi as it is."""
 
 
 class LocalSpinPass(Pass, frozen=True, kw_only=True, tag="LocalSpinPass"):

@@ -33,9 +33,9 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
     ownership = placement.ownership
     machines = [rank // hardware.ranks_per_machine for rank in range(ownership.ranks)]
     wire = _Wire(plan, placement, hardware)
-    exchange_s = 0.0
+    exchange_s, placed = 0.0, placement.in_a_step(plan)
     for name in plan.chains[0] if machines[-1] else ():
-        phase, actions = plan.phases[name], placement.phases[name].actions
+        phase, actions = plan.phases[name], placed[name].actions
         for each in overlapped(plan, name, actions, ownership, machines, placement.costs):
             if isinstance(each, PipelinedRemap):
                 exchange_s += wire.exposed_s(each, phase)
@@ -47,7 +47,7 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
                 exchange_s += wire.cost(each, phase, 1).seconds
     rounds = _COLLECTIVES * machines[-1].bit_length()
     return StepTime(
-        1e-9 * wire.workload.step_nanoseconds(placement.phases) / wire.cores,
+        1e-9 * wire.workload.step_nanoseconds(placed) / wire.cores,
         exchange_s,
         _COORDINATION_S
         + _COORDINATION_PER_RANK_S * (ownership.ranks - 1)

@@ -44,6 +44,14 @@ class Placement(Struct, frozen=True):
     costs: Costs = PLANNED
     """It was chosen by these, and all ranks split and order their exchanges by them."""
 
+    def in_a_step(self, plan: Plan) -> dict[str, PlacedPhase]:
+        """Return the `phases`, without the pass that the Hamiltonian leaves to the adjoint."""
+        if not plan.has_late_terms:
+            return self.phases
+        operator = self.phases["hamiltonian"]
+        shorter = replace(operator, actions=operator.actions[plan.before_adjoint])
+        return self.phases | {"hamiltonian": shorter}
+
 
 def most_ranks(plan: Plan) -> int:
     """Beyond this many ranks a shard would not hold the plan's widest tile."""
@@ -171,7 +179,8 @@ def _estimate(
     """
     traffic, busiest, mean = Traffic(placement.ownership, ranks_per_machine), 0.0, 0.0
     seldom = plan.screening.phases if plan.screening else ()
-    phases = {name: placed for name, placed in placement.phases.items() if name not in seldom}
+    every = placement.in_a_step(plan)
+    phases = {name: placed for name, placed in every.items() if name not in seldom}
     for name, placed in phases.items():
         for action in placed.actions:
             volumes = traffic.sent(action, plan.phases[name])

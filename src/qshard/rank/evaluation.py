@@ -20,6 +20,7 @@ from qshard.numerics.exact import (
 )
 from qshard.numerics.seals import Seal
 from qshard.optimizers.scale import energy_factor
+from qshard.placement.moves import PassRange
 from qshard.rank.health import Discrepancy, expect
 from qshard.rank.last_singles import add_singles_derivatives, turned_leaving_terms
 from qshard.rank.measuring import measuring
@@ -86,7 +87,8 @@ def evaluate_gradient(
 
     The adjoint sweep undoes the circuit on both vectors. So psi must end as the initial state, and
     lam must keep its length and its overlap with psi. Anything else means damaged memory.
-    What drop passes have zeroed on the way counts as if it were still there.
+    What drop passes have zeroed on the way counts as if it were still there, and what late
+    terms have added as if it had been there from the start.
     Without `params` no gradient is formed, so the angles need have no derivatives.
     """
     plan, work = state.program.plan, state.work
@@ -107,30 +109,30 @@ def evaluate_gradient(
         by_densities = add_singles_derivatives(state, norm)
     else:
         state.skip("singles")
-    state.run("hamiltonian")
-    whole = 0.0
-    if variance:
-        if factor > 1:  # Squares in a tiny unit would fall below the exact sums. This is exact.
-            work.lam *= factor
-        whole = to_float(total(state, outside + exact_square(state, work.lam))) / factor**2
-        if factor > 1:
-            work.lam /= factor
+    state.run("hamiltonian", part=plan.before_adjoint)
+    whole, rest = 0.0, slice(None)
+    if variance and not plan.has_late_terms:
+        whole = _whole_square(state, outside, factor)
     lam_before = state.moments(work.lam)
-    state.run("backward")
+    if variance and plan.has_late_terms:
+        rest = _run_through_late_terms(state)
+        whole = _whole_square(state, outside, factor)
+    state.run("backward", part=rest)
 
     offsets, start = state.start_of("backward")
     overlap = zero_sums()
     accumulate_all(overlap, work.lam[offsets] * start)
     work.psi[offsets] -= start
     squares_after = work.dropped_squares + [state.moments(each)[1] for each in (work.psi, work.lam)]
-    rows = np.stack([work.energy_sum, work.lam_sum, overlap, *lam_before, *squares_after])
-    expectation, added, returned, held, square, psi_error, square_after = map(
+    squares = lam_before[1], lam_before[1] + work.late_square, *squares_after
+    rows = np.stack([work.energy_sum, work.lam_sum, overlap, lam_before[0], *squares])
+    expectation, added, returned, held, early_square, square, psi_error, square_after = map(
         to_float, total(state, rows)
     )
     length = math.sqrt(square)
     expect(plan, "its distance from the initial state after the adjoint", math.sqrt(psi_error), 0.0)
     discrepancies = (
-        *checks.square("the adjoint", square_after, square),
+        *checks.square("the adjoint", square_after, square, early_square),
         *checks.overlap(returned, expectation, length),
         *checks.sum(held, added, length),
         *of_images,
@@ -144,6 +146,27 @@ def evaluate_gradient(
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,
     )
+
+
+def _run_through_late_terms(state: LocalState) -> slice:
+    """Run the adjoint sweep until lam is as long as H psi, and return the actions that are left."""
+    (stop,) = state.program.plan.phases["backward"].stops
+    actions = state.program.placement.phases["backward"].actions
+    done = 1 + [isinstance(run, PassRange) and run.stop == stop for run in actions].index(True)
+    state.run("backward", part=slice(done))
+    return slice(done, None)
+
+
+def _whole_square(state: LocalState, outside: Ints, factor: float) -> float:
+    """Return the squared length of lam, with this rank's share of what lies `outside` it."""
+    work = state.work
+    assert work.lam is not None
+    if factor > 1:  # Squares in a tiny unit would fall below the exact sums. This is exact.
+        work.lam *= factor
+    whole = to_float(total(state, outside + exact_square(state, work.lam))) / factor**2
+    if factor > 1:
+        work.lam /= factor
+    return whole
 
 
 def _unstored_square(

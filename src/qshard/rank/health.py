@@ -122,10 +122,16 @@ class HamiltonianChecks:
         what = "the energy by its density matrices"
         return expect(self._plan, what, found, wanted, length, rounding)
 
-    def square(self, sweep: str, after: float, before: float) -> tuple[Discrepancy, ...]:
-        """Both are sums over the finished lam, so terms that cancel play no part."""
+    def square(
+        self, sweep: str, after: float, before: float, early: float = 0.0
+    ) -> tuple[Discrepancy, ...]:
+        """Compare two sums over the finished lam, in which terms that cancel play no part.
+
+        Only late terms can cancel what the sweep has rounded, while lam's square was `early`.
+        """
         what = f"the squared length of H psi after {sweep}"
-        return expect(self._plan, what, after, before, before, self._truncation)
+        rounding = self._truncation + _LEAST_TOLERANCE * max(0.0, early - before)
+        return expect(self._plan, what, after, before, before, rounding)
 
 
 def _total_size(tables: Iterable[Floats]) -> float:

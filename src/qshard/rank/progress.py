@@ -184,7 +184,7 @@ class ProgressEstimator:
         workload, doubles = Workload(plan, placement.ownership), placement.ownership.most_doubles
         traffic, rank = Traffic(placement.ownership), self._timeline.rank
         usages = {"save": Usage(1e-9 * _SAVE_NANOSECONDS * doubles, 0, 0)}
-        for name, placed in placement.phases.items():
+        for name, placed in placement.in_a_step(plan).items():
             phase = plan.phases[name]
             local = (each for each in placed.actions if not isinstance(each, Remap))
             nanoseconds = sum(workload.nanoseconds(each, phase) for each in local)

@@ -180,6 +180,7 @@ class LocalState:
 
     def take_integrals(self, compute: Callable[[], SpinIntegrals]) -> None:
         """Refill the Hamiltonian's tables for the point whose angles were just taken."""
+        assert not self.program.plan.has_late_terms
         planned = cast(Refillable, self.program.sweeps["hamiltonian"])
 
         def refill() -> tuple[SpinIntegrals, Sweep]:
@@ -200,7 +201,8 @@ class LocalState:
         """They need not be those of any point."""
         self.point = self.program.combinations.after(angles), phase, with_lam
         work = self.work
-        for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.dropped_squares:
+        squares = work.dropped_squares, work.late_square
+        for sums in work.angle_sums, work.energy_sum, work.lam_sum, *squares:
             sums[...] = 0
 
     @contextmanager

@@ -6,7 +6,7 @@ index, lowest first. The top bits name the shard. Sets of axes or bits are integ
 """
 
 from collections.abc import Iterable
-from typing import Literal, NamedTuple, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -169,6 +169,14 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     @property
     def start_state(self) -> int | None:
         """The basis state that the pass needs the forward sweep to start from, if it needs one."""
+        return None
+
+    def spares_rows(self, shape: Shape) -> bool:
+        """Say whether a sweep's pass commutes with all fermionic terms within a sector's rows."""
+        return False
+
+    def on_columns(self, rows: int) -> Any:
+        """Return, for the terms within the `rows`, the pass that applies them when transposed."""
         return None
 
     def extra_bits(self, tile_bits: int) -> int:

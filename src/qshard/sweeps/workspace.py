@@ -82,9 +82,11 @@ class Workspace:
     stream: Stream
     lam_sum: Ints = field(default_factory=zero_sums)
     """An exact sum. Hamiltonian sweeps add the plain sum of all that they put into `lam`, which
-    a check compares with what `lam` then holds."""
+    a check compares with what `lam` then holds. Late terms subtract what it has gained."""
     dropped_squares: Ints = field(default_factory=lambda: zero_sums(2))
     """Exact sums of the squares that drop passes have taken out of psi, and out of lam."""
+    late_square: Ints = field(default_factory=zero_sums)
+    """An exact sum: what late terms have added to the squared length of lam."""
     density_sums: Ints = field(default_factory=lambda: zero_sums(0))
     """Exact sums, one for each correlator of the density passes."""
     densities: DensityTotals | None = None

@@ -72,10 +72,12 @@ def plan_gates(
     *,
     is_pool: bool = False,
     is_trained: bool = True,
+    swaps_last: bool = False,
 ) -> GatePlan:
     """A pool meets any state, and reads only its own angles. A circuit's passes may read more.
 
     Unless the circuit `is_trained`, long searches would cost more than they save.
+    With `swaps_last`, a last orbital rotation of the columns comes after a spin swap.
     """
     phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations, start = _real_rotations(phased, circuit, shape)
@@ -91,7 +93,7 @@ def plan_gates(
     table[:, WEIGHT] = table[:, NEEDS] != 0
     initial = None if is_pool else circuit.initial
     segments = plan_segments(
-        rotations, table, shape, initial, start_global_mask, spread, is_trained
+        rotations, table, shape, initial, start_global_mask, spread, is_trained, swaps_last
     )
     flips = {each.x for each in rotations}
     free = ((1 << circuit.qubits) - 1) & ~sum(circuit.conserved) if circuit.conserved else 0
@@ -182,7 +184,7 @@ def _passes(
     """
     previous = 0
     effort = is_trained * _effort(shape) // max(1, sum(not each.is_direct for each in segments))
-    for top, numbers, is_direct, inner, _ in segments:
+    for top, numbers, is_direct, inner, _, spared in segments:
         transposed, passes = is_transposed(top, shape), list[SectorSweepPass]()
         sides = limits.oriented(transposed)
         previous &= 0 if inner else sides.column_axes
@@ -201,7 +203,7 @@ def _passes(
             for first in range(0, len(members), _MOST_ROTATIONS):
                 own = tuple(members[first : first + _MOST_ROTATIONS])
                 tile = (union(each.x for each in own) & ~shape.imaginary_mask) | columns
-                spare = units(batch.inside & ~tile & flipped)
+                spare = units(batch.inside & ~tile & flipped & ~spared)
                 tile |= sum(spare[: max(0, _FEWEST_TILE_QUBITS - tile.bit_count())])
                 found = SectorGatePass(tile=tile, rotations=own, free=free & ~tile)
                 passes.append(replace(found, global_axes=top, transposed=transposed))

@@ -17,6 +17,7 @@ from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.pool import pool_rotations
 from qshard.compiler.sector.density import plan_density
 from qshard.compiler.sector.gates import GatePlan, ending_with, plan_gates, sign_passes
+from qshard.compiler.sector.late_terms import with_late_terms
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
 from qshard.compiler.sector.molecular.planner import plan_molecular
@@ -34,7 +35,9 @@ def with_sector_phases(
 ) -> Plan:
     """`plan` has everything but its phases."""
     shape, start = plan.shape, start_global_mask(plan)
-    gates = plan_gates(circuit, shape, start, is_trained=problem.hamiltonian is not None)
+    is_trained = problem.hamiltonian is not None
+    may_be_late = is_trained and not problem.adaptation
+    gates = plan_gates(circuit, shape, start, is_trained=is_trained, swaps_last=may_be_late)
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
     flips = echelon_form({*map(flipped_qubits, circuit.operations), *circuit.start_flips})
@@ -100,7 +103,8 @@ def with_sector_phases(
         passes = plan_density(problem.circuit.qubits // 2, shape, gates.last_global_mask)
         analysis["density"] = Phase("density", passes, spin_order=spins)
     plan = replace(plan, combinations=gates.combinations, start=gates.start)
-    return replace(plan, phases=step | analysis, analysis=tuple(analysis), cleanup=cleanup)
+    plan = replace(plan, phases=step | analysis, analysis=tuple(analysis), cleanup=cleanup)
+    return with_late_terms(plan) if gradient and may_be_late else plan
 
 
 def start_global_mask(plan: Plan) -> int | None:

@@ -82,7 +82,7 @@ def _stop_sent(stop: RotatedPass, site: Site, routes: Routes) -> Iterator[Transm
 def _stop_scratch(stop: RotatedPass, setting: PassSetting) -> int:
     ownership, held = setting.ownership, Holdings(setting.ownership)
     stored, (height, width) = held.stored, _largest_matrix(held.stored)
-    if stored.global_row_bits <= stop.global_axes.bit_count():
+    if stored.global_row_bits <= stop.global_axes.bit_count() or not stop.terms.row_bases:
         height = max(comb(stored.row_bits, ones) for ones in set(held.matrices.row_ones.tolist()))
         ranges = 1 << (SLICED_ROW_BITS - 1) if ownership.ranks > 1 else 1
         return stop_doubles(setting.threads, height, width, ranges)

@@ -15,6 +15,7 @@ from qshard.placement.passes import (
     sector_rotated,
     sector_strips,
 )
+from qshard.placement.passes.late_terms import late_terms_row
 from qshard.placement.passes.row import Row
 from qshard.state.layout import Pass
 
@@ -39,3 +40,6 @@ def row_of(each: Pass) -> Row[Any]:
     if (kind := type(each)) not in TABLE:
         raise TypeError(f"{kind.__name__} has no row in the table of passes")
     return TABLE[kind]
+
+
+TABLE |= {row.kind: row for row in [late_terms_row(row_of)]}

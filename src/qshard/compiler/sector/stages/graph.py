@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from functools import cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.compiler.gates.footprints import FLIPS, PAULI_X, PAULI_Z, READS
@@ -45,6 +46,13 @@ class GateGraph:
     def within(self, kept: int) -> Ints:
         """The *cone* of some constraints: the gates that can run before any of them is broken."""
         return np.flatnonzero(self._needs & kept == 0)
+
+    def with_ancestors(self, flags: NDArray[np.bool_], gates: Ints) -> NDArray[np.bool_]:
+        """Flag also all that the flagged ones among these `gates` wait for."""
+        for gate in gates[::-1].tolist():
+            if flags[gate]:
+                flags[self.edges[self.starts[gate] : self.starts[gate + 1]]] = True
+        return flags
 
     def rounds(self, gates: Ints, top: int) -> list[Ints]:
         """A stage's gates, as local ones and ones that flip an axis in `top` by turns."""

@@ -70,7 +70,7 @@ class Path(NamedTuple):
 class StageSearch:
     """Each stage takes one of the `splits`. `shares` has the states that meet each constraint.
 
-    A second split is the first one transposed. A plan that ends in it pays for swapping back.
+    A second split is the first one transposed. A plan that ends in it pays for one more swap.
     """
 
     def __init__(

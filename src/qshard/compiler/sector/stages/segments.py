@@ -15,6 +15,7 @@ from qshard.compiler.sector.stages.search import Prices, StageSearch
 from qshard.compiler.sector.stages.spin_swaps import (
     can_swap_spins,
     is_transposed,
+    last_column_rotation,
     put_off_until_swaps,
 )
 from qshard.numerics.bit_tables import parities
@@ -43,6 +44,8 @@ class Segment(NamedTuple):
     """If the rotations take strip passes, the inner axes of those."""
     parities: Parities = ()
     """The parities by which the strips are sorted."""
+    spared: int = 0
+    """Axes that are to stay out of all tiles, since the Hamiltonian may want them global."""
 
 
 def plan_segments(
@@ -53,6 +56,7 @@ def plan_segments(
     start_global_mask: int | None,
     spread: Sequence[int] = (),
     is_trained: bool = True,
+    swaps_last: bool = False,
 ) -> list[Segment]:
     """At least one, and the last is not transposed.
 
@@ -60,8 +64,7 @@ def plan_segments(
     the start differ from it by sums of the masks in `spread`.
     """
     if not (shape.global_bits and rotations):
-        top = sum(sum(units(side.axes)[side.local_bits :]) for side in shape.sides)
-        return [Segment(start_global_mask or top, np.arange(len(rotations)))]
+        return [Segment(start_global_mask or _highest_axes(shape), np.arange(len(rotations)))]
     qubits = (1 << shape.qubits) - 1
     flips = np.array([*spread, *(each.x & qubits for each in rotations)])
     lasting = [] if initial is None else _lasting_parities(flips, shape)
@@ -75,12 +78,19 @@ def plan_segments(
 
     top, unbroken = start_global_mask or 0, 0 if initial is None else (1 << len(shares)) - 1
     unbroken &= ~union(broken.tolist())
-    choices = [[shape.sides]]
-    if initial is not None and can_swap_spins(shape):
-        choices.append([shape.sides, shape.oriented(True).sides])
+    may_swap = initial is not None and can_swap_spins(shape)
+    body, tail = np.arange(len(rotations)), np.zeros(0, np.int64)
+    if may_swap and swaps_last:
+        end = body[-_CHUNK_GATES:]
+        graph = GateGraph(footprints[end], flips[end], breaks[end], touched[end])
+        tail = end[last_column_rotation(rotations[-_CHUNK_GATES:], graph, shape)]
+        body = np.delete(body, tail)
+    choices = [[shape.oriented(tail.size > 0).sides]]
+    if may_swap:
+        choices.append([*choices[0], shape.oriented(tail.size == 0).sides])
     segments: list[Segment] = []
-    for first in range(0, len(rotations), _CHUNK_GATES):
-        own = slice(first, first + _CHUNK_GATES)
+    for first in range(0, len(body), _CHUNK_GATES):
+        own = body[first : first + _CHUNK_GATES]
         effort = min(_MOST_EFFORT, 4 * shape.stored_doubles) * len(flips[own]) // len(rotations)
         found = []
         for splits in choices:
@@ -93,11 +103,18 @@ def plan_segments(
         for (mask, _), alike in groupby(stages, lambda each: (each.top, each.unbroken)):
             gates = np.sort(np.concatenate([each.gates for each in alike]))
             for turn, numbers in enumerate(graph.rounds(gates, mask)):
-                segments += [Segment(mask, first + numbers, turn % 2 == 1)] if len(numbers) else []
+                segments += [Segment(mask, own[numbers], turn % 2 == 1)] if len(numbers) else []
         top, unbroken = stages[-1].top, stages[-1].unbroken
-    if is_transposed(segments[-1].global_mask, shape):
+    if tail.size:
+        top = _highest_axes(shape) if is_transposed(top, shape) else top
+        return [*_joined(segments), Segment(top, tail, spared=shape.sides[1].axes)]
+    if is_transposed(top, shape):
         segments[-1:] = _ending_untransposed(segments[-1], flips, shape)
     return list(_joined(segments))
+
+
+def _highest_axes(shape: Shape) -> int:
+    return sum(sum(units(side.axes)[side.local_bits :]) for side in shape.sides)
 
 
 def _ending_untransposed(last: Segment, flips: Ints, shape: Shape) -> list[Segment]:

@@ -4,9 +4,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from qshard.arithmetic.gate_passes import RealRotation
+from qshard.arithmetic.sector_gates import spares_rows
 from qshard.arrays import Ints
 from qshard.compiler.sector.stages.graph import GateGraph
 from qshard.compiler.sector.stages.search import Path
+from qshard.numerics.gf2 import Basis
 from qshard.state.layout import Shape
 
 
@@ -19,6 +22,20 @@ def can_swap_spins(shape: Shape) -> bool:
 def is_transposed(global_mask: int, shape: Shape) -> bool:
     """Whether these global axes are of a side that has none in the `shape`."""
     return any(side.axes & global_mask and not side.global_bits for side in shape.sides)
+
+
+def last_column_rotation(rotations: Sequence[RealRotation], graph: GateGraph, shape: Shape) -> Ints:
+    """Return the last gates that spare the rows, if both spins end with an orbital rotation.
+
+    Each must mix more orbitals than are local, so that an exchange is due in any case.
+    """
+    found = []
+    for oriented in shape, shape.oriented(True):
+        blocks = np.array([not spares_rows(rotation, oriented) for rotation in rotations])
+        found.append(np.flatnonzero(~graph.with_ancestors(blocks, np.arange(len(graph)))))
+        if len(Basis(graph.flips[found[-1]].tolist()).vectors) < shape.sides[1].local_bits:
+            return np.zeros(0, np.int64)
+    return found[0]
 
 
 def put_off_until_swaps(
@@ -35,9 +52,7 @@ def put_off_until_swaps(
         transposed = is_transposed(last.top, shape)
         if transposed != is_transposed(coming.top, shape) and not last.halvings:
             columns = shape.oriented(transposed).sides[0].axes
-            stays = flips & columns != 0
-            for gate in last.gates[::-1].tolist():
-                stays[graph.edges[graph.starts[gate] : graph.starts[gate + 1]]] |= stays[gate]
+            stays = graph.with_ancestors(flips & columns != 0, last.gates)
             moved = last.gates[~stays[last.gates]]
             found[-1] = last._replace(gates=last.gates[stays[last.gates]])
         found.append(coming._replace(gates=np.union1d(moved, coming.gates)))
