@@ -23,6 +23,7 @@ from tests.compiler.pinned import PROBLEMS, excitations
 from tests.rank import test_late_terms as late_terms
 from tests.rank import test_rotated_sectors as rotated_sectors
 from tests.rank import test_rotated_vector as rotated_vector
+from tests.rank.test_averaging import averaged_problem
 from tests.rank.test_half_storage import problem_of
 from tests.support.meshes import run_on_mesh
 from tests.support.recurrence import NAMES, Recurrence
@@ -82,6 +83,7 @@ def planned(name):
 OWN_PROBLEMS = {
     "small irrep": (lambda: excitations(8, 4, 20, irreps=2), 4, "irrep"),
     "half": (lambda: problem_of(5, (2, 2))[0], 3, "half"),
+    "several starts": (lambda: averaged_problem("growing")[0], 2, "sector"),
 }
 
 
@@ -132,6 +134,7 @@ def operations(_, params):
         ("tapered", steps),
         ("half", steps),
         ("grown sector", growth),
+        *itertools.product(["several starts"], [steps, energies, growth]),
         ("sector densities", readings),
         ("full densities", readings),
     ],

@@ -5,7 +5,7 @@ It is stored with a run before any rank starts, and changes only if the circuit 
 
 from typing import Literal
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.drift import Drift
@@ -20,6 +20,7 @@ from qshard.arithmetic.sector_molecular import LateTermsPass, MolecularPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.model.expression import Angle
+from qshard.model.starts import Starts
 from qshard.state.layout import Layout, Shape
 
 ARITHMETIC_VERSION = 1
@@ -131,6 +132,8 @@ class Plan(Struct, frozen=True):
     whole: "Plan | None" = field(name="whole", default=None)
     """With half storage, the plan by which the whole circuit's state is made, to be read or saved.
     Its one vector takes the place of this plan's, on the same split."""
+    starts: Starts | UnsetType = field(name="starts", default=UNSET)
+    """The problem's. An evaluation runs the phases once for each, and takes the mean."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:
@@ -148,6 +151,11 @@ class Plan(Struct, frozen=True):
         """The actions of the Hamiltonian's phase that are to run if the adjoint sweep follows."""
         assert self.phases["hamiltonian"].stops or not self.has_late_terms
         return slice(-1 if self.has_late_terms else None)
+
+    @property
+    def state_count(self) -> int:
+        """How many times a step runs its phases."""
+        return len(self.starts or ()) or 1
 
     @property
     def tiles(self) -> set[int]:

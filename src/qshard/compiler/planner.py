@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import cache, cached_property
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from qshard.arithmetic.drift import Drift
@@ -323,6 +324,7 @@ def _plan_for(
         planner_version=PLANNER_VERSION,
         rounding=circuit.rounding,
         strict=rules.strict,
+        starts=problem.starts or UNSET,
     )
     if shape.tapering:
         plan = _with_tapered_phases(plan, problem, circuit, gradient)

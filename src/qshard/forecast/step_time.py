@@ -47,8 +47,8 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
                 exchange_s += wire.cost(each, phase, 1).seconds
     rounds = _COLLECTIVES * machines[-1].bit_length()
     return StepTime(
-        1e-9 * wire.workload.step_nanoseconds(placed) / wire.cores,
-        exchange_s,
+        plan.state_count * 1e-9 * wire.workload.step_nanoseconds(placed) / wire.cores,
+        plan.state_count * exchange_s,
         _COORDINATION_S
         + _COORDINATION_PER_RANK_S * (ownership.ranks - 1)
         + rounds * hardware.round_trip_s,

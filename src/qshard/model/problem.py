@@ -10,6 +10,7 @@ from qshard.errors import InputError
 from qshard.model.adaptation import Adaptation, Layers
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
+from qshard.model.starts import Starts
 
 _LARGEST_WEIGHT = 1e10
 """Its square bounds the squared length of H psi, which must fit an exact sum."""
@@ -33,6 +34,8 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     bra: Circuit | None = field(name="bra", default=None)
     """With the same qubits and parameters. Amplitude 0 is then the overlap with its state, and
     nothing else may be asked for."""
+    starts: Starts = field(name="starts", default=())
+    """If the circuit is trained on several states at once, for their mean energy."""
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
         """Return the problem with these generators of the pool after its circuit."""

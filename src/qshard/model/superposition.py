@@ -8,13 +8,14 @@ conserve whatever count or parity the given states share.
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from qshard.arrays import Complexes, Ints
-from qshard.model.circuit import Gate
+from qshard.arrays import Complexes, Floats, Ints, Numbers
+from qshard.model.circuit import Circuit, Gate
 from qshard.model.definitions import cx
-from qshard.model.expression import Angle
+from qshard.model.expression import Angle, parameter
 
 _ROUNDING = 1e-15
 """A smaller phase between two amplitudes is what rounding leaves of a common factor."""
@@ -33,29 +34,94 @@ def superposition_gates(
     order, parents = _spanning_tree(states)
     states, values = states[order], amplitudes[order].astype(complex).tolist()
     phases, sizes = _phases_and_sizes(values, parents)
-    turns = [0.0] * len(states)
-    for child in range(len(states) - 1, 0, -1):
-        kept, moved = sizes[parents[child]], sizes[child]
-        turns[child] = 2 * _atan2(moved, kept)
-        sizes[parents[child]] = math.sqrt(kept * kept + moved * moved)
-    first, numbers = int(states[0]), states.tolist()
-    gates = [Gate("x", (qubit,)) for bit, qubit in enumerate(qubits) if first >> bit & 1]
+    turns, gates = _turns(sizes, parents), _flips(int(states[0]), qubits)
     if phase := phases[0] + math.pi * (sizes[0] < 0):
         gates.append(Gate("gphase", (), (angle(phase),)))
     for child, parent in enumerate(parents[1:], 1):
-        old, new = numbers[parent], numbers[child]
+        edge = _Edge.between(states[: child + 1], parent, qubits)
+        gates += *edge.frame, edge.rotation(angle(edge.sign * turns[child]))
+        if phase := phases[child] - phases[parent]:
+            own = *edge.controls, (edge.target, int(edge.sign > 0))
+            gates.append(Gate("gphase", (), (angle(phase),), own))
+        gates += reversed(edge.frame)
+    return gates
+
+
+class FreeSuperposition:
+    """Gates whose parameters choose any normalised superposition of some distinct basis states.
+
+    There is an angle for each state but the first, and if it `is_complex` also a phase for each.
+    """
+
+    def __init__(self, states: Ints, is_complex: bool) -> None:
+        self._order, self._parents = _spanning_tree(states)
+        self._states, self._is_complex = states[self._order], is_complex
+        self.parameter_count = len(states) * (1 + is_complex) - 1
+
+    def circuit(self, qubit_count: int) -> Circuit:
+        """Build the gates, which act on |0...0>. The parameters are start0, start1 and so on."""
+        states, qubits = self._states, range(qubit_count)
+        gates = _flips(int(states[0]), qubits)
+        for child, parent in enumerate(self._parents[1:], 1):
+            edge = _Edge.between(states[: child + 1], parent, qubits)
+            gates += *edge.frame, edge.rotation(edge.sign * parameter(child - 1)), *edge.frame[::-1]
+        for number, state in enumerate(states.tolist() * self._is_complex, len(states) - 1):
+            tested = _telling_apart(states, state, state)
+            controls = tuple((qubit, state >> qubit & 1) for qubit in tested)
+            gates.append(Gate("gphase", (), (parameter(number),), controls))
+        return Circuit(qubit_count, [f"start{k}" for k in range(self.parameter_count)], gates)
+
+    def values(self, amplitudes: Numbers) -> tuple[float, ...]:
+        """Work out the parameters that give these amplitudes, normalised. Some may be zero."""
+        ordered = amplitudes[self._order].astype(complex).tolist()
+        phases, sizes = _phases_and_sizes(ordered, self._parents)
+        return *_turns(sizes, self._parents)[1:], *phases * self._is_complex
+
+    def real_amplitudes(self, values: Sequence[float]) -> Floats:
+        """Work out the amplitudes that these angles give, to rounding and without the phases."""
+        ordered = np.ones(len(self._states))
+        for child, parent in enumerate(self._parents[1:], 1):
+            ordered[child] = ordered[parent] * math.sin(values[child - 1] / 2)
+            ordered[parent] *= math.cos(values[child - 1] / 2)
+        return ordered[np.argsort(self._order)]
+
+
+class _Edge(NamedTuple):
+    """A rotation between two basis states, which the CX gates of its `frame` make neighbours."""
+
+    frame: list[Gate]
+    target: int
+    controls: tuple[tuple[int, int], ...]
+    sign: float
+    """Of the angle that moves weight from the old state to the new one."""
+
+    @classmethod
+    def between(cls, states: Ints, parent: int, qubits: Sequence[int]) -> "_Edge":
+        """Join the last of the `states` to its parent, and leave the others alone."""
+        old, new = int(states[parent]), int(states[-1])
         target, *others = (bit for bit in range(len(qubits)) if (old ^ new) >> bit & 1)
         low = new if old >> target & 1 else old
-        tested = (*others, *_telling_apart(states[:child], old, new))
+        tested = (*others, *_telling_apart(states[:-1], old, new))
         controls = tuple((qubits[bit], low >> bit & 1) for bit in tested)
         frame = [cx(qubits[target], qubits[bit]) for bit in others]
-        turn = turns[child] if low == old else -turns[child]
-        gates += *frame, Gate("ry", (qubits[target],), (angle(turn),), controls)
-        if phase := phases[child] - phases[parent]:
-            own = *controls, (qubits[target], new >> target & 1)
-            gates.append(Gate("gphase", (), (angle(phase),), own))
-        gates += reversed(frame)
-    return gates
+        return cls(frame, qubits[target], controls, 1.0 if low == old else -1.0)
+
+    def rotation(self, angle: Angle) -> Gate:
+        return Gate("ry", (self.target,), (angle,), self.controls)
+
+
+def _flips(state: int, qubits: Sequence[int]) -> list[Gate]:
+    return [Gate("x", (qubit,)) for bit, qubit in enumerate(qubits) if state >> bit & 1]
+
+
+def _turns(sizes: list[float], parents: list[int]) -> list[float]:
+    """Return the angle that makes each state. Its size becomes that of its whole subtree."""
+    turns = [0.0] * len(sizes)
+    for child in range(len(sizes) - 1, 0, -1):
+        kept, moved = sizes[parents[child]], sizes[child]
+        turns[child] = 2 * _atan2(moved, kept)
+        sizes[parents[child]] = math.sqrt(kept * kept + moved * moved)
+    return turns
 
 
 def _spanning_tree(states: Ints) -> tuple[Ints, list[int]]:

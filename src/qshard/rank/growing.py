@@ -4,6 +4,7 @@ All of it is a function of the committed run alone, and takes effect only once t
 """
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats
 from qshard.compiler.planner import grown_plan
 from qshard.model.problem import Problem
+from qshard.model.starts import mean_over_starts
 from qshard.optimizers.growth import NewParameters, grown
 from qshard.rank.insertion import appended, inserted
 from qshard.rank.pool_model import PoolModel
@@ -25,12 +27,16 @@ _LEAST_GAIN_SHARE = 0.1
 """If a round has gained less than this share of what the next promises, the next is appended."""
 
 
-def grow(request: Grow, plan: Plan, screened: Screened, largest: States) -> Grown:
+def grow(request: Grow, plan: Plan, measured: Sequence[tuple[Screened, States]]) -> Grown:
+    """Work out the next round from each start's screening and largest amplitudes."""
     problem = codec.decode(request.problem, Problem)
     assert problem.adaptation
-    model = PoolModel(problem.adaptation, largest)
-    slopes = model.slopes(screened.slopes(problem.adaptation.pool.gates, plan.shape))
-    answer = next_round(request, problem, model, screened.energy, slopes, screened.is_estimated)
+    screenings, largest = zip(*measured, strict=True)
+    gates, energies = problem.adaptation.pool.gates, [found.energy for found in screenings]
+    model = PoolModel.of_mean(problem.adaptation, largest, energies)
+    slopes = mean_over_starts([model.slopes(one.slopes(gates, plan.shape)) for one in screenings])
+    energy, is_estimated = mean_over_starts(energies), screenings[0].is_estimated
+    answer = next_round(request, problem, model, energy, slopes, is_estimated)
     if answer.optimizer is None:
         return answer
     generators = [*request.chosen.tolist(), *answer.generators.tolist()]

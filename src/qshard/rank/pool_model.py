@@ -6,6 +6,8 @@ order that depends on the CPU.
 """
 
 import math
+from collections.abc import Sequence
+from typing import Self
 
 import numpy as np
 
@@ -19,6 +21,7 @@ from qshard.kernels.state.pool_estimates import (
 )
 from qshard.model.adaptation import Adaptation
 from qshard.model.pauli import PauliSum
+from qshard.model.starts import mean_over_starts
 from qshard.rank.queries import States
 from qshard.state.layout import members_of
 
@@ -29,9 +32,13 @@ _ACTING_SHARE = 1 / 8
 
 
 class PoolModel:
-    """`flips` has the qubits that each generator flips. No gate of a single flips more than two."""
+    """`flips` has the qubits that each generator flips. No gate of a single flips more than two.
 
-    def __init__(self, adaptation: Adaptation, largest: States) -> None:
+    If the amplitudes are of several states, `excess` has each one's energy above their mean.
+    """
+
+    def __init__(self, adaptation: Adaptation, largest: States, excess: Floats | float = 0) -> None:
+        self._excess = excess
         pool, self._count = adaptation.pool, len(adaptation.pool.parameters)
         self._owners, self._factors = map(np.array, zip(*adaptation.terms, strict=True))
         self._gates, self._signs = excitation_table(pool.gates)
@@ -48,6 +55,21 @@ class PoolModel:
         self.is_single = np.ones(self._count, bool)
         self.is_single[self._owners[np.bitwise_count(self._gates[:, 0]) > 2]] = False
         self._members = adaptation.members
+
+    @classmethod
+    def of_mean(
+        cls, adaptation: Adaptation, largest: Sequence[States], energies: Sequence[float]
+    ) -> Self:
+        """Model the mean energy of several states, which bits above the qubits keep apart."""
+        if len(largest) == 1:
+            return cls(adaptation, largest[0])
+        owners = np.repeat(np.arange(len(largest)), [len(part.indices) for part in largest])
+        indices = np.concatenate([part.indices for part in largest])
+        indices |= owners << adaptation.pool.qubits
+        amplitudes = np.concatenate([part.amplitudes for part in largest])
+        amplitudes.view(np.float64)[...] /= math.sqrt(len(largest))
+        excess = np.array(energies) - mean_over_starts(energies)
+        return cls(adaptation, States(indices, amplitudes), excess[owners])
 
     def acting_shares(self, generators: Ints) -> Floats:
         """Estimate the share of the state that the first gate of each generator acts on.
@@ -70,7 +92,7 @@ class PoolModel:
 
     def curvatures(self, hamiltonian: PauliSum, energy: float, slopes: Floats) -> Floats:
         """They grow with the slope as for two levels, whose best angle is always bounded."""
-        above = np.full(len(self._states), hamiltonian.constant - energy)
+        above = np.full(len(self._states), hamiltonian.constant - energy) - self._excess
         couplings, is_diagonal = np.zeros((self._qubits,) * 2), hamiltonian.x == 0
         diagonal = hamiltonian.z[is_diagonal].tolist(), hamiltonian.coefficients[is_diagonal]
         for z, coefficient in zip(*diagonal, strict=True):

@@ -39,6 +39,7 @@ class Program:
         self.checks = HamiltonianChecks(plan)
         self.constants = {name: np.array([each.constant]) for name, each in plan.phases.items()}
         """Each phase's identity term, where the seal covers it."""
+        self.starts = np.array(plan.starts or (), float)
         self.sweeps: dict[str, Sweep] = {}
         """All the passes of each phase."""
         self.layouts_after: dict[str, list[Layout]] = {}
@@ -59,7 +60,7 @@ class Program:
             placed_whole = place_whole(plan.whole, placement.ownership)
             self.whole = Program(plan.whole, replace(placed_whole, costs=placement.costs))
         singles = plan.last_singles and (plan.last_singles.gates, plan.last_singles.integrals)
-        self.seal: Seal = Seal("plan's tables", arrays_in(*tables, singles))
+        self.seal: Seal = Seal("plan's tables", arrays_in(*tables, self.starts, singles))
 
     @property
     def scratch_doubles(self) -> int:

@@ -118,7 +118,10 @@ class ProgressEstimator:
             return Progress(self._label(phase), step=step)
         start, stop = self._forward_span(request)
         is_measured = self._measured.keys() >= set(phases)
-        known, index = self._measured if is_measured else self._forecast, phases.index(phase)
+        sweeps = [place for place, name in enumerate(phases) if name == "forward"]
+        begun = sum(name == "forward" for name, _ in entered)
+        known = self._measured if is_measured else self._forecast
+        index = phases.index(phase, max(sweeps[:begun], default=0))
         expected = [
             Usage(*(each * (stop - start if name == "forward" else 1) for each in known[name]))
             for name in phases
@@ -162,7 +165,8 @@ class ProgressEstimator:
         has_gradient = request.gradient if isinstance(request, Evaluate) else has_adjoint
         singles = ["singles"] if has_gradient and plan.last_singles else []
         measuring = ["basis", *singles, "hamiltonian", *(["backward"] if has_adjoint else [])]
-        return ["forward", *measuring, *saves] if plan.whole else ["forward", *saves, *measuring]
+        last = [*measuring, *saves] if plan.whole else [*saves, *measuring]
+        return [*["forward", *measuring] * (plan.state_count - 1), "forward", *last]
 
     def _forward_span(self, request: Request) -> tuple[float, float]:
         """A simulation that saves its stages is many requests, which count as one."""

@@ -15,12 +15,14 @@ from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_context
 from qshard.kernels.state.sums import clear
 from qshard.kernels.team import Team
+from qshard.model.starts import mean_over_starts, start_points
 from qshard.numerics.seals import Seal, check_used_tables, hash_of
 from qshard.optimizers.method import Move, length_of
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState, arrays_of, as_reported, block_of
 from qshard.optimizers.update import retreated, steepest_for, update
 from qshard.rank.answers import answer_all
+from qshard.rank.averaging import for_each_start, mean_evaluation
 from qshard.rank.evaluation import CheckedEvaluation, evaluate_energy, evaluate_gradient, total
 from qshard.rank.growing import grow
 from qshard.rank.health import confirmed, expect
@@ -55,7 +57,7 @@ from qshard.rank.requests import (
     points_of,
 )
 from qshard.rank.saving import load_state, run_forward_between, shard_records
-from qshard.rank.screening import has_few_amplitudes, neglected_share_after, screen
+from qshard.rank.screening import Screened, has_few_amplitudes, neglected_share_after, screen
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 from qshard.storage.manifest import PSI
@@ -238,7 +240,8 @@ class Worker:
                 point = point if outcome.point is None else outcome.point
                 outcome = self._with_whole_state(outcome, Prepare(point, request.save_as))
             case Prepare() if self._plan.whole and (request.save_as or request.queries):
-                half = self._forward(request.params, False) if request.save_as else Outcome()
+                point = start_points(request.params, self._state.program.starts)[0]
+                half = self._forward(point, False) if request.save_as else Outcome()
                 outcome = self._with_whole_state(half, request)
             case Step():
                 outcome = self._step(request)
@@ -331,7 +334,7 @@ class Worker:
         if request.reads_on and held is not None and np.array_equal(held, request.params):
             outcome = Outcome(layout=state.layout, phase=state.phase, norm=self._prepared.norm)
         else:
-            self._begin(request.params)
+            self._begin(start_points(request.params, state.program.starts)[0])
             if request.start is not None:
                 load_state(state, self._folder, request.start, request.start_pass)
             elif request.start_pass == 0:
@@ -368,7 +371,15 @@ class Worker:
 
     def _grow(self, request: Grow) -> Outcome:
         state, given = self._state, Seal("optimizer's moments", arrays_of(request.state))
-        outcome = self._forward(request.params, with_lam=True)
+        parts = for_each_start(state, request.params, lambda at, _: self._screen(request, at))
+        measured = [part[1:] for part in parts]
+        grown = grow(request, self._plan, measured) if self._mesh.rank == 0 else None
+        given.check()
+        energy = mean_over_starts([screened.energy for screened, _ in measured])
+        return replace(parts[0][0], energy=energy, grown=grown)
+
+    def _screen(self, request: Grow, point: Floats) -> tuple[Outcome, Screened, States]:
+        state, outcome = self._state, self._forward(point, with_lam=True)
         queries = (Largest(LARGEST_AMPLITUDES),)
         (largest,) = self._replay.result_of(tuple[States], answer_all, state, outcome.norm, queries)
         assert isinstance(largest, States)
@@ -376,11 +387,9 @@ class Worker:
         share = neglected_share_after(request.last_gain, self._plan, is_sparse)
         screened = confirmed(
             partial(screen, state, self._prepared, share if request.may_estimate else 0.0),
-            partial(self._run_circuit, request.params, True),
+            partial(self._run_circuit, point, True),
         )
-        grown = grow(request, self._plan, screened, largest) if self._mesh.rank == 0 else None
-        given.check()
-        return replace(outcome, energy=screened.energy, grown=grown)
+        return outcome, screened, largest
 
     def _operate(self, request: Operate, operands: list[Digest]) -> Outcome:
         """Load or check the named vectors, run the kind's own code, and digest and save them."""
@@ -419,6 +428,17 @@ class Worker:
     def _measure(
         self, params: Floats, gradient: bool, save_as: str | None, variance: bool = False
     ) -> tuple[Outcome, CheckedEvaluation]:
+        def measure_start(point: Floats, is_first: bool) -> tuple[Outcome, CheckedEvaluation]:
+            return self._measure_start(point, gradient, save_as if is_first else None, variance)
+
+        outcomes, parts = zip(*for_each_start(self._state, params, measure_start), strict=True)
+        found, summed = mean_evaluation(self._state, parts), partial(total, self._state)
+        length = None if found.gradient is None else length_of(found.gradient, summed)
+        return replace(outcomes[0], energy=found.energy, gradient_norm=length), found
+
+    def _measure_start(
+        self, params: Floats, gradient: bool, save_as: str | None, variance: bool
+    ) -> tuple[Outcome, CheckedEvaluation]:
         state, outcome = self._state, self._forward(params, gradient or variance, save_as)
         if gradient or variance:
             found = confirmed(
@@ -429,10 +449,7 @@ class Worker:
             )
         else:
             found = evaluate_energy(state, self._prepared)
-        length = (
-            None if found.gradient is None else length_of(found.gradient, partial(total, state))
-        )
-        return replace(outcome, energy=found.energy, gradient_norm=length), found
+        return outcome, found
 
     def _record(self, save_as: str | None) -> Outcome:
         """Digest the state as it is now, and save it if asked."""
