@@ -39,6 +39,8 @@ from .api.sources import load_molecule as load_molecule
 from .api.starts import start_from as start_from
 from .api.training import resume as resume
 from .api.training import train as train
+from .api.transition import Transition as Transition
+from .api.transition import transition as transition
 from .chemistry import Molecule as Molecule
 from .chemistry import SpinLattice as SpinLattice
 from .chemistry import build_ansatz as build_ansatz

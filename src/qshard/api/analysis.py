@@ -7,7 +7,7 @@ from typing import Unpack
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.api.connection import Connection, Resources, RunLike, log, run_ref, started
+from qshard.api.connection import Connection, Resources, RunLike, log, started
 from qshard.api.correlations import (
     Correlations,
     orbital_correlations,
@@ -97,7 +97,9 @@ def analyze(
     began = time.perf_counter()
     electrons = None if electrons is None else electron_counts(electrons)
     with started(resources) as (connection, options):
-        source = subject_of(connection, circuit, hamiltonian, params, run, spin_order, state)
+        source = subject_of(
+            connection, options, circuit, hamiltonian, params, run, spin_order, state
+        )
         subject, values = source.problem, source.params
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
         order = spin_order or notes.spin_order
@@ -112,7 +114,7 @@ def analyze(
             density_matrices or electrons or spin_order or ChemistryNotes.order_of(subject)
         )
         of_orbitals = bool(correlations and has_orbitals)
-        if of_orbitals and (notes.spinors or not _shares_orbitals(operator, notes)):
+        if of_orbitals and (notes.spinors or not shares_orbitals(operator, notes)):
             raise InputError(
                 "correlations need orbitals that both spins share; use restricted orbitals, or "
                 "ask for the density matrices"
@@ -132,7 +134,7 @@ def analyze(
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
         queries: tuple[Query, ...] = *questions.queries, Expectations()
         if over_orbitals:
-            by_spin = of_orbitals or not _shares_orbitals(operator, notes)
+            by_spin = of_orbitals or not shares_orbitals(operator, notes)
             queries = *queries, DensityMatrices(by_spin)
 
         session = connection.session(problem, options)
@@ -177,7 +179,7 @@ def analyze(
         )
 
 
-def _shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
+def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
     """Whether both spins have the same orbitals. A field may still act differently on them."""
     if notes.restricted or operator is None:
         return True
@@ -200,6 +202,7 @@ def _spinor_matrices(
 
 def subject_of(
     connection: Connection,
+    options: Options,
     circuit: CircuitLike | None,
     hamiltonian: OperatorLike | None,
     params: ParamsLike,
@@ -220,8 +223,7 @@ def subject_of(
             "analyse either a circuit or a run. A run has its own Hamiltonian and parameters; "
             "give another operator as an observable"
         )
-    found = connection.client.find(run_ref(run))
-    source = state_of(connection, found, state)
+    source = state_of(connection, options, run, state)
     if (stored := ChemistryNotes.order_of(source.problem)) and spin_order not in (None, stored):
-        raise InputError(f"the run {found.name} has {stored} spins, not {spin_order}")
+        raise InputError(f"the run has {stored} spins, not {spin_order}")
     return source

@@ -41,7 +41,7 @@ def ci_matrix(
     among a run's several states.
     """
     with started(resources) as (connection, options):
-        source = subject_of(connection, circuit, molecule, params, run, spin_order, state)
+        source = subject_of(connection, options, circuit, molecule, params, run, spin_order, state)
         subject, values = source.problem, source.params
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
         counts = notes.electrons if electrons is None else electron_counts(electrons)

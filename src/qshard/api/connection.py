@@ -54,13 +54,16 @@ class Connection:
         self._sessions.clear()
         self.client.close()
 
-    def session(self, problem: Problem, options: Options) -> Session:
-        """Problems that differ only in their parameters' values share one plan."""
+    def session(
+        self, problem: Problem, options: Options, planned_ranks: int | None = None
+    ) -> Session:
+        """Open a session. Problems that differ only in their parameters' values share one plan."""
         encoded = codec.encode(problem)
-        key = codec.content_hash(encoded), codec.encode(options)
+        key = codec.content_hash(encoded), codec.encode((options, planned_ranks))
         if (session := self._sessions.pop(key, None)) is None:
             validate(problem.circuit)
-            session = self.client.session(_own_copy(problem, encoded), options, announce)
+            own = _own_copy(problem, encoded)
+            session = self.client.session(own, options, announce, planned_ranks)
         self._sessions[key] = session
         for oldest in list(self._sessions)[:-_KEPT_SESSIONS]:
             self._sessions.pop(oldest, None)  # Another thread may have taken it.

@@ -28,8 +28,10 @@ from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.orbitals import dipole_operators, with_orbitals
 from qshard.api.pools import with_pool
 from qshard.api.runs import OnStep, detach_from, follow
-from qshard.api.solution import Solution, solution_from
+from qshard.api.several_states import aim_at_several, state_count, with_starts
+from qshard.api.solution import Solution, analysis_of, solution_from
 from qshard.api.sources import load_system
+from qshard.api.spectrum import as_one_of_several, solution_of_several
 from qshard.api.starts import start_of_system
 from qshard.api.targets import aim_at, aim_of_run, has_spins_of, is_same_state
 from qshard.api.warm_start import (
@@ -55,11 +57,12 @@ from qshard.chemistry.yardsticks import require_exact_in_reach
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
-from qshard.errors import InputError, RefusedError
+from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.adaptation import AdaptLimits
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.model.starts import without_starts
 from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.paths import FilePath
@@ -108,6 +111,7 @@ def solve(
     *,
     run: FilePath,
     steps: int | None = None,
+    states: int | None = None,
     ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
     optimizer: OptimizerChoice = None,
     penalties: Penalties | Fields | None = None,
@@ -125,6 +129,7 @@ def solve(
     *,
     run: FilePath,
     steps: int | None = None,
+    states: int | None = None,
     ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
     optimizer: OptimizerChoice = None,
     penalties: Penalties | Fields | None = None,
@@ -141,6 +146,7 @@ def solve(
     *,
     run: FilePath,
     steps: int | None = None,
+    states: int | None = None,
     ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
     optimizer: OptimizerChoice = None,
     penalties: Penalties | Fields | None = None,
@@ -160,6 +166,9 @@ def solve(
     and a setting that is not given stays as the run has stored it. A new run trains `uccsd`, or on
     a lattice `hva`, by `lbfgs` for up to 200 steps.
 
+    With several `states`, one circuit (`adapt` by default) is trained for the mean energy of the
+    target's lowest, and the solution has their `energies` and transition dipoles.
+
     `determinants`, as `start_from` takes them, are a multireference start. The heaviest is then the
     ansatz's reference, and cluster amplitudes start at zero.
 
@@ -178,6 +187,8 @@ def solve(
             earlier, damage = None, error
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
         defaults: Fields = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
+        count = state_count(run, states, stored if earlier else None, determinants is not None)
+        defaults = {**defaults, "name": "adapt"} if count > 1 else defaults
         choice = chosen_ansatz(ansatz, {**defaults, **stored.ansatz}, determinants is not None)
         grows = choice.name == "adapt"
         first, system = start_of_system(determinants, loaded, choice.name, choice.spin_order)
@@ -187,11 +198,12 @@ def solve(
             system = _with_stored_start(system, stored.determinants, stored)
         if earlier and warm_start and stored.warm_start_source:
             require_same_source(connection, run, stored.warm_start_source, warm_start)
-        aim = (
-            aim_of_run(system, stored.state)
-            if earlier
-            else aim_at(system, grows, choice.spin_order)
-        )
+        if earlier:
+            aim = aim_of_run(system, stored.state)
+        elif count > 1:
+            aim = aim_at_several(system, count, choice.spin_order)
+        else:
+            aim = aim_at(system, grows, choice.spin_order)
         weights = _weights(penalties, stored.penalties if earlier else aim.penalties)
         asked, loaded = _asked_of(loaded, aim.state is not None, stored), aim.system
         reference = _reference_of(loaded, aim.state, weights)
@@ -242,11 +254,12 @@ def solve(
             elif warm_start is not None:
                 starts = warm_starts(connection, warm_start, problem, start)
                 start = lowest_start(connection, options, problem, starts, cold=start)
+            if aim.state and aim.state.starts:
+                problem, start = with_starts(problem, start, aim.state.starts)
             if grows:
                 usual = "fermionic" if isinstance(loaded, Molecule) else "qubit-excitation"
-                pool = build_pool(
-                    choice.pool or usual, loaded, choice.spin_order, not (aim.start or first)
-                )
+                is_paired = not (aim.start or first)
+                pool = build_pool(choice.pool or usual, aim.for_pool, choice.spin_order, is_paired)
                 log.info("The pool has %s.", counted(len(pool.parameters), "generator"))
                 if pool.parameters:  # Otherwise the reference is exact.
                     ceiling = None if choice.limits else aim.ceiling
@@ -269,13 +282,18 @@ def solve(
         if detach:
             return detach_from(connection, events)
         question = aim.question(system)
+        if count > 1:
+            follow(connection, events, on_step)
+            return solution_of_several(connection, events.run, question, basis, exact, resources)
         with closing(PendingYardstick(client, events.run, notes, question, exact)) as pending:
             outcome = follow(connection, events, on_step)
             resources["cluster"] = connection
-            analysis = _analysis(events.run, resources)
+            analysis = analysis_of(events.run, resources)
             if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):
                 analysis = _in_orbitals(basis, analysis, events.run, notes, resources)
-            return solution_from(pending.result(analysis.variance), outcome, analysis, question)
+            solution = solution_from(pending.result(analysis.variance), outcome, analysis, question)
+        solution = replace(solution, run=events.run.name)
+        return as_one_of_several(solution) if states else solution
 
 
 def _as_releases_made_it(
@@ -347,17 +365,9 @@ def _reference_of(
     show_reference(system)
     if state:
         held = f", held by a spin penalty of {weights.spin_squared:g}" * bool(weights.spin_squared)
-        log.info("Target: the lowest %s%s", state.name, held)
+        many = f"{len(state.starts.amplitudes)} states, each a " if state.starts else ""
+        log.info("Target: the lowest %s%s%s", many, state.name, held)
     return chemistry.reference_energy(system)
-
-
-def _analysis(run: RunRef, resources: Resources) -> Analysis:
-    """The variance needs two vectors, which a run of SPSA may have no room for."""
-    try:
-        return analyze(run=run, variance=True, **resources)
-    except RefusedError as error:
-        log.warning("warning: the variance is left out: %s", error)
-        return analyze(run=run, **resources)
 
 
 def _in_orbitals(
@@ -459,7 +469,8 @@ def _require_alike(run: FilePath, earlier: Problem, problem: Problem, recipes: l
             "those of the given ones by %.1e. To use the given ones, %s.",
             *(bound, anew),
         )
-    if not earlier.adaptation and earlier.circuit.parameters != problem.circuit.parameters:
+    names = without_starts(earlier.circuit, earlier.starts).parameters
+    if not earlier.adaptation and names != problem.circuit.parameters:
         log.warning(
             "warning: the run goes on with its stored circuit of %s. To train this one, %s.",
             counted(len(earlier.circuit.parameters), "parameter"),

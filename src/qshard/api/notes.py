@@ -11,6 +11,7 @@ from qshard.chemistry import Molecule, SpinOrder, penalty_operator
 from qshard.chemistry.axial import AxialMomentum, axial_momentum
 from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.molecule import Occupation
+from qshard.chemistry.states.configurations import StartVectors
 from qshard.chemistry.states.evidence import Expectation
 from qshard.cluster.protocol.events import Event, Notice
 from qshard.errors import InputError
@@ -58,6 +59,8 @@ class ChosenState(Struct, frozen=True, omit_defaults=True):
     """The point group in which an irrep was asked for."""
     unmet: str | None = field(name="unmet", default=None)
     """A wish of the source that release 0.3.0 passed over. New runs are refused instead."""
+    starts: StartVectors | None = field(name="starts", default=None)
+    """If it is the lowest of several, which have one start each."""
 
 
 class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
@@ -106,6 +109,11 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
         """None unless a molecule or the user has stated it."""
         notes = cls.of(problem)
         return notes.spin_order if _KEY in problem.notes and not notes.spin_sites else None
+
+    @property
+    def state_count(self) -> int:
+        """How many states `solve` trains."""
+        return len(self.state.starts.amplitudes) if self.state and self.state.starts else 1
 
     @property
     def yardstick(self) -> tuple[str, float] | None:

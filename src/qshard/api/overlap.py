@@ -8,9 +8,9 @@ import numpy as np
 from qshard.api.connection import Connection, Resources, RunLike, started
 from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params
 from qshard.api.notes import ChemistryNotes
-from qshard.api.run_states import RunState, state_of
-from qshard.arrays import Floats
+from qshard.api.run_states import RunState, StateSource, state_of
 from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
@@ -28,42 +28,44 @@ def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> c
     sector that the gates of both conserve. Molecules' states must be in the same orbitals.
     """
     with started(resources) as (connection, options):
-        (left, left_values), (right, right_values) = (
-            _load_state(connection, each) for each in (bra, ket)
-        )
-        _check_alike(left, right)
-        # The parameters stay free, so that other values reuse the plan.
-        names = [f"bra_{name}" for name in left.circuit.parameters]
-        names += [f"ket_{name}" for name in right.circuit.parameters]
-        empty = Circuit(right.circuit.qubits, names)
-        problem = Problem(
-            empty.compose(right.circuit, prefix="ket_"),
-            bra=empty.compose(left.circuit, prefix="bra_"),
-        )
+        left, right = (load_state(connection, options, state) for state in (bra, ket))
+        check_alike(left.problem, right.problem)
+        problem = paired(left.problem.circuit, right.problem.circuit)
         first = Amplitudes(np.zeros(1, np.int64))
-        request = Prepare(np.append(left_values, right_values), queries=(first,))
+        request = Prepare(np.append(left.params, right.params), queries=(first,))
         (found,) = connection.session(problem, options).request(request).outcome.answers
     assert isinstance(found, States)
     return complex(found.amplitudes[0])
 
 
-def _load_state(connection: Connection, state: StateLike) -> tuple[Problem, Floats]:
+def paired(bra: Circuit, ket: Circuit, *further: str) -> Problem:
+    """Give both circuits one list of parameters: the bra's, the ket's, and any `further` ones.
+
+    They stay free, so that other values reuse the plan.
+    """
+    names = [f"bra_{name}" for name in bra.parameters] + [f"ket_{name}" for name in ket.parameters]
+    empty = Circuit(ket.qubits, [*names, *further])
+    return Problem(empty.compose(ket, prefix="ket_"), bra=empty.compose(bra, prefix="bra_"))
+
+
+def load_state(connection: Connection, options: Options, state: StateLike) -> StateSource:
+    """Find the source of a state that a user has named."""
     if isinstance(state, Circuit) and not state.parameters:
         state = state, None
     if isinstance(state, tuple) and len(state) == 2:
         circuit = load_circuit(state[0])
-        return Problem(circuit), load_params(state[1], circuit)
+        return StateSource(Problem(circuit), load_params(state[1], circuit))
     if isinstance(state, str | PathLike | RunRef):
         state = RunState(state)
     if isinstance(state, RunState):
-        source = state_of(connection, state.run, state.state)
-        return source.problem, source.params
+        return state_of(connection, options, state.run, state.state)
     raise InputError(
         f"a state is a run or a pair (circuit, parameters), and not a {type(state).__name__} alone"
     )
 
 
-def _check_alike(bra: Problem, ket: Problem) -> None:
+def check_alike(bra: Problem, ket: Problem) -> None:
+    """Refuse two states whose qubits are known to mean different things."""
     if bra.circuit.qubits != ket.circuit.qubits:
         raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
     left, right = map(ChemistryNotes.order_of, (bra, ket))

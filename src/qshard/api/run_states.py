@@ -4,8 +4,13 @@ import operator
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from qshard.api.connection import Connection, RunLike, run_ref
+from qshard.api.subspace import subspace_of
 from qshard.arrays import Floats
+from qshard.cluster.client.client import RunSnapshot
+from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.units import counted
@@ -26,11 +31,14 @@ class StateSource(NamedTuple):
     params: Floats
 
 
-def state_of(connection: Connection, run: RunLike, index: int = 0) -> StateSource:
+def state_of(connection: Connection, options: Options, run: RunLike, index: int = 0) -> StateSource:
     """Find the source of a run's state with this number."""
-    found = connection.client.find(run_ref(run))
-    require_state(found.name, index, 1)
-    return StateSource(*connection.client.result(found))
+    found = run if isinstance(run, RunSnapshot) else connection.client.snapshot(run_ref(run))
+    (problem, params), entry = connection.client.result(found), found.found.entry
+    require_state(found.name, index, len(problem.starts) or 1)
+    if entry and problem.starts:
+        params = subspace_of(connection, options, entry, problem, params).points[index]
+    return StateSource(replace(problem, starts=()), params)
 
 
 def require_state(run: str, index: int, count: int) -> None:

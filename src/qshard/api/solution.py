@@ -3,18 +3,21 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from qshard.api.analysis import Analysis
-from qshard.api.connection import log
+from qshard.api.analysis import Analysis, analyze
+from qshard.api.connection import Resources, log
 from qshard.api.inputs import load_operator
 from qshard.api.notes import ChemistryNotes
+from qshard.api.run_states import RunState
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, SpinLattice
 from qshard.chemistry.states.evidence import Expectation, lower_state
+from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
+from qshard.errors import RefusedError
 from qshard.optimizers.scale import tolerance_scale
 from qshard.units import CHEMICAL_ACCURACY
 
-_TOLERATED_CONTAMINATION = 0.01
+TOLERATED_SPIN_EXCESS = 0.01
 
 
 class Solution(Struct, frozen=True, eq=False):
@@ -45,6 +48,20 @@ class Solution(Struct, frozen=True, eq=False):
     """What speaks against a molecule's state being that one."""
     dipole_au: Floats | None = None
     """x, y and z of the whole molecule's dipole, for a geometry or a PySCF object."""
+    energies: Floats | None = None
+    """With `states`: of each, lowest first. `converged` and `doubt` then cover them all."""
+    exact_energies: Floats | None = None
+    variances: Floats | None = None
+    spins_squared: Floats | None = None
+    transition_dipoles_au: Floats | None = None
+    oscillator_strengths: Floats | None = None
+    """From the lowest state to each other one. The dipoles are lengths."""
+    run: str = ""
+    """The run's directory, or its name on a standing cluster."""
+
+    def __getitem__(self, state: int) -> RunState:
+        """Name one of the states, for `transition` and `overlap`."""
+        return RunState(self.run, range(1 if self.energies is None else len(self.energies))[state])
 
     @property
     def orbital_basis(self) -> OrbitalBasis | None:
@@ -57,6 +74,15 @@ class Solution(Struct, frozen=True, eq=False):
         return self.orbital_basis.mo_coeff if self.orbital_basis else None
 
 
+def analysis_of(run: RunRef, resources: Resources, state: int = 0) -> Analysis:
+    """Analyse a run's state. The variance needs two vectors, which SPSA may have no room for."""
+    try:
+        return analyze(run=run, state=state, variance=True, **resources)
+    except RefusedError as error:
+        log.warning("warning: the variance is left out: %s", error)
+        return analyze(run=run, state=state, **resources)
+
+
 def solution_from(
     notes: ChemistryNotes, status: RunStatus, analysis: Analysis, asked: Molecule | SpinLattice
 ) -> Solution:
@@ -66,7 +92,7 @@ def solution_from(
     if sector and sector.spin_squared is not None:
         spin = abs(sector.electrons[0] - sector.electrons[1]) / 2
         contamination = sector.spin_squared - spin * (spin + 1)
-        if contamination > _TOLERATED_CONTAMINATION and not sector.has_left:
+        if contamination > TOLERATED_SPIN_EXCESS and not sector.has_left:
             log.warning(
                 "warning: spin contamination: S^2 is %.4g, and a pure state of spin %g has %g. "
                 "Use a larger --spin-penalty, or --multiplicity for a state of higher spin.",

@@ -60,9 +60,19 @@ class Aim(NamedTuple):
     @property
     def ceiling(self) -> float | None:
         """An energy above which a state surely lacks chemical accuracy, or nearly so."""
-        if self.state is None or isinstance(self.system, SpinLattice):
+        if self.state is None or self.state.starts or isinstance(self.system, SpinLattice):
             return None
         return self.state.expectation.ceiling + CHEMICAL_ACCURACY * self.system.energy_unit / 2
+
+    @property
+    def for_pool(self) -> Molecule | SpinLattice:
+        """The system, as a closed shell if its starts are singlets, so that a pool pairs spins."""
+        state, system = self.state, self.system
+        if not (
+            state and state.starts and state.multiplicity == 1 and isinstance(system, Molecule)
+        ):
+            return system
+        return replace(system, occupied=(state.occupied[0],) * 2)
 
     def ways_on_from(self, circuit: Circuit, spin_order: SpinOrder) -> list[Circuit]:
         """Those from which training may go on, as far as their symmetry tells.
@@ -125,7 +135,7 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         lz=shift if axial_momentum(molecule) else 0.0,
     )
     assert molecule.occupied
-    evidence = Expectation.of(level), _group_of_irrep(molecule)
+    evidence = Expectation.of(level), group_of_irrep(molecule)
     state = ChosenState(_name(molecule), molecule.occupied, multiplicity, *evidence)
     return Aim(molecule, state, penalties, start)
 
@@ -150,7 +160,7 @@ def is_same_state(system: Molecule | SpinLattice, state: ChosenState | None) -> 
     if system.target.irrep is None:
         return True
     if state.group:
-        return state.group == _group_of_irrep(system)
+        return state.group == group_of_irrep(system)
     assert system.point_group
     groups = [system.point_group] + [system.point_group.abelian] * (not axial_momentum(system))
     return state.name.split()[-1] in (each.irrep_name(system.target.irrep) for each in groups)
@@ -175,7 +185,7 @@ def is_run_of(system: Molecule | SpinLattice, problem: Problem) -> bool:
     return (
         is_allowed
         and is_same_state(system, state)
-        and state.group in (None, _group_of_irrep(system))
+        and state.group in (None, group_of_irrep(system))
     )
 
 
@@ -183,7 +193,7 @@ def _estimate(molecule: Molecule) -> float:
     return lowest_levels(molecule)[0].estimate
 
 
-def _group_of_irrep(molecule: Molecule) -> str | None:
+def group_of_irrep(molecule: Molecule) -> str | None:
     group = molecule.point_group
     return group.name if group and molecule.target.irrep is not None else None
 

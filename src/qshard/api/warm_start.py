@@ -29,6 +29,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
+from qshard.model.starts import without_starts
 from qshard.paths import FilePath
 from qshard.rank.requests import Evaluate
 from qshard.units import counted
@@ -101,7 +102,7 @@ def warm_starts(
     The first takes the values of equal names, and fills the rest from `cold`.
     """
     origin, names = connection.client.find(run_name(run)), problem.circuit.parameters
-    earlier, params = connection.client.result(origin)
+    earlier, params = _as_one_state(*connection.client.result(origin))
     trained = dict(zip(earlier.circuit.parameters, params.tolist(), strict=True))
     starts = _transferred_starts(earlier, params, problem)
     # What the earlier run lacked, such as excitations to further orbitals, may start cold.
@@ -154,7 +155,7 @@ def continued_circuit(
 
     A `start` takes the place of the run's.
     """
-    earlier, params = connection.client.result(run_name(run))
+    earlier, params = _as_one_state(*connection.client.result(run_name(run)))
     before, now = (ChemistryNotes.of(each) for each in (earlier, problem))
     if any(getattr(before, key) != getattr(now, key) for key in _SAME_QUBITS):
         raise InputError(
@@ -190,6 +191,14 @@ def continued_circuit(
             "The reference is used instead."
         )
     return candidates[best]
+
+
+def _as_one_state(problem: Problem, params: Floats) -> tuple[Problem, Floats]:
+    """Leave out the gates and parameters that choose among a run's several starts."""
+    circuit = without_starts(problem.circuit, problem.starts)
+    return replace(problem, circuit=circuit, starts=()), params[
+        len(params) - len(circuit.parameters) :
+    ]
 
 
 def is_among(start: Floats, others: list[Floats]) -> bool:

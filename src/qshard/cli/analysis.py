@@ -14,6 +14,7 @@ from qshard.cli.states import StateOptions, print_state
 if TYPE_CHECKING:
     from qshard.api.analysis import Analysis
     from qshard.api.correlations import Correlations
+    from qshard.api.transition import Transition
 
 
 def analyze(
@@ -101,15 +102,22 @@ def _print_correlations(found: "Correlations") -> None:
         print()
 
 
-def _save_matrices(found: "Analysis", path: Path) -> None:
+def write_matrices(found: "Analysis | Transition", path: Path) -> None:
+    """Write the density matrices and their orbitals as an .npz file."""
     import numpy as np
 
-    assert found.one_rdm is not None and found.two_rdm is not None
     arrays: dict[str, Any] = {"one_rdm": found.one_rdm, "two_rdm": found.two_rdm}
     if basis := found.orbital_basis:
         arrays |= {"mo_coeff": basis.mo_coeff, "ncore": basis.ncore}
     with path.open("wb") as file:
         np.savez(file, **arrays)
+
+
+def _save_matrices(found: "Analysis", path: Path) -> None:
+    import numpy as np
+
+    assert found.one_rdm is not None
+    write_matrices(found, path)
     rows = np.atleast_2d(np.linalg.eigvalsh(found.one_rdm))
     first, *down = (" ".join(f"{value:.6f}" for value in row[::-1]) for row in rows)
     if down:

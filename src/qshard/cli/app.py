@@ -24,6 +24,7 @@ from qshard.cli import (
     planning,
     runs,
     training,
+    transition,
 )
 from qshard.cli.groups import with_groups
 from qshard.cli.output import Interrupted, MessageHandler, say
@@ -39,6 +40,7 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         computing.simulate,
         analysis.analyze,
         computing.overlap,
+        transition.transition,
         planning.plan,
     ),
     "Look at a run": (

@@ -29,6 +29,7 @@ from qshard.cli.options import (
 )
 from qshard.cli.output import print_json, print_table, say, write_files
 from qshard.cli.progress import StepDisplay, show_outcome
+from qshard.cli.spectrum import print_spectrum
 from qshard.cli.states import print_state
 from qshard.cli.training import following, show_detached
 from qshard.errors import InputError, QshardError
@@ -118,7 +119,7 @@ class AnsatzOptions:
         _about(
             "Ansatz",
             "adapt grows as it trains, and is the most accurate.",
-            show_default="uccsd; hva on a lattice",
+            show_default="uccsd; hva on a lattice; adapt with --states",
         ),
     ] = None
     layers: Annotated[int | None, _about("Ansatz", "Repetitions.")] = None
@@ -173,6 +174,9 @@ def solve(
     steps: Annotated[
         int | None, Option(help=STEPS_HELP, show_default="200; no limit for adapt")
     ] = None,
+    states: Annotated[
+        int | None, Option(metavar="K", help="Train one circuit on the K lowest states.")
+    ] = None,
     determinants: DeterminantsFile = None,
     warm_start: WarmStart = None,
     exact: Annotated[
@@ -204,6 +208,7 @@ def solve(
                 source.load(),
                 run=run,
                 steps=steps,
+                states=states,
                 ansatz=circuit.fields(tuning.seed),
                 optimizer=tuning.fields(optimizer),
                 penalties=penalties.weights,
@@ -301,6 +306,9 @@ def _show(solution: "Solution", as_json: bool, on_lattice: bool = False) -> None
     show_outcome(solution.status, as_json)
     if as_json:
         print_json(replace(solution, analysis=replace(solution.analysis, orbital_basis=None)))
+        return
+    if solution.energies is not None and len(solution.energies) > 1:
+        print_spectrum(solution, on_lattice)
         return
     rows = [("reference energy", f"{solution.reference_energy:.10f}")]
     if solution.state:

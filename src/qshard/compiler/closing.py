@@ -16,8 +16,10 @@ from qshard.compiler.lowering.angles import USUAL_RULES, Rules
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.storage import sector_of
+from qshard.compiler.switching import either
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.composition import as_overlap
+from qshard.model.expression import parameter
 from qshard.model.problem import Problem
 from qshard.state.layout import MIN_SHARD_QUBITS, mask_of, members_of
 
@@ -29,6 +31,9 @@ def lower_problem(
     circuit = problem.circuit
     if problem.bra:
         bra = lower(problem.bra, rules)
+        if problem.is_transition:
+            switch = parameter(len(circuit.parameters) - 1)
+            return problem, either(lower(circuit, rules), bra, switch), 0
         return problem, _undone_by(lower(circuit, rules), bra), bra.initial
 
     def option(flipped: int) -> tuple[Problem, LoweredCircuit, int]:
@@ -36,7 +41,7 @@ def lower_problem(
         opened = replace(circuit, gates=[*circuit.gates, *undoing]) if flipped else circuit
         return replace(problem, circuit=opened), lower(opened, rules), flipped
 
-    is_measured = problem.operators or problem.density_matrices
+    is_measured = problem.operators or problem.density_matrices or problem.is_transition
     options = []
     for flipped in [0] if is_measured else _likely_flips(circuit, rules):
         options.append(option(flipped))

@@ -33,6 +33,7 @@ from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.sector.subgroups import padded_size
 from qshard.compiler.splits import full_splits, promising_splits
 from qshard.compiler.storage import LEAST_GAIN_OF_A_PARITY, sector_shapes, worthwhile_sector
+from qshard.compiler.switching import with_room_for_a_bra
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
 from qshard.compiler.tapering.search import find_tapering
@@ -167,6 +168,8 @@ class Planner:
         swept = [*self.loaded.operations, *self._pool]
         if sectors := sector_shapes(self.problem, self.circuit, swept, full, ranks, self.storage):
             return sectors
+        if self.problem.is_transition and self.problem.density_matrices:
+            return full_splits(replace(full, real=False), ranks)  # Real mixtures show only half.
         tapered = self.tapered_splits(ranks)
         is_small = ranks == 1 and full.qubits <= _MOST_UNCOMPARED_QUBITS
         if tapered and (is_small or full.qubits > _MOST_COMPARED_QUBITS):
@@ -248,7 +251,9 @@ def is_tiny(problem: Problem) -> bool:
     """Whether its full vector takes about a millisecond, and so less than any search would."""
     terms = sum(len(each.coefficients) for each in problem.operators)
     work = (len(problem.circuit.gates) + terms // _TERMS_A_GATE + 1) << problem.circuit.qubits
-    return work <= _MOST_TINY_WORK and not (problem.bra or problem.adaptation)
+    return work <= _MOST_TINY_WORK and not (
+        problem.bra or problem.adaptation or problem.is_transition
+    )
 
 
 def grown_plan(
@@ -334,6 +339,8 @@ def _plan_for(
         plan = with_sector_phases(plan, problem, circuit, gradient)
     else:
         plan = (with_largest_tiles if hasty else with_full_phases)(plan, problem, circuit, gradient)
+    if problem.is_transition:
+        plan = with_room_for_a_bra(plan)
     drift, removed = Drift(circuit.drift, allowance), plan.rounding + plan.cleanup
     may_show = gradient and removed > 0 and not rules.strict
     if may_show and (curved := curved_angles(plan.angles)):

@@ -34,6 +34,9 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     bra: Circuit | None = field(name="bra", default=None)
     """With the same qubits and parameters. Amplitude 0 is then the overlap with its state, and
     nothing else may be asked for."""
+    is_transition: bool = field(name="is_transition", default=False)
+    """Whether observables or density matrices are measured between two states. If there is a `bra`,
+    the last parameter then chooses its state at 1, and the circuit's at 0."""
     starts: Starts = field(name="starts", default=())
     """If the circuit is trained on several states at once, for their mean energy."""
 

@@ -5,11 +5,14 @@ mixture of them, is the same circuit and plan at another point.
 """
 
 from collections.abc import Sequence
+from itertools import takewhile
 from typing import TypeAlias, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arrays import Floats
+from qshard.model.circuit import Circuit
 
 Starts: TypeAlias = tuple[tuple[float, ...], ...]
 """For each start, the values of the circuit's first parameters."""
@@ -24,6 +27,20 @@ def at_start(params: Floats, start: Sequence[float] | Floats) -> Floats:
 def start_points(params: Floats, starts: Starts | Floats) -> list[Floats]:
     """List the points that one evaluation visits. Without starts that is `params` alone."""
     return [at_start(params, start) for start in starts] or [params]
+
+
+def without_starts(circuit: Circuit, starts: Starts) -> Circuit:
+    """Return the circuit as it would be for one state, from the first start's heaviest determinant.
+
+    Of the gates that choose a start, only the X gates that make this determinant have no controls.
+    """
+    if not starts:
+        return circuit
+    opening = [*takewhile(lambda gate: gate.name == "x" or gate.controls, circuit.gates)]
+    gates = [gate for gate in opening if not gate.controls] + circuit.gates[len(opening) :]
+    return replace(circuit, gates=gates).bind(
+        dict(zip(circuit.parameters, starts[0], strict=False))
+    )
 
 
 def mean_over_starts(values: Sequence[Averaged]) -> Averaged:

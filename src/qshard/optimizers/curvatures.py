@@ -8,11 +8,13 @@ The bits are the same on every machine.
 """
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arrays import Floats
 from qshard.model.expression import linear_form
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.model.starts import without_starts
 from qshard.numerics.bit_tables import bit_counts, parities
 
 _EXCITATIONS = {
@@ -33,6 +35,10 @@ def estimate_curvatures(problem: Problem) -> Floats | None:
 
     Also None if the diagonal is too flat to tell the parameters apart.
     """
+    if starts := problem.starts:
+        alone = replace(problem, circuit=without_starts(problem.circuit, starts), starts=())
+        found = estimate_curvatures(alone)
+        return None if found is None else np.append(np.ones(len(starts[0])), found)
     reference, uses = 0, list[tuple[int, float, int]]()
     for gate in problem.circuit.gates:
         mask = sum(1 << qubit for qubit in gate.qubits)

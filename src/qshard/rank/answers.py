@@ -42,6 +42,7 @@ from qshard.rank.queries import (
 )
 from qshard.rank.sector_density import measure_densities
 from qshard.rank.state import LocalState
+from qshard.state.shard_format import Grid
 from qshard.state.tapering import basis_states, copies, find_stored
 
 _MARGINAL_ENTRIES = 1 << 20
@@ -195,9 +196,7 @@ def _scan(
         return extract_bits(states, qubits) if qubits else states
 
     for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout):
-        rows, columns = (np.flatnonzero(each & imaginary == 0) for each in grid[1:])
-        # The first imaginary part belongs to the first real one. It is in a row or in a column.
-        first = grid.starts[np.argmax(grid.rows & imaginary)] + np.argmax(grid.columns & imaginary)
+        rows, columns, distance = real_parts(grid, imaginary)
         row_labels = labels(grid.rows[rows]) ^ labels(np.zeros(1, np.int64))
         for copy in [0] if qubits else copies(shape.tapering):
             state.scan(
@@ -207,10 +206,18 @@ def _scan(
                 row_labels ^ copy,
                 columns,
                 labels(grid.columns[columns]),
-                first - grid.starts[0],
+                distance,
                 *rest,
                 threads=threads,
             )
+
+
+def real_parts(grid: Grid, imaginary: int) -> tuple[Ints, Ints, int]:
+    """Find the rows and columns with real parts, and how much later the imaginary ones lie."""
+    rows, columns = (np.flatnonzero(indices & imaginary == 0) for indices in grid[1:])
+    # The first imaginary part belongs to the first real one. It is in a row or in a column.
+    first = grid.starts[np.argmax(grid.rows & imaginary)] + np.argmax(grid.columns & imaginary)
+    return rows, columns, first - grid.starts[0]
 
 
 def _marginals(state: LocalState, qubits: tuple[int, ...]) -> Floats:

@@ -56,6 +56,8 @@ class Prepare(Struct, frozen=True, tag=True):
     """One of the forward phase's `stops`. None runs to the end."""
     reads_on: bool = False
     """Whether the state may be read as it is, if the last request left it with these `params`."""
+    bra: "Prepare | None" = None
+    """For the plan of a transition. The one query is then answered between its state and this."""
 
 
 class RequestSeries(Struct, frozen=True, tag=True):
@@ -207,4 +209,6 @@ def points_of(request: Request) -> list[Floats]:
     """The parameters that a request names. A `Step` goes on from those that the ranks hold."""
     if isinstance(request, RequestSeries):
         return [each.params for each in request.requests]
+    if isinstance(request, Prepare) and request.bra:
+        return [request.params, request.bra.params]
     return [] if isinstance(request, Step | Probe | Operate) else [request.params]

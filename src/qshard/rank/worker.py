@@ -59,6 +59,7 @@ from qshard.rank.requests import (
 from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.screening import Screened, has_few_amplitudes, neglected_share_after, screen
 from qshard.rank.state import Digest, LocalState
+from qshard.rank.transition import answer_between
 from qshard.state.ownership import even_bounds
 from qshard.storage.manifest import PSI
 from qshard.storage.state import ShardRecord
@@ -247,6 +248,8 @@ class Worker:
                 outcome = self._step(request)
             case Evaluate():
                 outcome = self._evaluate(request)
+            case Prepare(bra=Prepare() as bra):
+                outcome = self._between(bra, request)
             case Prepare():
                 outcome = self._prepare(request, held)
             case Grow():
@@ -352,6 +355,14 @@ class Worker:
         is_analysed = {*map(type, request.queries)} & {Expectations, DensityMatrices}
         with measuring(state, self._prepared, state.program.plan.analysis if is_analysed else ()):
             return replace(outcome, answers=answer_all(state, outcome.norm, request.queries))
+
+    def _between(self, bra: Prepare, ket: Prepare) -> Outcome:
+        def prepare(is_bra: bool) -> Digest:
+            self._prepare(replace(bra if is_bra else ket, queries=()), None)
+            return self._prepared
+
+        self._replay.end()  # The vectors are mixed outside any recorded effect.
+        return Outcome(answers=(answer_between(self._state, prepare, *ket.queries),))
 
     def _with_whole_state(self, half: Outcome, request: Prepare) -> Outcome:
         """Save or read the whole circuit's state, in the memory that half storage uses."""

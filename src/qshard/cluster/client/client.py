@@ -241,10 +241,15 @@ class Client:
         problem: Problem,
         options: Options = _NONE_GIVEN,
         announce: Callable[[Notice], None] | None = None,
+        planned_ranks: int | None = None,
     ) -> Session:
-        """A client may have many sessions. Each switch between them may restart the ranks."""
+        """Open a session. A client may have many, and each switch may restart the ranks.
+
+        With `planned_ranks` the plan is made for so many, and so gives the same bits on any number.
+        """
         job_options = self._job_options(None, options)
-        plan = self._planner(problem, job_options, is_for_run=False)
+        planned_for = replace(job_options, ranks=planned_ranks, min_ranks=1)
+        plan = self._planner(problem, planned_for if planned_ranks else job_options, False)
         return Session(self._backend, plan, job_options, announce)
 
     def simulate(

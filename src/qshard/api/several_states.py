@@ -1,0 +1,110 @@
+"""Sets out for several states at once: their starts, and the penalties that keep others above."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
+from qshard.api.targets import Aim, group_of_irrep
+from qshard.arrays import Floats
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder
+from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.determinants import Determinants, without_reference
+from qshard.chemistry.operators import spin_weight
+from qshard.chemistry.point_groups import Target
+from qshard.chemistry.states.configurations import StartVectors, leading_configurations
+from qshard.chemistry.states.evidence import Expectation
+from qshard.chemistry.states.guesses import Guess, lowest_guesses
+from qshard.chemistry.states.survey import state_name
+from qshard.cluster.protocol.options import whole_number
+from qshard.errors import InputError
+from qshard.model.problem import Problem
+from qshard.model.superposition import FreeSuperposition
+from qshard.paths import FilePath
+from qshard.units import counted
+
+MOST_STATES = 32
+_CLEARANCE = 0.1
+"""In hartree, between the highest wanted state and the lowest that a penalty raises."""
+
+
+def state_count(
+    run: FilePath, given: int | None, stored: ChemistryNotes | None, has_determinants: bool
+) -> int:
+    """Check the number of states that `solve` was given. By default it is the run's, or 1."""
+    usual = stored.state_count if stored else 1
+    count = usual if given is None else whole_number("states", given, 1, MOST_STATES)
+    if stored and count != usual:
+        raise InputError(
+            f"the run {run} was started for {counted(usual, 'state')}. Go on with it without "
+            "--states, or choose another --run"
+        )
+    if count > 1 and has_determinants:
+        raise InputError("several states choose their own starts. Leave out --determinants")
+    return count
+
+
+def aim_at_several(system: Molecule | SpinLattice, count: int, spin_order: SpinOrder) -> Aim:
+    """Aim at the `count` lowest states of the least spin that Sz allows, and of any given irrep."""
+    if isinstance(system, SpinLattice) or system.spinors or system.is_complex:
+        raise InputError(
+            "one circuit is trained on several states only for electrons with real integrals that "
+            "keep the spins apart. For this system's lowest states, use qshard exact --states"
+        )
+    if system.target.unmet:
+        raise InputError(system.target.unmet)
+    alpha, beta = system.electrons
+    multiplicity = abs(alpha - beta) + 1 if system.restricted else None
+    wanted = replace(system, roots=1, target=replace(system.target, multiplicity=multiplicity))
+    guesses = guesses_for(wanted, count, spin_order)
+    starts = leading_configurations(guesses[:count], system.orbitals, spin_order)
+    occupied = Determinants(starts.states, (), ()).occupation(system.orbitals, spin_order)
+    evidence = Expectation(guesses[0].energy, ()), group_of_irrep(wanted)
+    state = ChosenState(state_name(wanted), occupied, multiplicity, *evidence, starts=starts)
+    return Aim(replace(wanted, occupied=occupied), state, penalties_for(wanted, guesses[count - 1]))
+
+
+def guesses_for(molecule: Molecule, count: int, spin_order: SpinOrder) -> list[Guess]:
+    """List guesses for at least `count` states of the target, or refuse if it has fewer."""
+    guesses = lowest_guesses(molecule, count, spin_order)
+    if len(guesses) < count:
+        raise InputError(
+            f"{count} states are asked for, each a {state_name(molecule)}, but there are only "
+            f"{len(guesses)}. Ask for fewer, or enlarge the active space"
+        )
+    return guesses
+
+
+def penalties_for(molecule: Molecule, highest: Guess) -> Penalties:
+    """Choose weights that raise every other spin and momentum above the highest wanted state."""
+    unit, target, (alpha, beta) = molecule.energy_unit, molecule.target, molecule.electrons
+
+    def shift(electrons: tuple[int, int]) -> float:
+        if min(electrons) < 0 or max(electrons) > molecule.orbitals:
+            return 0.0
+        rivals = replace(
+            molecule,
+            electrons=electrons,
+            occupied=None,
+            point_group=molecule.point_group and molecule.point_group.abelian,
+            target=Target(irrep=target.irrep and target.irrep % 10),
+        )
+        floors = (guess.estimate for guess in lowest_guesses(rivals, 1, "blocked"))
+        height = (highest.estimate - min(floors, default=np.inf)) / unit
+        return unit * round(max(height + _CLEARANCE, 0.0), 3)
+
+    higher = max(alpha, beta) + 1, min(alpha, beta) - 1
+    return Penalties(
+        spin_squared=shift(higher) * spin_weight(molecule) if target.multiplicity else 0.0,
+        lz=shift(molecule.electrons) if axial_momentum(molecule) else 0.0,
+    )
+
+
+def with_starts(problem: Problem, params: Floats, starts: StartVectors) -> tuple[Problem, Floats]:
+    """Put gates that can prepare any of the starts in place of the circuit's reference."""
+    from qshard.compiler.lowering.lower import lower_whole  # It needs Numba.
+
+    is_complex = not lower_whole(problem.circuit, searches=False).real
+    opening = FreeSuperposition(np.array(starts.states), is_complex)
+    values = tuple(opening.values(np.array(amplitudes)) for amplitudes in starts.amplitudes)
+    circuit = opening.circuit(problem.circuit.qubits).compose(without_reference(problem.circuit))
+    return replace(problem, circuit=circuit, starts=values), np.append(values[0], params)

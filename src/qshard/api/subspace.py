@@ -1,0 +1,104 @@
+"""Diagonalises the Hamiltonian among the states that one circuit makes of several starts.
+
+The circuit is linear, so a mixture of two starts gives that mixture of their states. Its mean of an
+operator then yields the element between the two, and one vector is enough.
+"""
+
+from collections.abc import Callable
+from itertools import combinations
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.api.connection import Connection
+from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import dipole_operators, orbitals_of
+from qshard.arrays import Floats, Numbers
+from qshard.chemistry import spin_squared_operator
+from qshard.chemistry.states.configurations import StartVectors
+from qshard.cluster.client import Session
+from qshard.cluster.protocol.options import Options
+from qshard.model.problem import Problem
+from qshard.model.starts import at_start
+from qshard.model.superposition import FreeSuperposition
+from qshard.numerics.eigen import eigh, product
+from qshard.rank.queries import Expectations, Values
+from qshard.rank.requests import Prepare
+from qshard.storage.manifest import RunEntry
+
+
+class Subspace(NamedTuple):
+    """The eigenstates of the Hamiltonian within a circuit's states, by rising energy."""
+
+    points: list[Floats]
+    """The parameters at which the circuit prepares each."""
+    matrices: Numbers
+    """[operator, bra, ket]. The first operator is the Hamiltonian."""
+
+    @property
+    def means(self) -> Floats:
+        """Return each operator's mean in each state."""
+        return np.array(self.matrices.diagonal(0, 1, 2).real)
+
+
+_last_measured: WeakKeyDictionary[Session, tuple[bytes, Subspace]] = WeakKeyDictionary()
+"""With its parameters, so that each state of a run is analysed without measuring it again."""
+
+
+def subspace_of(
+    connection: Connection, options: Options, entry: RunEntry, problem: Problem, params: Floats
+) -> Subspace:
+    """Diagonalise a run's result. The operators are H, any S^2, and any x, y and z of the dipole.
+
+    The plan follows the run's own storage and split, so no bit depends on today's ranks.
+    """
+    notes = ChemistryNotes.of(problem)
+    assert problem.hamiltonian and notes.state and notes.state.starts
+    spins = [spin_squared_operator(notes.orbitals, notes.spin_order)] if notes.restricted else []
+    dipole = dipole_operators(orbitals_of(problem), notes)
+    operators = notes.without_penalties(problem.hamiltonian), *spins, *dipole
+    planned_ranks = None
+    if entry.manifest:
+        shape = entry.manifest.state.shape
+        storage = "auto" if shape.is_half or shape.group_order > 1 else shape.storage_option
+        options = replace(options, storage=storage, layout=None)
+        planned_ranks = 1 << max(shape.global_bits - 2 * bool(shape.sector), shape.global_bits > 0)
+    session = connection.session(Problem(problem.circuit, None, operators), options, planned_ranks)
+
+    def means_at(point: Floats) -> Floats:
+        (answer,) = session.request(Prepare(point, queries=(Expectations(),))).outcome.answers
+        assert isinstance(answer, Values)
+        return answer.values
+
+    last = _last_measured.get(session)
+    if last is None or last[0] != params.tobytes():
+        is_complex = len(problem.starts[0]) >= len(notes.state.starts.states)
+        found = diagonalised(means_at, params, notes.state.starts, is_complex)
+        _last_measured[session] = last = params.tobytes(), found
+    return last[1]
+
+
+def diagonalised(
+    means_at: Callable[[Floats], Floats], params: Floats, starts: StartVectors, is_complex: bool
+) -> Subspace:
+    """Build the operators' matrices from their means at mixtures, and diagonalise the first."""
+    opening = FreeSuperposition(np.array(starts.states), is_complex)
+    vectors = np.array(starts.amplitudes)
+
+    def point_of(amplitudes: Numbers) -> Floats:
+        return at_start(params, opening.values(amplitudes))
+
+    own = np.array([means_at(point_of(vector)) for vector in vectors])
+    matrices = np.array([np.diag(means) for means in own.T], complex if is_complex else float)
+    for bra, ket in combinations(range(len(vectors)), 2):
+        for factor in (1, 1j) if is_complex else (1,):
+            mixed = means_at(point_of(factor * vectors[bra] + vectors[ket]))
+            matrices[:, bra, ket] += factor * (mixed - (own[bra] + own[ket]) / 2)
+        matrices[:, ket, bra] = matrices[:, bra, ket].conj()
+    mixing = eigh(matrices[0] - own[0, 0] * np.eye(len(vectors)))[1]
+    leading = mixing.real[abs(mixing.real).argmax(axis=0), range(len(vectors))]
+    mixing = mixing * np.where(leading < 0, -1.0, 1.0)
+    turned = [product(mixing.conj().T, product(matrix, mixing)) for matrix in matrices]
+    return Subspace([*map(point_of, product(mixing.T, vectors))], np.array(turned))

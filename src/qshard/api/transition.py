@@ -1,0 +1,124 @@
+"""Matrix elements between two states: operators, the dipole and transition density matrices."""
+
+from collections.abc import Iterable
+from typing import Unpack
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.api.analysis import shares_orbitals
+from qshard.api.connection import Resources, started
+from qshard.api.inputs import OperatorLike, load_operator
+from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import dipole_operators, orbitals_of
+from qshard.api.overlap import StateLike, check_alike, load_state, paired
+from qshard.arrays import Numbers
+from qshard.chemistry import OrbitalBasis, SpinOrder
+from qshard.errors import InputError
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.rank.queries import Answer, DensityMatrices, Expectations, Matrices, Query, Values
+from qshard.rank.requests import Prepare
+
+_SAME_ORBITALS = 1e-6
+"""Two runs of PySCF give coefficients and integrals that differ by less."""
+
+
+class Transition(Struct, frozen=True, eq=False):
+    """Elements <bra| ... |ket>, with their phases. The arrays are real if both states are."""
+
+    overlap: complex
+    operators: Numbers
+    """Those that were given, in order."""
+    dipole_au: Numbers | None = None
+    """x, y and z, for a geometry or a PySCF object."""
+    one_rdm: Numbers | None = None
+    two_rdm: Numbers | None = None
+    """As PySCF's `trans_rdm12` has them, or `trans_rdm12s` if the spins have different orbitals.
+
+    The latter leaves out down with up, which is up with down in another order.
+    """
+    orbital_basis: OrbitalBasis | None = None
+    """The orbitals of those matrices."""
+
+
+def transition(
+    bra: StateLike,
+    ket: StateLike,
+    *,
+    operators: Iterable[OperatorLike] = (),
+    density_matrices: bool = False,
+    spin_order: SpinOrder | None = None,
+    **resources: Unpack[Resources],
+) -> Transition:
+    """Compute matrix elements between two states, in two vectors on the ranks.
+
+    Each is a run, a `RunState` such as `solution[1]`, or a pair of a circuit and its parameters.
+    They may differ in their circuits and irreps. Two molecules' runs in different orbitals are
+    refused. `spin_order` is needed only if no run gives it.
+    """
+    with started(resources) as (connection, options):
+        left, right = (load_state(connection, options, state) for state in (bra, ket))
+        check_alike(left.problem, right.problem)
+        _require_same_orbitals(left.problem, right.problem)
+        known = max(right.problem, left.problem, key=lambda problem: len(problem.notes))
+        if (stored := ChemistryNotes.order_of(known)) and spin_order not in (None, stored):
+            raise InputError(f"the run has {stored} spins, not {spin_order}")
+        notes, basis, qubits = ChemistryNotes.of(known), orbitals_of(known), known.circuit.qubits
+        order, orbitals = spin_order or notes.spin_order, notes.orbitals or qubits // 2
+        if density_matrices and (qubits != 2 * orbitals or notes.spin_sites or notes.spinors):
+            raise InputError(
+                "transition density matrices need a qubit for each spin of each orbital. "
+                "Give the wanted elements as operators"
+            )
+        if codec.encode(left.problem.circuit) == codec.encode(right.problem.circuit):
+            both, points = Problem(right.problem.circuit), [left.params, right.params]
+        else:
+            both = paired(left.problem.circuit, right.problem.circuit, "switch")
+            points = [np.concatenate([left.params, right.params, [on]]) for on in (1.0, 0.0)]
+
+        def answer(problem: Problem, query: Query) -> Answer:
+            request = Prepare(points[1], queries=(query,), bra=Prepare(points[0]))
+            session = connection.session(replace(problem, is_transition=True), options)
+            return session.request(request).outcome.answers[0]
+
+        own = [load_operator(operator, order) for operator in operators]
+        dipole = dipole_operators(basis, notes)
+        means = answer(replace(both, observables=(*own, *dipole)), Expectations())
+        assert isinstance(means, Values)
+        (overlap,), elements, moment = np.split(means.values, [1, 1 + len(own)])
+        found = Transition(complex(overlap), elements, moment if dipole else None)
+        if not density_matrices:
+            return found
+        by_spin = not shares_orbitals(_hamiltonian_of(known), notes)
+        matrices = answer(replace(both, density_matrices=order), DensityMatrices(by_spin))
+        assert isinstance(matrices, Matrices)
+        return replace(found, one_rdm=matrices.one, two_rdm=matrices.two, orbital_basis=basis)
+
+
+def _hamiltonian_of(problem: Problem) -> PauliSum | None:
+    return problem.hamiltonian and ChemistryNotes.of(problem).without_penalties(problem.hamiltonian)
+
+
+def _require_same_orbitals(bra: Problem, ket: Problem) -> None:
+    """Compare the coefficients, or for runs without any the integrals that they gave."""
+    one, other = map(orbitals_of, (bra, ket))
+    first, second = map(_hamiltonian_of, (bra, ket))
+    notes = map(ChemistryNotes.of, (bra, ket))
+    if one and other:
+        is_same = (one.ncore, one.mo_coeff.shape) == (other.ncore, other.mo_coeff.shape)
+        compared = [(one.mo_coeff, other.mo_coeff)]
+        if one.dipole and other.dipole:
+            compared.append((one.dipole.integrals, other.dipole.integrals))
+        is_same = is_same and all(abs(a - b).max() < _SAME_ORBITALS for a, b in compared)
+    elif first and second and all(own.electrons and not own.on_sites for own in notes):
+        is_same = abs((first - second).coefficients).max(initial=0) < _SAME_ORBITALS
+    else:
+        return
+    if not is_same:
+        raise InputError(
+            "the two states are in different orbitals, so their qubits do not mean the same. "
+            "Solve both from one mean field or FCIDUMP, or together with --states"
+        )
