@@ -57,10 +57,10 @@ class Spot:
                 operator.lift(held.where["node"])
         return result
 
-    def train(self, steps=ENDLESS):
+    def train(self, steps=ENDLESS, **options):
         for name in self.workers[2:]:  # Ranks spread over all machines that they can have.
             self.client.drain(name)
-        self.events = train(self.client, "a", steps, ranks=self._ranks)
+        self.events = train(self.client, "a", steps, ranks=self._ranks, **options)
         self.seen = until_step(self.events)
         for name in self.workers[2:]:
             self.client.lift(name)

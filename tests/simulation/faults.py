@@ -217,3 +217,21 @@ class SpotFaults(Faults):
         self._count("notice", node.host.name)
         node.on_agent_end = lambda: self._process.call_soon(end_node)
         node.give_notice(notice_s)
+
+
+class SilentLosses(SpotFaults):
+    """Machines also vanish with their disks, so often that saving positions pays."""
+
+    def __init__(self, cluster, calm_at):
+        super().__init__(cluster, calm_at)
+        cluster.has_ready_spares, cluster.disks.damaged_share = True, self._rng.choice([0, 0.2])
+
+    def _withdraw(self, node, notice_s):
+        if (lot := self._rng.random()) < 0.3:
+            super()._withdraw(node, notice_s)
+        elif lot < 0.65:
+            self._count("lose disk", node.host.name)
+            self._cluster.disks.wipe(node)
+            mend = self._rng.choice([self._crash_machine] * 3 + [self._cut_power])(node)
+            self._busy.add(node)
+            self._process.call_later(5 * self._rng.random(), self._mend, node, mend)

@@ -1,5 +1,6 @@
 """The stand-in ranks' part in a handover. Only the parameter that they hold changes hands."""
 
+from qshard import codec
 from qshard.cluster.protocol import orders
 
 
@@ -12,13 +13,15 @@ class HandoverStages:
         """Of the stage that is not answered yet."""
         self.wants_pause = self.is_paused = False
         self.predecessor, self.has_reproduced = None, False
+        self.restoring = None
+        self._was_tested_idle = server.problem in server.node.passed_rehearsals
         self.rehearsed = {}
         """By whether the ranks had given their state away."""
 
     @property
     def is_tested(self):
         is_vouched_for = self.rehearsed.get(False, 0) == self.predecessor.rehearsed.get(True)
-        return self.has_reproduced or is_vouched_for
+        return self.has_reproduced or is_vouched_for or self._was_tested_idle
 
     def obey(self, order):
         server, rng, self.ticket = self._server, self._cluster.world.rng, order.ticket
@@ -43,6 +46,20 @@ class HandoverStages:
                 self._comply_after(0)
             case orders.StandBy():
                 self._comply_after(0.2 * rng.random())
+            case orders.SavePosition():
+                assert self.is_paused
+                self._comply_after(0.3 * rng.random(), codec.encode(server.save_position(order)))
+            case orders.RestorePosition():
+                self.restoring = order.saved
+                server.go_on()
+
+    def restore(self):
+        report, self.restoring = self._server.restore_position(self.restoring), None
+        self._comply_after(0.3 * self._cluster.world.rng.random(), codec.encode(report))
+
+    def halt(self):
+        if self._cluster.has_ready_spares and self.rehearsed.get(False) == b"alike":
+            self._server.node.passed_rehearsals.add(self._server.problem)
 
     def pause(self):
         self.wants_pause, self.is_paused = False, True

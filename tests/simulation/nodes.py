@@ -10,6 +10,7 @@ from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SiteEtcd
 from tests.simulation.etcd import Line, Store
 from tests.simulation.network import COORDINATOR_PORT, Host, HostProcess
+from tests.simulation.positions import StandInDisks
 from tests.simulation.ranks import StandInForkServer
 from tests.simulation.world import Killed
 
@@ -25,6 +26,7 @@ class Cluster:
         self.store, self.hosts, self.meshes = Store(), {}, {}
         self.transfers, self.newcomers = {}, defaultdict(list)
         """The second has, by problem, epoch and step, the stand-ins that took that step over."""
+        self.disks, self.has_ready_spares = StandInDisks(self), False
         self.exchange_s = 0.0
         """What ranks report. If it is long, new machines are tested by rehearsals."""
         self.write = lambda process, method, request: self.store.call(method, request)
@@ -75,6 +77,8 @@ class Node:
 
     def boot(self):
         self._boots += 1
+        self.passed_rehearsals = set()
+        """The problems for which it has had the usual result while it held no state."""
         self._settings = NodeSettings(
             cluster=self.cluster.file,
             name=self.host.name,

@@ -20,7 +20,7 @@ from qshard.forecast.measured import RankProbe
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import OptimizerState, arrays_of
 from qshard.rank.queries import Values
-from qshard.rank.requests import Grow, Grown, Outcome, Prepare, Probe, Report, Step
+from qshard.rank.requests import Grow, Grown, Outcome, PositionReport, Prepare, Probe, Report, Step
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord, file_name
@@ -68,6 +68,9 @@ class Mesh:
 
     def __init__(self, size):
         self.size, self.servers, self.dead_ranks = size, [], ()
+        self.left_s = self.ends_at = 0.0
+        self.is_damaged = self.keeps_work = False
+        """A request that was paused or restored for a position needs only the time that is left."""
 
     @property
     def _can_pause(self):
@@ -80,13 +83,21 @@ class Mesh:
             for server in servers:
                 server.lose_link(self.dead_ranks)
         elif len(servers) == self.size and self._can_pause:
+            if self.ends_at:
+                self.left_s = max(self.ends_at - servers[0].process.world.now, 0.01)
+            self.ends_at = 0.0
             for server in servers:
                 server.pause()
+        elif len(servers) == self.size and all(server.stages.restoring for server in servers):
+            for server in servers:
+                server.stages.restore()
         elif len(servers) == self.size and all(each.is_waiting for each in servers):
             if self.size > 1 and any(each.node.host.is_cut_off for each in servers):
                 return
             world = servers[0].process.world
             seconds = servers[0].node.step_s * (0.5 + world.rng.random())
+            seconds = (self.keeps_work and self.left_s) or seconds
+            self.keeps_work, self.left_s, self.ends_at = False, 0.0, world.now + seconds
             for server in servers:
                 server.compute(seconds)
 
@@ -114,6 +125,41 @@ class StandInJobServer(JobServerMonitor):
     def work_ticket(self):
         return self._work[0].ticket if self._work else 0
 
+    @property
+    def mesh(self):
+        return self._mesh
+
+    @property
+    def own_ranks(self):
+        return range(self.launch.first_rank, self.launch.first_rank + self._count)
+
+    @property
+    def shard_folder(self):
+        return self._settings.shard_folder(self.launch.run)
+
+    @property
+    def problem(self):
+        return self._problem
+
+    def newcomers_in(self, request):
+        return self.node.cluster.newcomers[self._problem, self.launch.epoch, request.step]
+
+    def save_position(self, order):
+        self._mesh.keeps_work = True
+        return self.node.cluster.disks.save(self, order, self._work[0].request, self._point)
+
+    def restore_position(self, saved):
+        assert not self._work
+        if not (snapshot := self.node.cluster.disks.restore(self, saved)):
+            return PositionReport("a file is lost")
+        self._point, self._mesh.left_s, self._mesh.keeps_work = (
+            snapshot.point,
+            snapshot.left_s,
+            True,
+        )
+        self._mesh.is_damaged = snapshot.is_damaged
+        return PositionReport(request=snapshot.request)
+
     def take_activity(self):
         return orders.JobActivity(advanced=bool(getattr(self, "_timer", None)))
 
@@ -124,6 +170,8 @@ class StandInJobServer(JobServerMonitor):
         elif isinstance(order, orders.Place):
             self._answer_soon(self._placed(order))
         elif isinstance(order, orders.Halt | orders.Open):
+            if self.launch:
+                self.stages.halt()
             self.end_ranks()
             self._hear(orders.Halt())
             if isinstance(order, orders.Open):
@@ -160,8 +208,7 @@ class StandInJobServer(JobServerMonitor):
         self._work, self._point = deque([work]), predecessor._point
         predecessor.join_mesh(replace(predecessor.launch, ticket=predecessor.stages))
         if isinstance(work.request, Step):
-            step = self._problem, self.launch.epoch, work.request.step
-            self.node.cluster.newcomers[step].append(self.stages)
+            self.newcomers_in(work.request).append(self.stages)
 
     def join_mesh(self, order):
         if self._mesh:
@@ -173,7 +220,7 @@ class StandInJobServer(JobServerMonitor):
         self._timer = self.process.call_later(seconds, self._finish)
 
     def lose_link(self, suspects):
-        if self._work and not self.stages.is_paused:
+        if (self._work and not self.stages.is_paused) or self.stages.restoring:
             if self._timer:
                 self._timer.cancel()
             message = f"the link to rank {suspects[0]} was reset"
@@ -227,6 +274,10 @@ class StandInJobServer(JobServerMonitor):
         self._hear(orders.Launched(launch.ticket, (0,) * self._count, len(launch.addresses) == 1))
 
     def _finish(self):
+        if self._mesh.is_damaged:
+            self.node.cluster.disks.damaged_share = 0.0  # More would start a search for a machine.
+            self.fail("corruption", "the state is damaged")
+            return
         work, self._timer = self._work.popleft(), None
         request, grown = work.request, None
         if isinstance(request, Probe):

@@ -10,18 +10,20 @@ from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
 
-from qshard.cluster.coordinator import handover
+from qshard.cluster.coordinator import durable_job, handover, positions
 from tests.simulation.etcd import written_key
-from tests.simulation.faults import Faults, SpotFaults
+from tests.simulation.faults import Faults, SilentLosses, SpotFaults
 from tests.simulation.judge import Judge, judge_decision
 from tests.simulation.nodes import Cluster
-from tests.simulation.users import SpotUser, Steerer, User
+from tests.simulation.users import SparesUser, SpotUser, Steerer, User
 from tests.simulation.world import World, on_one_core
 
 FIRST_STEERED_SEED = 16_000
 """From this one on there are also two `Steerer`s."""
 FIRST_SPOT_SEED = 100_000
 """From this one on there are more workers instead, which are withdrawn with notice."""
+FIRST_POSITION_SEED = 200_000
+"""From this one on steps are longer, machines vanish with their disks, and runs keep spares."""
 _CALM_AT_S, _SPOT_CALM_AT_S = 50, 30
 _LONGEST_S = 1500
 _COUNTED = {
@@ -30,6 +32,12 @@ _COUNTED = {
     "ranks moved": "handover",
     "cannot take ranks over": "failed spare",
     "is over, so the step": "expired notice",
+    "s of a step, in": "saved position",
+    "goes on from a saved position": "restored position",
+    "without its saved position": "lost position",
+    "position may be at fault": "suspect position",
+    "is ready as a spare": "ready spare",
+    ", and tested": "tested spare",
     "paused between two steps": "loan",
     "gave its slots": "displacement",
     "is set aside": "quarantine",
@@ -67,11 +75,15 @@ def simulate(seed):
         on_one_core(),
         _isolated(world),
         patch.object(handover, "fault_point") as at_stage,
+        patch.object(positions, "fault_point", at_stage),
+        patch.object(durable_job, "_WORK_PER_REHEARSAL", 0),  # These runs have only a few steps.
     ):
-        is_spot = seed >= FIRST_SPOT_SEED
-        _play(
-            world, folder, 2 * (FIRST_STEERED_SEED <= seed < FIRST_SPOT_SEED), is_spot and at_stage
+        at_stage.return_value = False
+        steerers, is_spot = (
+            2 * (FIRST_STEERED_SEED <= seed < FIRST_SPOT_SEED),
+            seed >= FIRST_SPOT_SEED,
         )
+        _play(world, folder, steerers, is_spot and at_stage, seed >= FIRST_POSITION_SEED)
     return Outcome(world.problems, world.lines, world.counts, world.now)
 
 
@@ -93,18 +105,18 @@ def _isolated(world):
         gc.enable()
 
 
-def _play(world, folder, steerers, at_stage):
+def _play(world, folder, steerers, at_stage, loses_disks):
     rng = world.rng
     coordinators = rng.choice([1, 2, 2, 3])
     slots = [rng.choice([0, 2, 2, 3]) for _ in range(coordinators)]
     slots += [rng.choice([2, 3]) for _ in range(rng.randint(1, 2))]
     slots += [rng.choice([1, 2]) for _ in range(2 if at_stage else 0)]
-    cluster = Cluster(
-        world, folder, coordinators, slots, rng.choice([2, 4] if at_stage else [0.3, 1, 1, 6])
-    )
+    step_s = rng.choice([2, 4] if at_stage else [0.3, 1, 1, 6]) * (4 if loses_disks else 1)
+    cluster = Cluster(world, folder, coordinators, slots, step_s)
     names = list("abcd"[: rng.choice([1, 1, 2, 4])])
-    calm_at = _SPOT_CALM_AT_S if at_stage else _CALM_AT_S
-    faults = (SpotFaults if at_stage else Faults)(cluster, calm_at)
+    calm_at = _SPOT_CALM_AT_S if at_stage and not loses_disks else _CALM_AT_S
+    spot_faults, spot_user = (SilentLosses, SparesUser) if loses_disks else (SpotFaults, SpotUser)
+    faults = (spot_faults if at_stage else Faults)(cluster, calm_at)
     judge = Judge(world, cluster.store, names, cluster.newcomers)
 
     def after_write(request):
@@ -116,7 +128,7 @@ def _play(world, folder, steerers, at_stage):
     world.on_log = partial(judge_decision, cluster, faults.past)
     for node in cluster.nodes:
         node.boot()
-    kinds = [SpotUser] * rng.randint(1, 3) if at_stage else [User] * rng.randint(2, 5)
+    kinds = [spot_user] * rng.randint(1, 3) if at_stage else [User] * rng.randint(2, 5)
     if at_stage:
         at_stage.side_effect = faults.at_stage
     users = [kind(cluster, faults, judge, names, calm_at) for kind in kinds]

@@ -4,6 +4,7 @@ import re
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.cluster.client import Client
@@ -216,3 +217,10 @@ class SpotUser(User):
     def _options(self):
         ranks, priority = self._rng.choice([1, 2, 2, 3]), self._rng.choice([0, 0, 1])
         return Options(ranks=ranks, min_ranks=1, spares=0, priority=priority)
+
+
+class SparesUser(SpotUser):
+    """Also asks for spares, which are then kept ready."""
+
+    def _options(self):
+        return replace(super()._options(), spares=self._rng.choice([0, 1, 2]))

@@ -111,7 +111,10 @@ class Replay:
             return {at: array for at, array in enumerate(arrays) if hash_of([array]) != hashes[at]}
 
         for at, changed in self.result_of(dict[int, NDArray[Any]], find_changes).items():
-            arrays[at][...] = changed
+            if arrays[at].shape == changed.shape:
+                arrays[at][...] = changed
+            else:  # It has a row of sums for each thread, and was recorded with other threads.
+                arrays[at][0], arrays[at][1:] = changed.sum(axis=0), 0
 
     def pause_point(self, phase: str) -> None:
         """Mark a place that all ranks pass, with nothing on the wire or in scratch memory."""

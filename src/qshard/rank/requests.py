@@ -14,6 +14,7 @@ from qshard.rank.queries import Answer, Query
 from qshard.state.layout import Layout, Shape
 from qshard.state.ownership import Ownership
 from qshard.storage.manifest import PSI
+from qshard.storage.saved_position import PositionFile
 from qshard.storage.state import ShardRecord, StoredState
 
 if TYPE_CHECKING:  # It loads Numba, which no leader or client needs.
@@ -198,11 +199,29 @@ class Report(Struct, frozen=True):
     """The node that wrote the files. The rank may have moved since."""
 
 
+class PositionReport(Struct, frozen=True):
+    """One rank's word that it has saved a position, or is ready to go on from one."""
+
+    problem: str = ""
+    """Why it could not."""
+    file: PositionFile | None = None
+    arrangement: str = ""
+    attempts: tuple[str, ...] = ()
+    request: Request | None = None
+    """From rank 0 after a restore: the request that the ranks must now be sent."""
+
+
 def saving_as(request: Request, attempts: dict[str, str]) -> Request:
     """Make a request save these vectors, each under its attempt name."""
     if not attempts:
         return request
     return replace(request, save_as=attempts if isinstance(request, Operate) else attempts[PSI])
+
+
+def without_saves(request: Request) -> Request:
+    if isinstance(request, Operate):
+        return replace(request, save_as={})
+    return replace(request, save_as=None) if isinstance(request, Step | Prepare) else request
 
 
 def points_of(request: Request) -> list[Floats]:

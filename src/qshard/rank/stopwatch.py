@@ -23,10 +23,13 @@ class Stopwatch:
         finally:
             self._switch(outer)
 
-    def lap(self) -> dict[str, float]:
-        """The seconds since the last lap."""
+    def lap_so_far(self) -> dict[str, float]:
         self._switch(self.label)
-        seconds = dict(self._seconds)
+        return dict(self._seconds)
+
+    def lap(self) -> dict[str, float]:
+        """Return the seconds since the last lap, and begin another."""
+        seconds = self.lap_so_far()
         self._seconds.clear()
         return seconds
 

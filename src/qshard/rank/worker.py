@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from qshard import codec
+from qshard import __version__, codec
 from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.exchange.mesh import Mesh
@@ -149,6 +149,22 @@ class Worker:
     def vectors(self) -> list[Floats]:
         return self._state.vectors
 
+    @property
+    def arrangement(self) -> str:
+        """Hash all that decides which effects a request has, and where its amplitudes lie."""
+        state = self._state
+        decisive = __version__, state.program.placement, self._mesh.machines, state.hash_of_pieces
+        return codec.content_hash(codec.encode(decisive))
+
+    @property
+    def written_attempts(self) -> tuple[str, ...]:
+        """Name the attempts under which the request has written shard files so far."""
+        records = (record for own in (self._shards, *self._vectors.values()) for record in own)
+        return tuple(sorted({record.file.partition("/")[0] for record in records if record.file}))
+
+    def note_file_progress(self) -> None:
+        self._state.note_file_progress()
+
     @contextmanager
     def pausing(self) -> Iterator[None]:
         """Enclose a stay at a pause point, which all ranks make at the same one."""
@@ -166,7 +182,7 @@ class Worker:
             sums=state.sums,
             vectors=len(self.vectors) if needs_lam or self._is_operating else 1,
             choices=self._mesh.exchanger.choices,
-            seconds=state.stopwatch.lap(),
+            seconds=state.stopwatch.lap_so_far(),
             bytes_sent=self._mesh.bytes_sent - self._sent_before,
             phase_ages=[(phase, now.since(began)) for phase, began in self.timeline.entered],
         )

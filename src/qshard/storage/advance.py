@@ -28,6 +28,7 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
         """List the fields of `entry` that change, with their new values."""
         given = {name: getattr(self, name) for name in ("position", "data", "manifest", "growth")}
         fields = {name: value for name, value in given.items() if value is not None}
+        fields["saved_position"] = None
         if self.vectors is not None:
             others = {name: saved for name, saved in self.vectors.items() if name != PSI}
             fields |= {"saved": self.vectors.get(PSI), "other_vectors": others}

@@ -12,6 +12,7 @@ from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.storage.growth import Growth
 from qshard.storage.history import Receipt, Series, StepRecord, StoredEvent
+from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
 
 Change: TypeAlias = Literal["create", "epoch", "commit", "save", "note", "replan", "grow"]
@@ -147,6 +148,8 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     events: Series[StoredEvent] = field(name="events", default_factory=Series)
     growth: Growth | None = field(name="growth", default=None)
     receipts: Series[Receipt] = field(name="receipts", default_factory=Series)
+    saved_position: SavedPosition | None = field(name="saved_position", default=None)
+    """How far the ranks have got inside a request since the last commit."""
 
     def __post_init__(self) -> None:
         """Work out the position of a run of formats 1 to 4, which do not store it."""
@@ -163,8 +166,9 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
 
     @property
     def attempts(self) -> set[str]:
-        """The folders that hold the files of its vectors."""
-        return {saved.state.attempt or "" for saved in self.vectors.values()}
+        """Name the folders with the shard files of its vectors, and of a request under way."""
+        pending = self.saved_position.attempts if self.saved_position else ()
+        return {saved.state.attempt or "" for saved in self.vectors.values()} | {*pending}
 
 
 def first_entry(spec: RunSpec) -> RunEntry:

@@ -12,6 +12,8 @@ from msgspec import Struct
 
 UNMARKED = ""
 """Stands for the identity in the attempts of a run of format 1 or 2, which end without one."""
+POSITION = "position-"
+"""With an attempt's name, this names the folder of a saved position."""
 _ATTEMPT = re.compile(r"epoch([0-9]+)-save([0-9]+)-[0-9a-f]{8}(?:-([0-9a-f]+))?(?:\+(.+))?")
 
 
@@ -24,6 +26,15 @@ class Retention(Struct, frozen=True):
     """By the kept entries."""
     first_live: tuple[int, int] = (sys.maxsize, 0)
     """No attempt before this (epoch, save) can be committed any more. By default none can."""
+    position: str = ""
+    """The folder of the saved position."""
+    first_live_position: tuple[int, int] = (sys.maxsize, 0)
+    """Like `first_live`. A position is drawn after its step's attempt, and is named before it."""
+
+    def keeps(self, name: str, order: tuple[int, int]) -> bool:
+        if name.startswith(POSITION):
+            return name == self.position or order >= self.first_live_position
+        return name in self.named or order >= self.first_live
 
 
 def attempt_name(identity: str, epoch: int, save: int, owner: str = "") -> str:
@@ -34,7 +45,7 @@ def attempt_name(identity: str, epoch: int, save: int, owner: str = "") -> str:
 
 def attempt_order(name: str) -> tuple[int, int] | None:
     """The (epoch, save) of an attempt, or None if this is no attempt's name."""
-    match = _ATTEMPT.fullmatch(name)
+    match = _ATTEMPT.fullmatch(name.removeprefix(POSITION))
     return (int(match[1]), int(match[2])) if match else None
 
 
@@ -54,12 +65,11 @@ def collect_garbage(
     with suppress(OSError):  # Another machine may be removing the folder.
         paths = list(folder.iterdir())
     for path in paths:
-        match = _ATTEMPT.fullmatch(path.name)
+        match = _ATTEMPT.fullmatch(path.name.removeprefix(POSITION))
         if (
             match
             and (match[3] or UNMARKED) in retention.runs
-            and (int(match[1]), int(match[2])) < retention.first_live
-            and path.name not in retention.named
+            and not retention.keeps(path.name, (int(match[1]), int(match[2])))
             and (match[3] or owns_unmarked())
         ):
             if owns_mark(match[4] or ""):

@@ -1,8 +1,9 @@
 """Changing a run. Each method that changes it is one atomic write to its log."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from msgspec.structs import asdict, replace
@@ -17,6 +18,7 @@ from qshard.storage.ledger import KEPT_ENTRIES, FencedError, LaterTermError, Log
 from qshard.storage.manifest import Activity, Name, RunEntry, RunSpec, first_entry, identity_of
 from qshard.storage.names import RunName, store_name
 from qshard.storage.retention import UNMARKED, Retention, attempt_name, attempt_order
+from qshard.storage.saved_position import SavedPosition
 from qshard.storage.view import NoSuchRunError, RunView, entries_in
 
 _TAKEOVER_TRIES = 100
@@ -39,6 +41,7 @@ class Run(RunView):
         self._held_epoch: int | None = None
         self._in_doubt = True
         self._saves = 0
+        self._first_live_position = 0, 0
         self._commit_seconds = 0.0
 
     @classmethod
@@ -167,7 +170,7 @@ class Run(RunView):
                 break
             with suppress(FencedError):
                 self._write("note", None, (), term=term)
-                orders = filter(None, map(attempt_order, attempts))
+                orders = filter(None, map(attempt_order, [*attempts, self.retention().position]))
                 self._held_epoch, self._saves = max([self.retention().first_live, *orders])
                 return True
         return False
@@ -223,18 +226,16 @@ class Run(RunView):
             self.log.discard(advance.obsolete_plan)
         if advance.plan:
             put_blob(self.log, advance.plan)
-        while True:
-            try:
-                if rows:
-                    fields["steps"] = extended(self.log, "steps", self.entry.steps, rows)
-                if labels:
-                    fault_point(f"{change}.before", **labels, epoch=self.epoch)
-                self._write(change, activity, [*events, *advance.events], **fields)
-                break
-            except UnavailableError:
-                if time.perf_counter() - started >= patience_s:
-                    raise
-                time.sleep(patience_s / _COMMIT_TRIES)
+
+        def write() -> None:
+            if rows:
+                fields["steps"] = extended(self.log, "steps", self.entry.steps, rows)
+            if labels:
+                fault_point(f"{change}.before", **labels, epoch=self.epoch)
+            self._write(change, activity, [*events, *advance.events], **fields)
+
+        _keep_trying(write, started, patience_s)
+        self._first_live_position = self.epoch, self._saves + 1
         self._commit_seconds = time.perf_counter() - started
         if labels:
             fault_point(f"{change}.after", **labels, epoch=self.epoch)
@@ -242,6 +243,17 @@ class Run(RunView):
     def note(self, activity: Activity | None = None, events: Sequence[StoredEvent] = ()) -> None:
         self._require_epoch()
         self._write("note", activity, events)
+
+    def note_inside_step(
+        self, position: SavedPosition | None, events: Sequence[StoredEvent], patience_s: float
+    ) -> None:
+        """Name the one position that is kept, of all that ranks have begun to save."""
+        self._require_epoch()
+        fault_point("position.before")
+        write = partial(self._write, "note", None, events, saved_position=position)
+        _keep_trying(write, time.perf_counter(), patience_s)
+        self._first_live_position = self.epoch, self._saves + 1
+        fault_point("position.after")
 
     def replan(
         self, plan: bytes, arithmetic: int, activity: Activity | None = None, restart: bool = False
@@ -269,7 +281,14 @@ class Run(RunView):
         named = {attempt for entry in kept for attempt in entry.attempts}
         orders = [order for name in named if (order := attempt_order(name))]
         runs = tuple(dict.fromkeys([self.identity, self._attempt_mark]))
-        return Retention(runs, tuple(sorted(named)), max([(self.epoch, 0), *orders]))
+        saved, this_epoch = self.entry.saved_position, (self.epoch, 0)
+        return Retention(
+            runs,
+            tuple(sorted(named)),
+            max([this_epoch, *orders]),
+            saved.folder if saved else "",
+            max(this_epoch, self._first_live_position),
+        )
 
     def _taken_over(self, term: int) -> FencedError:
         message = f"another coordinator has taken this run over, in epoch {self.epoch}"
@@ -304,3 +323,13 @@ class Run(RunView):
         self._in_doubt = True
         self._register.store(entry)
         self._in_doubt, self._request, self._known_receipts = False, None, entry.receipts.length
+
+
+def _keep_trying(write: Callable[[], None], started: float, patience_s: float) -> None:
+    while True:
+        try:
+            return write()
+        except UnavailableError:
+            if time.perf_counter() - started >= patience_s:
+                raise
+            time.sleep(patience_s / _COMMIT_TRIES)

@@ -239,7 +239,9 @@ class _AllocationPass:
         in_use = (self._capacity - room + self._sum(self._idle))[SLOTS]
         slow = np.floor(self._log_slowness / math.log(_WORTH_A_MOVE)).clip(0)
         steps = np.trunc(self._log_slowness / math.log(_SPEED_STEP))
-        order = np.lexsort((steps, in_use, is_new, slow, self._strikes))
+        is_new &= ~np.isin(self._names, list(claim.position_holders))
+        is_cold = ~np.isin(self._names, list(claim.ready_spares))
+        order = np.lexsort((steps, in_use, is_cold, is_new, slow, self._strikes))
         counts = np.zeros(len(order), np.int64)
         counts[order] = spread(self._ranks_in(demand, room)[order].tolist(), demand.ranks)
         return {self._names[index]: int(counts[index]) for index in np.flatnonzero(counts)}

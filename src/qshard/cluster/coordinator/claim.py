@@ -94,6 +94,10 @@ class Claim:
     step_s: float = math.inf
     home: Counter[str] = field(default_factory=Counter)
     """The ranks that it wants on each machine, because their files are there."""
+    position_holders: set[str] = field(default_factory=set)
+    """The machines that have its saved position. They count as its own."""
+    ready_spares: set[str] = field(default_factory=set)
+    """The idle machines that have its tables. It takes them before any others."""
 
     # Set by `allocate`.
     room: Room | None = None
@@ -113,6 +117,11 @@ class Claim:
     @property
     def ranks(self) -> int:
         return sum(self.counts.values())
+
+    @property
+    def machines(self) -> set[str]:
+        """Name those on which it keeps a job server."""
+        return self.counts.keys() | self.ready_spares
 
     def usable(self, slots: int) -> int:
         """Of so many. Other runs' spares may replace ranks that it has lost, but add none."""

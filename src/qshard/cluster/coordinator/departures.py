@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Iterable, Set
-from statistics import median
 
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.assignment import Offer, room_on
@@ -13,7 +12,9 @@ from qshard.cluster.coordinator.handover import Handover, SparesFailed, Successi
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
+from qshard.cluster.coordinator.position_saver import PositionSaver
 from qshard.cluster.coordinator.rank_group import RankGroup, listing
+from qshard.cluster.coordinator.ready_spares import ReadySpares
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 
@@ -32,6 +33,7 @@ log = logging.getLogger(__name__)
 class Departures:
     """Replaces the machines of one rank group that have notice or are slow, beside its requests.
 
+    Against those that vanish, it keeps spares ready and has positions saved.
     `on_change` is called when the group has other machines.
     """
 
@@ -40,6 +42,7 @@ class Departures:
         job: Job,
         group: RankGroup,
         claim: Claim,
+        ready_spares: ReadySpares,
         membership: Membership,
         allocator: Allocator,
         health: NodeHealth,
@@ -51,6 +54,7 @@ class Departures:
         self._job, self._group, self._claim, self._on_change = job, group, claim, on_change
         self._membership, self._allocator, self._health = membership, allocator, health
         self._timeouts, self._handover = timeouts, Handover(job, group, membership, timeouts)
+        self._ready_spares = ready_spares
         self._successions: dict[Machine, Succession] = {}
         """By the machine that leaves. The claim holds room on their spares."""
         self._announced: set[Machine] = set()
@@ -70,14 +74,25 @@ class Departures:
         return any(task.done() for task in self._tasks)
 
     def start(self) -> None:
-        for loop in self._keep_preparing, self._keep_handing_over:
-            self._tasks.append(asyncio.create_task(loop()))
-            self._tasks[-1].add_done_callback(lambda task: task.cancelled() or task.exception())
+        assert self._job.positions
+        saver = PositionSaver(
+            self._job.positions,
+            self._group,
+            self._handover,
+            self._membership,
+            self._timeouts,
+            self._stranded,
+        )
+        saving = saver.keep_saving(lambda: bool(self._successions)), saver.keep_coordinators()
+        for loop in self._keep_preparing(), self._keep_handing_over(), *saving:
+            self._tasks.append(asyncio.create_task(loop))
+            self._tasks[-1].add_done_callback(_drop_outcome)
 
     def close(self) -> None:
         """Give up what is under way. The group's ranks must be halted."""
         for task in *self._tasks, *self._vouching.values():
             task.cancel()
+        self._ready_spares.stop_preparing()
         self._release([*self._vouching, *(pair.spare for pair in self._successions.values())])
         self._tasks, self._vouching, self._successions = [], {}, {}
 
@@ -103,6 +118,11 @@ class Departures:
         leavers = (m for m in machines if m.name in named or deadline_of(m) < math.inf)
         return sorted(leavers, key=deadline_of)
 
+    def _stranded(self) -> list[Machine]:
+        """List the machines that have notice, and for which no spare was found."""
+        deadline_of, waiting = self._membership.deadline_of, self._announced - {*self._successions}
+        return [m for m in waiting if m in self._group.counts and deadline_of(m) < math.inf]
+
     @property
     def _ready(self) -> list[Succession]:
         return [succession for succession in self._successions.values() if succession.receivers]
@@ -117,6 +137,7 @@ class Departures:
                 await self._prepare(unprepared)
                 self._has_prepared.set()
             else:
+                self._make_spares_ready()
                 await self._membership.await_change(self._timeouts.heartbeat_s)
                 await asyncio.sleep(self._timeouts.heartbeat_s / 10)  # Notices come in bursts.
 
@@ -126,7 +147,8 @@ class Departures:
             self._has_prepared.clear()
             if self._ready:
                 await self._finish_step_if_quicker()
-                await self._hand_over()
+                async with self._group.staging:
+                    await self._hand_over()
 
     def _announce_notices(self, leavers: list[Machine]) -> None:
         for machine in leavers:
@@ -136,7 +158,9 @@ class Departures:
                 self._job.announce("leaving", message)
         self._announced = set(leavers)
 
-    def _choose_spares(self, leavers: list[Machine]) -> list[Succession]:
+    def _choose_spares(
+        self, leavers: list[Machine], but: Set[str] = frozenset()
+    ) -> list[Succession]:
         """Find as many as there are. Ranks with short requests are simply started again."""
         group, claim, now = self._group, self._claim, clock.now()
         is_long = group.is_worth_saving(max(group.last_request_s, group.running_s))
@@ -146,7 +170,7 @@ class Departures:
         self._allocator.update_now()
         assert claim.room and claim.granted
         room, health, successions = claim.room.by_name(), self._health, []
-        taken = {*claim.counts, *claim.granted.excluded, *health.quarantined(now)}
+        taken = {*claim.counts, *claim.granted.excluded, *health.quarantined(now), *but}
         spares = {
             machine: room_on(Offer(room[machine.name][0], 0, room[machine.name][1]), group.placed)
             for machine in self._membership.having("ready")
@@ -156,7 +180,8 @@ class Departures:
 
         def drawbacks(spare: Machine) -> tuple[float, ...]:
             slowness = round(health.speeds.slowness(spare.name, now), 1)
-            return int(health.strikes(spare.name)), slowness, spares[spare]
+            is_cold = spare.name not in claim.ready_spares
+            return int(health.strikes(spare.name)), slowness, is_cold, spares[spare]
 
         for leaver in leavers:
             if fitting := [
@@ -165,6 +190,19 @@ class Departures:
                 successions.append(Succession(leaver, min(fitting, key=drawbacks)))
                 del spares[successions[-1].spare]
         return successions
+
+    def _make_spares_ready(self) -> None:
+        """Keep `--spares` slots ready, on the machines that would replace the group's first."""
+        job, group, ready = self._job, self._group, self._ready_spares
+        if not job.options.spares or self._announced:
+            return
+        ready.keep_only_for(job.load.plan_hash, group.placed.placement)
+        models = list(group.counts)[: math.ceil(job.options.spares / max(group.counts.values()))]
+        for model, spare in zip(models, ready.machines, strict=False):
+            if job.rehearsal_for(spare, group):
+                ready.prepare(job, group, self._handover, Succession(model, spare))
+        for succession in self._choose_spares(models[len(ready.machines) :], ready.passed_over):
+            ready.prepare(job, group, self._handover, succession)
 
     def _reserve(self, successions: list[Succession]) -> None:
         for succession in successions:
@@ -176,7 +214,7 @@ class Departures:
     def _release(self, machines: Iterable[Machine]) -> None:
         if names := [machine.name for machine in machines]:
             self._claim.let_go_of(names)
-            self._membership.release(self._group.job, but=self._claim.counts)
+            self._membership.release(self._group.job, but=self._claim.machines)
             self._allocator.update_soon()
 
     def _drop_unfit(self, successions: list[Succession]) -> None:
@@ -193,6 +231,8 @@ class Departures:
 
     async def _prepare(self, successions: list[Succession]) -> None:
         rehearsal = self._job.rehearsal_within(self._notice_left_s / _NOTICE_PER_REHEARSAL)
+        if all(pair.spare in self._job.tested_spares for pair in successions):
+            rehearsal = None
         try:
             await self._handover.prepare(successions, rehearsal)
         except SparesFailed as failed:
@@ -205,12 +245,10 @@ class Departures:
     async def _finish_step_if_quicker(self) -> None:
         """Wait for a step that is nearly done. The next begins with zeros, which are not sent."""
         group = self._group
-        totals = [gauge.totals for gauge in group.gauges() if gauge and gauge.totals.bytes_sent]
-        if not (totals and (progress := group.progress) and progress.left_s is not None):
+        if not ((progress := group.progress) and progress.left_s is not None):
             return
         most_ranks = max(group.counts[leaver] for leaver in self._successions)
-        s_per_byte = median(total.exchange_s / total.bytes_sent for total in totals)
-        transfer_s = s_per_byte * group.placed.state_bytes * most_ranks / group.ranks
+        transfer_s = group.placed.state_bytes * most_ranks / group.ranks / group.bytes_per_s
         wait_s = self._notice_left_s
         if _WAIT_PER_TRANSFER * transfer_s < wait_s:
             wait_s = min(_WAIT_PER_TRANSFER * transfer_s, _MOST_WAITED_SHARE * wait_s)
@@ -232,13 +270,23 @@ class Departures:
             self.slow &= self._group.names
             moves = listing(f"{pair.leaver.name} to {pair.spare.name}" for pair in successions)
             paused_s = clock.now() - paused_at
-            self._job.handed_over(f"ranks moved from {moves} in {paused_s:.1f} s. No work is lost")
+            message = f"ranks moved from {moves} in {paused_s:.1f} s. No work is lost"
+            recording = self._job.handed_over(message, self._group.work_s)
+            recording.add_done_callback(_drop_outcome)  # The step's commit meets the same.
             self._on_change()
+            # A new leader may adopt the ranks as soon as they go on, and would know of no move.
+            await asyncio.wait([recording], timeout=self._timeouts.heartbeat_s)
         self._handover.resume()
         self._is_paused = False
 
     async def _vouch(self, succession: Succession) -> bool:
-        is_alike = await self._handover.vouch(succession)
+        is_tested = succession.spare in self._job.tested_spares
+        is_alike = is_tested or await self._handover.vouch(succession)
         del self._vouching[succession.leaver]
         self._release([succession.leaver])
         return is_alike
+
+
+def _drop_outcome(future: asyncio.Future[None]) -> None:
+    if not future.cancelled():
+        future.exception()

@@ -3,19 +3,24 @@
 import math
 from collections import deque
 from collections.abc import Iterable
+from functools import cache, partial
 from itertools import islice
 from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
 
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
+from qshard.cluster.coordinator.positions import Positions, has_files_from_before_a_loss, inputs_of
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.procedures.procedure import Ask, Commit, Read, next_action
-from qshard.rank.requests import Prepare, points_of, saving_as
+from qshard.rank.requests import Operate, Prepare, Request, Step, points_of, saving_as
 from qshard.storage.history import StepRecord
 from qshard.storage.ledger import DamagedError
 from qshard.storage.run import Run
@@ -29,6 +34,8 @@ _FORWARD_SHARE = 0.2
 """Of a step's time in exchange. A rehearsal saves about this much of a proof."""
 _WORK_PER_SAVE = 2.0
 """A save can be afforded once this many times the last one's time has gone into computing."""
+_WORK_PER_REHEARSAL = 100
+"""Ranks rehearse for the sake of their spares only if that takes under 1% of the run."""
 
 
 class _Detour(NamedTuple):
@@ -44,6 +51,8 @@ class _Detour(NamedTuple):
 class DurableJob(RunJob):
     """Carries out the actions of a run's procedure, and knows nothing of its kind."""
 
+    positions: Positions
+
     def __init__(self, name: str, goal: Goal, run: Run, context: RunContext) -> None:
         super().__init__(name, goal, run, context)
         self._begun: deque[tuple[Ask, Round]] = deque()
@@ -52,6 +61,8 @@ class DurableJob(RunJob):
         self._proven: set[str] = set()
         """The nodes that have reproduced a committed state, by instance."""
         self._rehearsal: KnownRehearsal | None = None
+        self._next_rehearsal_at = -math.inf
+        self.positions = Positions(self)
         self._detour: _Detour | None = None
         self._detoured: set[str] = set()
         """The nodes for which one was made since the plan changed."""
@@ -72,6 +83,17 @@ class DurableJob(RunJob):
             return orders.Rehearse(0, manifest.optimizer.point)  # Only it has the new parameters.
         ask = self.procedure.proof(self.load.plan)
         return orders.Rehearse(0, points_of(ask.request)[0]) if ask else None
+
+    def rehearsal_for(self, spare: Machine, group: RankGroup) -> KnownRehearsal | None:
+        return None if spare in self.tested_spares else self._known_rehearsal(group)
+
+    def trust(self, spare: Machine) -> None:
+        super().trust(spare)
+        self._proven.add(spare.hello.instance)
+
+    def failed(self, cause: orders.Cause, message: str) -> None:
+        super().failed(cause, message)
+        self.positions.note_failure(cause)
 
     def wanted(self, slots: int) -> int:
         return self._detour.ranks if self._detour else super().wanted(slots)
@@ -97,15 +119,19 @@ class DurableJob(RunJob):
             return Reason.NEW_PLAN
         actions, reports, reason = self.procedure.actions(group.placed.stops), Reports([]), None
         reply: object = None
-        is_timed = False
+        is_timed = is_training = False
+        held: dict[str, int] = {}
         while True:
             self.procedure.can_afford_a_save = clock.now() >= self._next_save_at
             match action := next_action(actions, reply):
                 case Ask() if reason and not action.is_interlude:
                     return reason
                 case Ask():
-                    reports = await self._ask(group, action)
+                    reports = await self._ask(group, action, held)
                     reply = group.checked_answer(action, reports)
+                    if isinstance(action.request, Operate | Prepare):
+                        held = {name: state.digest for name, state in reply.vectors.items()}
+                    is_training = isinstance(action.request, Step)
                     await self._prove_newcomers(group)
                     if self.has_client:
                         self.add_to_result(reports, clock.now() - started)
@@ -113,13 +139,16 @@ class DurableJob(RunJob):
                 case Commit():
                     if is_timed:
                         reason, is_timed = reason_to_leave(), False
-                    ahead = 0 if reason else _requests_ahead(group, reports)
+                    rehearses = is_training and not reason and self._should_rehearse(group, reports)
+                    ahead = 0 if reason or rehearses else _requests_ahead(group, reports)
                     for ask in islice(action.following, len(self._begun), ahead):
                         self._begin(group, ask)  # It changes nothing that lasts.
                     await self._commit(group, reports, action)
                     if action.advance.plan:
                         self.has_new_plan, self._detoured = True, set()
                         return Reason.NEW_PLAN
+                    if rehearses and group.is_idle and not self._begun:
+                        await self._rehearse_for_spares(group)
                 case Read():
                     with records.naming_remedies(self.entry.spec):
                         reply = await self.read(action.reading)
@@ -127,20 +156,30 @@ class DurableJob(RunJob):
                     await self._drain(group)
                     return Reason.DONE
 
-    async def _ask(self, group: RankGroup, ask: Ask) -> Reports:
+    async def _ask(self, group: RankGroup, ask: Ask, held: dict[str, int] | None = None) -> Reports:
+        """Get the ranks' answer, from its saved position if it has one.
+
+        `held` has the digests of their vectors. A proof has none, and so never has a position.
+        """
+        inputs = None if held is None else cache(partial(inputs_of, ask, self.entry, held))
+        restored = None
         if self._begun:
             sent, _ = self._begun[0]
             if (sent.request, sent.saves) != (ask.request, ask.saves):
                 await self._drain(group)
         if not self._begun:
-            self._begin(group, ask)
+            if inputs and group.is_idle:
+                restored = await self.positions.restore(group, inputs)
+            self._begin(group, ask, restored)
         if not ask.is_interlude:
             self.last_commit_at = self.last_commit_at or clock.now()
-        return await group.finish(self._begun.popleft()[1])
+        _, round_ = self._begun.popleft()
+        with self.positions.awaiting(round_, inputs, bool(restored)):
+            return await group.finish(round_)
 
-    def _begin(self, group: RankGroup, ask: Ask) -> None:
+    def _begin(self, group: RankGroup, ask: Ask, restored: Request | None = None) -> None:
         attempts = {name: self.new_attempt() for name in ask.saves}
-        self._begun.append((ask, group.begin(saving_as(ask.request, attempts))))
+        self._begun.append((ask, group.begin(saving_as(restored or ask.request, attempts))))
 
     async def _drain(self, group: RankGroup) -> None:
         """Wait for the requests that were sent ahead, and are not wanted after all.
@@ -173,17 +212,44 @@ class DurableJob(RunJob):
                 accepted=outcome.accepted,
             )
         # Long work waits longer for the ledger than its usual timeout, so as not to be lost.
-        is_long, attempts = group.work_s > self.context.ledger_s, self.entry.attempts
+        is_long, before = group.work_s > self.context.ledger_s, self.entry
         patience_s = scaled_timeout_s(0.0, group.work_s) if is_long else 0.0
         await self.write(
             lambda run, events: run.commit(commit.advance, record, events, patience_s), patience_s
         )
         if record:
             self.last_commit_at, self.has_committed, self.has_new_plan = now, True, False
-        if self.entry.attempts != attempts:
-            self.procedure.files_are_damaged = False
+        has_saved = self.entry.attempts != replace(before, saved_position=None).attempts
+        if has_saved or before.saved_position:
             await self.prune_files()
+        if has_saved:
+            self.procedure.files_are_damaged = False
             self._next_save_at = clock.now() + _WORK_PER_SAVE * reports.phase_seconds.get("save", 0)
+        if has_files_from_before_a_loss(before, self.entry):
+            self.check_files_again()
+            raise RestartOnOtherRanks
+
+    def _known_rehearsal(self, group: RankGroup) -> KnownRehearsal | None:
+        known = self._rehearsal
+        return known if known and known.fits(group, self.load.plan_hash) else None
+
+    def _should_rehearse(self, group: RankGroup, reports: Reports) -> bool:
+        """Tell whether idle spares lack a trusted rehearsal, and the run can afford one."""
+        if self.context.is_private or not self.options.spares or self._known_rehearsal(group):
+            return False
+        cost_s = _WORK_PER_REHEARSAL * reports.phase_seconds.get("forward", 0.0)
+        is_affordable = clock.now() >= self._next_rehearsal_at
+        is_affordable &= cost_s < self.steps_left * group.worked_s
+        return is_affordable and group.is_worth_saving(group.worked_s)
+
+    async def _rehearse_for_spares(self, group: RankGroup) -> None:
+        """Have ranks that have just committed a step rehearse. The next step needs no vector."""
+        assert self.entry.manifest
+        params, began_at = self.entry.manifest.params, clock.now()
+        if np.count_nonzero(params) < np.count_nonzero(self.entry.manifest.optimizer.point):
+            return  # An angle that still is zero rounds nothing, so the next step tests more.
+        self._rehearsal = await KnownRehearsal.made_by(group, self.load.plan_hash, params)
+        self._next_rehearsal_at = clock.now() + _WORK_PER_REHEARSAL * (clock.now() - began_at)
 
     async def _prove(self, group: RankGroup) -> bool:
         """Have the machines that are new to the job reproduce a committed state.

@@ -52,23 +52,22 @@ class Handover:
     ) -> None:
         """Start ranks on the spares while the request goes on."""
         group, spares = self._group, [succession.spare for succession in successions]
-        (described,) = await self._ask_ranks([successions[0].leaver], orders.DescribeLaunch(0))
+        counts = {pair.spare: group.counts[pair.leaver] for pair in successions}
+        places = {
+            pair.spare: {"first_rank": group.first_rank_of(pair.leaver)} for pair in successions
+        }
+        (described,) = await self.ask_ranks([successions[0].leaver], orders.DescribeLaunch(0))
         ask = partial(self._ask_spares, spares)
         self._membership.upload(group.job, self._job.load, spares)
         threads = self._job.options.threads
         shares = {
-            pair.spare: group.share_of(
-                pair.spare, group.counts[pair.leaver], described.opened, threads
-            )
-            for pair in successions
+            spare: group.share_of(spare, count, described.opened, threads)
+            for spare, count in counts.items()
         }
         for succession, opened in zip(
             successions, await ask(described.opened, shares), strict=True
         ):
             succession.addresses = opened.addresses
-        places = {
-            pair.spare: {"first_rank": group.first_rank_of(pair.leaver)} for pair in successions
-        }
         launched = await ask(_launch_after(described.launch, successions), places)
         rehearsed = await ask(rehearsal) if rehearsal else None
         for index, ready in enumerate(await ask(orders.StandBy(0))):
@@ -81,15 +80,15 @@ class Handover:
     async def pause(self) -> int:
         """Stop all ranks at the first pause point that none has passed, and return its number."""
         machines = list(self._group.counts)
-        point: int = 1 + max(held.point for held in await self._ask_ranks(machines, orders.Hold(0)))
-        await self._ask_ranks(machines, orders.PauseAt(0, point))
+        point: int = 1 + max(held.point for held in await self.ask_ranks(machines, orders.Hold(0)))
+        await self.ask_ranks(machines, orders.PauseAt(0, point))
         return point
 
     async def switch(self, successions: Sequence[Succession], point: int) -> None:
         """Move the paused ranks' state to the spares, which then belong to the group."""
         group, work = self._group, self._group.paused_work
         successors = {pair.leaver: pair.spare for pair in successions}
-        (described,) = await self._ask_ranks([successions[0].leaver], orders.DescribeLaunch(0))
+        (described,) = await self.ask_ranks([successions[0].leaver], orders.DescribeLaunch(0))
         moving = Round([*successors, *successors.values()], group.job)
         fault_point("handover.order", order="TakeState")
         is_adoptable = group.newcomers.keys() <= group.counts.keys() - successors.keys()
@@ -100,7 +99,7 @@ class Handover:
         await group.await_stage(moving)
         launch = _launch_after(described.launch, successions)
         machines = [successors.get(machine, machine) for machine in group.counts]
-        await self._ask_ranks(machines, orders.Relink(0, launch.addresses, launch.roster))
+        await self.ask_ranks(machines, orders.Relink(0, launch.addresses, launch.roster))
         group.replace_machines(successors, {pair.spare: pair.pids for pair in successions})
 
     def resume(self) -> None:
@@ -131,7 +130,7 @@ class Handover:
         )
         return round_
 
-    async def _ask_ranks(
+    async def ask_ranks(
         self, machines: Sequence[Machine], order: orders.HandoverOrder
     ) -> list[Any]:
         """Give an order whose failure ends the epoch."""

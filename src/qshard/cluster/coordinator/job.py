@@ -6,10 +6,11 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from enum import Enum
-from typing import TypeAlias
+from typing import TYPE_CHECKING, TypeAlias
 
 from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
+from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Event, Notice, NoticeKind, Result, RunState
 from qshard.cluster.protocol.options import JobOptions
@@ -19,6 +20,9 @@ from qshard.progress import Progress
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, RequestSeries
 from qshard.wire import clock
+
+if TYPE_CHECKING:
+    from qshard.cluster.coordinator.positions import Positions
 
 _MOST_DOUBLINGS = 6
 _KEPT_NOTICES = 100
@@ -89,6 +93,10 @@ class Job:
         self.error: QshardError | None = None
         self.result: Result | None = None
         self.successor: Job | None = None
+        self.positions: Positions | None = None
+        """None for a job that stores nothing."""
+        self.tested_spares: set[Machine] = set()
+        """Those that have repeated a trusted rehearsal while they were idle."""
 
     @property
     def step(self) -> int:
@@ -133,6 +141,13 @@ class Job:
     def rehearsal_within(self, seconds: float) -> orders.Rehearse | None:
         """Make the order that tests a new machine, if one is needed and takes no longer."""
         return None
+
+    def rehearsal_for(self, spare: Machine, group: RankGroup) -> KnownRehearsal | None:
+        """Find a trusted rehearsal that an idle machine can repeat, if it is still untested."""
+        return None
+
+    def trust(self, spare: Machine) -> None:
+        self.tested_spares = {spare, *(other for other in self.tested_spares if not other.lost)}
 
     def limit_on(self, machine: Machine) -> str | None:
         return self.limited.get(machine.hello.instance)
@@ -192,8 +207,9 @@ class Job:
         self.state, self.has_started = "running", True
         self.announce("started", message)
 
-    def handed_over(self, message: str) -> None:
-        self.announce("handed_over", message)
+    def handed_over(self, message: str, work_s: float) -> asyncio.Future[None]:
+        """Announce a handover after so much work, and return the write that records it."""
+        raise NotImplementedError
 
     def failed(self, cause: orders.Cause, message: str) -> None:
         if not self.causes:

@@ -20,6 +20,7 @@ from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import RankGroup, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.reading import ReadingBytes, reading_bytes
+from qshard.cluster.coordinator.ready_spares import ReadySpares
 from qshard.cluster.coordinator.reservation import Reservation
 from qshard.cluster.coordinator.scale_up import ScaleUpPolicy
 from qshard.cluster.coordinator.sizing import Sizer
@@ -76,6 +77,9 @@ class JobRunner:
             partial(on_reclaim, self),
         )
         self._departures: Departures | None = None
+        self._ready_spares = ReadySpares(
+            key, self.reservation.claim, shared.membership, shared.allocator
+        )
         self._is_outdated = False
         """Whether the group is to be replaced before its next request."""
         self._room_at_launch: tuple[int, int] | None = None
@@ -143,6 +147,7 @@ class JobRunner:
 
     def close(self) -> None:
         self.halt()
+        self._ready_spares.close()
         self.reservation.close()
         self._health.forget(self.key)
 
@@ -152,6 +157,7 @@ class JobRunner:
             job,
             group,
             self.reservation.claim,
+            self._ready_spares,
             self._membership,
             self._allocator,
             self._health,
@@ -328,6 +334,8 @@ class JobRunner:
         in_order = {m: counts[m] for m in self._membership.machines.values() if m in counts}
         if {machine.name for machine in counts} == set(home := job.home):
             in_order = dict(sorted(counts.items(), key=lambda each: home.index(each[0].name)))
+        elif job.positions:
+            in_order = job.positions.seated(in_order)
         group = RankGroup(self.key, in_order, found.placed, self._membership, self._timeouts)
         self.group, self._is_outdated = group, False
         self._reading = reading_bytes(job.queries, found.placed.shape)

@@ -41,7 +41,8 @@ class Machine:
         """The hash of the plan of each job that has a server there."""
         self.kept_ranks = dict(hello.kept_ranks)
         """Until they are adopted or halted."""
-        self.joined_at = self.heard_at = self.heartbeat_at = self.drained_at = clock.now()
+        self.joined_at = self.heard_at = self.heartbeat_at = clock.now()
+        self.drained_at = clock.now() - hello.drained_s
         self.ends_at = clock.now() + hello.heartbeat.leaves_in_s
         """Finite once its node has had SIGTERM."""
         self.lost = ""
@@ -255,6 +256,8 @@ class Membership:
             if not self.is_known_job(job):
                 self.release(job)
         self.excused.discard(hello.name)
+        if hello.drained_s or hello.name in self.drained:
+            channel.post(orders.NoteDrain(hello.name in self.drained))
 
         def is_dead(silent_s: float) -> bool:
             return self._silence_of(machine, silent_s).is_fatal(self._timeouts.silence_s)

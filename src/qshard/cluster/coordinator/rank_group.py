@@ -4,10 +4,11 @@ import asyncio
 import math
 from bisect import bisect_right
 from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
+from statistics import median
 from typing import Any
 
 from msgspec.structs import replace
@@ -85,8 +86,10 @@ class RankGroup:
         self.worked_at = clock.now()
         """No machine of the group had failed by then."""
         self.last_request_s = 0.0
-        self.newcomers: dict[Machine, Awaitable[bool] | None] = {}
+        self.newcomers: dict[Machine, asyncio.Task[bool] | None] = {}
         """Those that took ranks over and are not yet trusted, with any verdict of a rehearsal."""
+        self.staging = asyncio.Lock()
+        """Held by whoever pauses the ranks or gives them a stage, since they take one at a time."""
         self.should_restart: Callable[[], bool] = lambda: False
         self._membership, self._timeouts = membership, timeouts
         self._machines = list(counts)
@@ -143,6 +146,30 @@ class RankGroup:
             raise RestartOnOtherRanks
         return unfinished[0]
 
+    @property
+    def is_idle(self) -> bool:
+        """Tell whether ranks that have answered all requests can be given a stage."""
+        return not (self._adopted or self.staging.locked())
+
+    @property
+    def can_pause(self) -> bool:
+        """Tell whether the ranks are at one request, which has pause points."""
+        unfinished = [work for round_, work in self._unfinished.items() if round_.awaited]
+        return len(unfinished) == 1 and unfinished[0].is_recorded
+
+    @property
+    def is_trusted(self) -> bool:
+        """Tell whether every machine that took ranks over has been vouched for."""
+        verdicts = self.newcomers.values()
+        return all(verdict and verdict.done() and verdict.result() for verdict in verdicts)
+
+    @property
+    def bytes_per_s(self) -> float:
+        """Return a typical machine's rate in exchanges, or infinity if none is measured."""
+        totals = [gauge.totals for gauge in self.gauges() if gauge and gauge.totals.bytes_sent]
+        rates = [total.bytes_sent / total.exchange_s for total in totals if total.exchange_s]
+        return median(rates) if rates else math.inf
+
     def is_worth_saving(self, seconds: float) -> bool:
         """Tell whether so much work is worth more than simply doing it again."""
         return seconds >= self._timeouts.settle_s
@@ -174,8 +201,10 @@ class RankGroup:
     async def await_stage(self, round_: Round) -> list[Any]:
         """Wait for a stage of a handover. If it stalls, so does the request, which has a limit."""
         self._stages.append(round_)
-        await round_.settled.wait()
-        self._stages.remove(round_)
+        try:
+            await round_.settled.wait()
+        finally:
+            self._stages.remove(round_)
         return await self._answers(round_) if round_.failures else list(round_.answers.values())
 
     def name_of(self, rank: int) -> str:
@@ -268,15 +297,22 @@ class RankGroup:
         return Reports([report for answer in answers for report in answer.reports])
 
     async def rehearse(self, machines: Sequence[Machine], params: Floats) -> dict[int, bytes]:
-        """Return the hash of each of these machines' ranks. Call it before the first request."""
-        round_ = Round(machines, self.job)
-        self._membership.broadcast(orders.Rehearse(round_.ticket, params, job=self.job), machines)
+        """Return the hash of each of these machines' ranks, which lose psi."""
+        answers = await self.ask_idle(machines, orders.Rehearse(0, params))
         firsts = dict(zip(self._machines, self._bounds, strict=False))
         return {
             rank: found
-            for machine, answer in zip(machines, await self._watch(round_), strict=True)
+            for machine, answer in zip(machines, answers, strict=True)
             for rank, found in enumerate(answer.by_rank, firsts[machine])
         }
+
+    async def ask_idle(self, machines: Sequence[Machine], order: orders.IdleStage) -> list[Any]:
+        """Give a stage to ranks between two requests. No pause may be waiting for the next."""
+        assert self.is_idle
+        async with self.staging:
+            round_ = Round(machines, self.job)
+            self._membership.broadcast(replace(order, ticket=round_.ticket, job=self.job), machines)
+            return await self._watch(round_)
 
     async def _watch(self, round_: Round) -> list[Any]:
         """Wait for the answers. Only the time in which nothing happens has a limit."""

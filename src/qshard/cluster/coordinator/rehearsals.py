@@ -21,9 +21,12 @@ class KnownRehearsal(NamedTuple):
         by_rank = await group.rehearse(list(group.counts), params)
         return cls(plan_hash, group.placed.placement, params, by_rank)
 
+    def fits(self, group: RankGroup, plan_hash: str) -> bool:
+        return (plan_hash, group.placed.placement) == (self.plan_hash, self.placement)
+
     async def is_repeated_by(
         self, machines: Sequence[Machine], group: RankGroup, plan_hash: str
     ) -> bool:
-        if (plan_hash, group.placed.placement) != (self.plan_hash, self.placement):
+        if not self.fits(group, plan_hash):
             return False
         return (await group.rehearse(machines, self.params)).items() <= self.by_rank.items()

@@ -48,6 +48,7 @@ class Reservation:
         """Returns when the job holds room for its ranks, with their number on each machine."""
         claim = self.claim
         claim.home = Counter(job.home)
+        claim.position_holders = job.positions.holders if job.positions else set()
         while True:
             try:
                 whole = await self._sizer.for_cluster(job)
@@ -61,7 +62,7 @@ class Reservation:
                 break
         self._is_queued = False
         claim.goal = None if job.is_request else whole.demand._replace(ranks=whole.most_ranks)
-        self._membership.release(self._key, but=claim.counts)
+        self._membership.release(self._key, but=claim.machines)
         return sizing, {machines[name]: count for name, count in claim.counts.items()}
 
     def adopt(self, roster: Roster) -> None:
@@ -181,7 +182,8 @@ class Reservation:
         self._membership.release(self._key)
         if not self._is_queued:
             self._is_queued = job.has_waited = True
-            others = sum(bool(each.granted) for each in self._allocator.claims)
+            holders = (claim for claim in self._allocator.claims if claim.granted)
+            others = sum(claim.state is not ClaimState.IDLE for claim in holders)
             job.announce("queued", f"waiting for slots or memory, beside {others} other job(s)")
         if job.state != "queued":
             await job.enter("queued")

@@ -22,8 +22,11 @@ from qshard.storage import history
 from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.manifest import Activity, RunEntry, progress_of
+from qshard.storage.retention import POSITION
 from qshard.storage.run import Run
+from qshard.storage.saved_position import SavedPosition
 from qshard.wire import clock
+from qshard.wire.timeouts import scaled_timeout_s
 
 T = TypeVar("T")
 _RunChange: TypeAlias = Callable[[Run, list[history.StoredEvent]], object]
@@ -153,9 +156,45 @@ class RunJob(Job):
         super().launched(message)
         self._note_file_holders()
 
-    def handed_over(self, message: str) -> None:
-        super().handed_over(message)
+    def handed_over(self, message: str, work_s: float) -> asyncio.Future[None]:
+        self.announce("handed_over", message)
         self._note_file_holders()
+        return self._note_inside_step(lambda run: run.entry.saved_position, work_s)
+
+    def new_position_folder(self) -> str:
+        return POSITION + self.new_attempt()
+
+    def keep_position(self, saved: SavedPosition | None, work_s: float) -> asyncio.Future[None]:
+        """Begin the write that names this position, after which all others are removed."""
+        return self._note_inside_step(lambda _: saved, work_s, prunes=True)
+
+    def check_files_again(self) -> None:
+        self._has_checked_files = self._was_checked = False
+
+    def _note_inside_step(
+        self,
+        position_of: Callable[[Run], SavedPosition | None],
+        work_s: float,
+        prunes: bool = False,
+    ) -> asyncio.Future[None]:
+        """Write beside the job's own task, ahead of its next write. Nothing cancels this one."""
+        patience_s = scaled_timeout_s(0.0, work_s)
+
+        def change(run: Run, events: list[history.StoredEvent]) -> None:
+            run.note_inside_step(position_of(run), events, patience_s)
+
+        async def write() -> None:
+            try:
+                await self._write(change, patience_s)
+            except UnavailableError:
+                self._holds_run = False
+                raise
+            if prunes:
+                await self.prune_files()
+
+        writing = asyncio.create_task(write())
+        writing.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return asyncio.shield(writing)
 
     def _note_file_holders(self) -> None:
         if self._file_holders is not None:
@@ -281,6 +320,8 @@ class RunJob(Job):
                     plan = await self.read(lambda run: run.blob(before.spec.plan))
                     await self._replan(plan, before.spec.arithmetic, self.activity(state, message))
         await self.enter(state, message)
+        if self.entry.saved_position and state in ("done", "failed"):
+            await self.keep_position(None, 0.0)
         while len((await self.read(Run.retention)).named) > len(self.entry.attempts):
             await self.enter(state, message)
         self._file_holders = None  # A machine may have missed an earlier order.

@@ -23,7 +23,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import RunState
 from qshard.cluster.protocol.options import JobOptions
-from qshard.cluster.protocol.orders import Load
+from qshard.cluster.protocol.orders import Load, NoteDrain
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.progress import Progress
 from qshard.storage.ledger import FencedError, UnavailableError, is_of_one_file
@@ -165,6 +165,8 @@ class Scheduler:
         membership, now = self._membership, clock.now()
         if name not in {*membership.machines, *membership.drained, *self.health.quarantined(now)}:
             raise InputError(f"the cluster has no node {name}. See: qshard cluster status")
+        if name in membership.machines:
+            membership.machines[name].channel.post(NoteDrain(isinstance(call, calls.Drain)))
         if isinstance(call, calls.Drain):
             if name in membership.machines and name not in membership.drained:
                 membership.machines[name].drained_at = now

@@ -43,6 +43,7 @@ _FOLDER_THREADS = 32
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.5
 _LEAVING_POLL_S = 0.05
+_STAY_HEARTBEATS = 3
 
 log = logging.getLogger(__name__)
 
@@ -76,6 +77,7 @@ class Agent:
         self._read_runs: deque[str] = deque()
         """For each block of a stored file that was checked since the last heartbeat, its run."""
         self._shutdown, self._leaves_at = asyncio.Event(), math.inf
+        self._stays_until, self._drained_at = -math.inf, math.inf
         self._background: set[asyncio.Task[None]] = set()
         self._folder_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._folder_threads = ThreadPoolExecutor(_FOLDER_THREADS)
@@ -112,11 +114,15 @@ class Agent:
         self._leaves_at = leaves_at
         log.info("leaves within %.0f s", leaves_at - clock.now())
         self._tell_leader(self._fork_server.heartbeat())
+        if self._settings.coordinator is not None:  # All nodes may have had notice at once.
+            self._stays_until = max(self._stays_until, clock.now() + self._timeouts.heartbeat_s)
         self._in_background(self._end_when_idle())
 
     async def _end_when_idle(self) -> None:
         """Wait for the jobs to leave, unless no coordinator is left that could use their work."""
-        while self._fork_server.is_needed and self._channels and clock.now() < self._leaves_at:
+        while self._channels and (now := clock.now()) < self._leaves_at:
+            if not self._fork_server.is_needed and now >= self._stays_until:
+                break
             await asyncio.sleep(_LEAVING_POLL_S)
         self._shutdown.set()
 
@@ -258,6 +264,7 @@ class Agent:
             failures=servers.failures,
             seen=self._seen,
             notice_s=node.notice_s,
+            drained_s=max(0.0, clock.now() - self._drained_at),
         )
         channel.post(hello)
         log.info("follows the leader of term %d at %s", term, channel.peer_host)
@@ -275,6 +282,11 @@ class Agent:
             self._has_seen_more.set()
         elif isinstance(order, orders.Check | orders.CollectGarbage):
             self._in_background(self._check_or_collect(order))
+        elif isinstance(order, orders.Stay):
+            self._stays_until = clock.now() + _STAY_HEARTBEATS * self._timeouts.heartbeat_s
+            fault_point("node.staying")
+        elif isinstance(order, orders.NoteDrain):
+            self._drained_at = min(self._drained_at, clock.now()) if order.is_drained else math.inf
         elif isinstance(order, orders.ListRuns):
             self._in_background(self._list_runs(order.ticket))
 

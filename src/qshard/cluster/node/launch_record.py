@@ -45,6 +45,8 @@ class LaunchRecord:
         if isinstance(order, orders.TakeState):
             self.note_order(order.work)
             self._ticket_taken_over, self._is_that_adoptable = order.work.ticket, order.is_adoptable
+        elif isinstance(order, orders.IdleStage):
+            self._steps.clear()
         elif isinstance(order, orders.Relink):
             self._launch = replace(
                 self._launch, ticket=order.ticket, addresses=order.addresses, roster=order.roster

@@ -34,11 +34,13 @@ from qshard.optimizers.update import initial_state
 from qshard.placement.placement import Placement
 from qshard.procedures.kinds import KINDS
 from qshard.rank.due_work import DueWork
+from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
-from qshard.rank.requests import Operate, Step
+from qshard.rank.requests import Operate, PositionReport, Step
 from qshard.rank.worker import Worker
 from qshard.storage.directory import require_same_run
+from qshard.storage.ledger import checked_name
 
 PROGRESS_WORDS = 8
 """Shared with the job server: a progress count, then the awaited ranks plus one, then zeros."""
@@ -123,7 +125,7 @@ class Rank:
     def _comply(self, value: object = None) -> None:
         self._server.send(orders.Complied(0, (codec.encode(value),)))
 
-    def _do_stage(self, order: orders.RankStage) -> int | Address | None:
+    def _do_stage(self, order: orders.RankStage) -> int | Address | PositionReport | None:
         settings = self._setup.settings
         fault_point("handover.rank", stage=type(order).__name__)
         match order:
@@ -142,7 +144,16 @@ class Rank:
                 self._transfer.send()
             case orders.Relink():
                 self._mesh.relink(addresses_in(order), order.ticket)
+            case orders.SavePosition(_, folder, partners):
+                return self._store_in(folder).save(self._request, partners)
+            case orders.RestorePosition(_, saved):
+                first = self._launch.first_rank
+                neighbours = range(first, first + self._setup.fabric.count)
+                return self._store_in(saved.folder).restore(saved, neighbours)
         return None
+
+    def _store_in(self, folder: str) -> PositionStore:
+        return PositionStore(self._worker, self._mesh, self._shard_folder / checked_name(folder))
 
     def _take_over(self, order: orders.TakeState) -> None:
         cluster = self._setup.settings.cluster
@@ -219,6 +230,7 @@ class Rank:
         held = self._setup.settings.held_shard_folder(self._launch.run, self._launch.inode)
         self._held_folder.close()
         program, folder = self._program, self._held_folder.enter_context(held)
+        self._shard_folder = folder
         is_still_the_run = partial(require_same_run, folder.parent, self._launch.inode)
         operations = {kind: procedure.operate for kind, procedure in KINDS.items()}
         settings = self._setup.settings
@@ -237,6 +249,7 @@ class Rank:
 
     def _work(self, work: orders.Work) -> orders.Worked:
         self._ticket, request, mesh = work.ticket, work.request, self._mesh
+        self._request = request
         if isinstance(request, Step) and request.initial is not None:
             start = initial_state(request.optimizer, request.initial, request.curvatures)
             request = replace(request, start=start)

@@ -21,6 +21,7 @@ from qshard.rank.requests import Report, Request
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
 from qshard.storage.retention import Retention
+from qshard.storage.saved_position import SavedPosition
 from qshard.storage.shard_owner import UNSHARED, ShardOwner
 from qshard.storage.state import StoredState
 
@@ -217,6 +218,19 @@ class Relink(_HandoverMessage, frozen=True):
     roster: Roster
 
 
+class SavePosition(_HandoverMessage, frozen=True):
+    """Have each paused rank write its state to a file, and send a copy to its partner, if any."""
+
+    folder: str
+    partners: tuple[int, ...]
+
+
+class RestorePosition(_HandoverMessage, frozen=True):
+    """Have idle ranks fetch and check their files. If all can, the next `Work` uses them."""
+
+    saved: SavedPosition
+
+
 class GoOn(_HandoverMessage, frozen=True):
     """End the pause. The ticket is that of the `Work`, and so is the answer."""
 
@@ -308,6 +322,16 @@ class Shutdown(_NodeMessage, frozen=True):
 
     is_under_way: bool = False
     """Another coordinator has begun to end the nodes, so there is no time for a roll call."""
+
+
+class Stay(_NodeMessage, frozen=True):
+    """To a coordinator's node: if it has notice, a job needs the ledger for a moment longer."""
+
+
+class NoteDrain(_NodeMessage, frozen=True):
+    """Remember since when the machine is drained, for the next leader."""
+
+    is_drained: bool
 
 
 class Leaving(_NodeMessage, frozen=True):
@@ -402,6 +426,8 @@ class Hello(_NodeMessage, frozen=True):
     seen: Testimony = Testimony()
     notice_s: float = DEFAULT_NOTICE_S
     """How long jobs may stay once it is drained."""
+    drained_s: float = 0.0
+    """How much of that has passed, if a leader has drained it."""
 
 
 class Placed(_NodeMessage, frozen=True):
@@ -498,11 +524,15 @@ class Failed(_NodeMessage, frozen=True):
     """Other ranks that may be at fault."""
 
 
-RankStage: TypeAlias = Rehearse | StandBy | GiveState | TakeState | Relink | GoOn
+IdleStage: TypeAlias = Rehearse | RestorePosition
+RankStage: TypeAlias = IdleStage | StandBy | GiveState | TakeState | Relink | SavePosition | GoOn
 HandoverOrder: TypeAlias = DescribeLaunch | Hold | PauseAt | RankStage
 JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads | HandoverOrder
 _FileOrder: TypeAlias = Check | CollectGarbage | ListRuns | Record
-Order: TypeAlias = JobOrder | Relayed | Release | _FileOrder | KeepAlive | Welcome | Shutdown
+_Departure: TypeAlias = Stay | NoteDrain
+Order: TypeAlias = (
+    JobOrder | Relayed | Release | _FileOrder | _Departure | KeepAlive | Welcome | Shutdown
+)
 _HandoverAnswer: TypeAlias = LaunchOrders | Holding | Complied
 NodeAnswer: TypeAlias = (
     Placed | Opened | Launched | Worked | Checked | Listed | Failed | _HandoverAnswer

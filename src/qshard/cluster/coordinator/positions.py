@@ -1,0 +1,253 @@
+"""A run's saved position: when one is due, which request it belongs to, and whether to use it."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import accumulate
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.cluster.coordinator.handover import Handover
+from qshard.cluster.coordinator.membership import Machine, Round
+from qshard.cluster.coordinator.rank_group import RankGroup
+from qshard.cluster.protocol import orders
+from qshard.faults import fault_point
+from qshard.forecast.positions import is_save_due, save_seconds
+from qshard.procedures.procedure import Ask
+from qshard.rank.requests import Operate, PositionReport, Prepare, Request, Step, without_saves
+from qshard.storage.manifest import PSI, RunEntry, progress_of
+from qshard.storage.retention import attempt_order
+from qshard.storage.saved_position import SavedPosition
+from qshard.units import duration
+from qshard.wire import clock
+
+if TYPE_CHECKING:
+    from qshard.cluster.coordinator.run_job import RunJob
+
+_LOSSES: tuple[orders.Cause, ...] = ("crash", "link", "stall")
+"""These failures say nothing against the work before them."""
+_KEPT_PER_LOSS = 0.9
+"""Of the evidence on the rate of losses. So about the last ten count."""
+_MOST_USES = 8
+"""After so many failed attempts a position may itself be the cause. Damage counts as all."""
+
+log = logging.getLogger(__name__)
+
+
+class LossRate:
+    """How often a run loses its ranks. A new leader starts from the ledger's recent steps."""
+
+    def __init__(self, entry: RunEntry) -> None:
+        steps, saved = entry.steps.recent, entry.saved_position
+        self._losses = float(sum(step.retries for step in steps) + bool(saved))
+        self._earlier_s = sum(step.seconds for step in steps) + (saved.work_seconds if saved else 0)
+
+    @cached_property
+    def _since(self) -> float:
+        """Start the clock at the first question, since a job in the queue loses nothing."""
+        return clock.now() - self._earlier_s
+
+    @property
+    def per_s(self) -> float:
+        return self._losses / max(clock.now() - self._since, 1.0)
+
+    def note_loss(self) -> None:
+        self._losses = _KEPT_PER_LOSS * self._losses + 1
+        self._since += (1 - _KEPT_PER_LOSS) * (clock.now() - self._since)
+
+
+@dataclass
+class _Awaited:
+    """The request whose answer the job is waiting for. Only its positions are saved."""
+
+    round_: Round
+    inputs: Callable[[], str]
+    saved_s: float
+    """The work that its last position holds."""
+    unsaved_since: float
+
+
+class Positions:
+    """Saves and restores the positions of one job, over all its rank groups."""
+
+    def __init__(self, job: "RunJob") -> None:
+        self.losses = LossRate(job.entry)
+        self._job = job
+        self._awaited: _Awaited | None = None
+        self._save_s = saved.save_seconds if (saved := job.entry.saved_position) else None
+        self._uses = 0
+        self._failed_saves, self._next_save_at = 0, -math.inf
+
+    @property
+    def holders(self) -> set[str]:
+        return set(saved.machines if (saved := self._job.entry.saved_position) else ())
+
+    def note_failure(self, cause: orders.Cause) -> None:
+        if cause in _LOSSES:
+            self.losses.note_loss()
+        elif cause in ("resource", "limit"):
+            self._uses += _MOST_USES // 2
+        else:
+            self._uses = _MOST_USES
+
+    def seated(self, counts: dict[Machine, int]) -> dict[Machine, int]:
+        """Swap like machines in a roster, so that those which saved a rank get it again."""
+        saved, machines = self._job.entry.saved_position, list(counts)
+        if not saved or len(saved.machines) != len(counts):
+            return counts
+        if sorted(saved.machines.values()) == sorted(counts.values()):
+            by_count = {n: iter([m for m in counts if counts[m] == n]) for n in {*counts.values()}}
+            machines = [next(by_count[count]) for count in saved.machines.values()]
+        seats = {machine.name: seat for seat, machine in enumerate(machines)}
+        for seat, name in enumerate(saved.machines):
+            sitting, owner = machines[seat], machines[other := seats.get(name, seat)]
+            if (counts[sitting], sitting.hello.cores) == (counts[owner], owner.hello.cores):
+                machines[seat], machines[other] = owner, sitting
+                seats[owner.name], seats[sitting.name] = seat, other
+        return {machine: counts[machine] for machine in machines}
+
+    @contextmanager
+    def awaiting(
+        self, round_: Round, inputs: Callable[[], str] | None, is_restored: bool
+    ) -> Iterator[None]:
+        saved = self._job.entry.saved_position
+        saved_s = saved.work_seconds if saved and is_restored else 0.0
+        self._awaited = _Awaited(round_, inputs, saved_s, round_.began_at) if inputs else None
+        try:
+            yield
+        finally:
+            self._awaited = None
+
+    def save_s(self, group: RankGroup) -> float:
+        """Return how long the last save took, or forecast the first."""
+        if self._save_s is not None:
+            return self._save_s
+        machine_bytes = group.placed.state_bytes * max(group.counts.values()) / group.ranks
+        return save_seconds(machine_bytes, group.bytes_per_s)
+
+    def unsaved_s(self, group: RankGroup) -> float:
+        """Return the work that a save would keep, or 0 if none can be made now."""
+        if not (self._awaited and group.can_pause and group.is_trusted):
+            return 0.0
+        now = clock.now()
+        return now - self._awaited.unsaved_since if now >= self._next_save_at else 0.0
+
+    def is_due(self, group: RankGroup) -> bool:
+        if not (unsaved_s := self.unsaved_s(group)):
+            return False
+        left_s = progress.left_s if (progress := group.progress) else None
+        pays = is_save_due(unsaved_s, left_s, self.save_s(group), self.losses.per_s)
+        return fault_point("position.due") or (pays and group.is_worth_saving(unsaved_s))
+
+    async def save(self, group: RankGroup, handover: Handover) -> asyncio.Future[None] | None:
+        """Have the paused ranks save their position. Return the write that names it, if any."""
+        job, awaited, began_at = self._job, self._awaited, clock.now()
+        if not (awaited and awaited.round_.ticket == group.paused_work.ticket and group.is_trusted):
+            return None
+        partners = () if job.context.store.is_shared else partners_of(group.counts.values())
+        order = orders.SavePosition(0, job.new_position_folder(), partners)
+        reports = _reports_in(await handover.ask_ranks(list(group.counts), order))
+        now = clock.now()
+        if problem := self._problem_in(reports, group):
+            self._failed_saves += 1
+            self._next_save_at = now + (now - awaited.unsaved_since) * self._failed_saves
+            if self._failed_saves == 1:
+                job.announce("position", f"no position inside the step can be saved: {problem}")
+            return job.keep_position(job.entry.saved_position, group.work_s)
+        awaited.saved_s += began_at - awaited.unsaved_since
+        awaited.unsaved_since, self._save_s = now, now - began_at
+        self._uses = self._failed_saves = 0
+        saved = SavedPosition(
+            folder=order.folder,
+            inputs=awaited.inputs(),
+            arrangement=reports[0].arrangement,
+            machines={machine.name: count for machine, count in group.counts.items()},
+            files=tuple(report.file for report in reports if report.file),
+            attempts=reports[0].attempts,
+            work_seconds=awaited.saved_s,
+            save_seconds=self._save_s,
+        )
+        log.info("%s saves %.1f s of a step, in %.1f s", job.run, awaited.saved_s, self._save_s)
+        return job.keep_position(saved, group.work_s)
+
+    async def restore(self, group: RankGroup, inputs: Callable[[], str]) -> Request | None:
+        """Have idle ranks load the position of this work. Return the request that it needs."""
+        job, saved = self._job, self._job.entry.saved_position
+        if not saved or saved.inputs != inputs():
+            return None
+        if self._uses >= _MOST_USES:
+            job.announce("position", "the saved position may be at fault, so the step starts again")
+            await job.keep_position(None, 0.0)
+            return None
+        problem = "it needs as many ranks on each machine as saved it"
+        if list(saved.machines.values()) == list(group.counts.values()):
+            self._uses += 1
+            fault_point("handover.order", order="RestorePosition")
+            answers = await group.ask_idle(list(group.counts), orders.RestorePosition(0, saved))
+            problem, request = (report := _reports_in(answers)[0]).problem, report.request
+            if request:
+                kept = duration(saved.work_seconds)
+                job.announce("position", f"the step goes on from a saved position, {kept} into it")
+                return without_saves(request)
+        job.announce("position", f"the step starts again without its saved position: {problem}")
+        return None
+
+    def _problem_in(self, reports: Sequence[PositionReport], group: RankGroup) -> str:
+        for rank, report in enumerate(reports):
+            if report.problem:
+                return f"{group.name_of(rank)}: {report.problem}"
+        if reports[0].attempts and self._job.procedure.loads_vectors:
+            return "it has written shard files, which a loss would leave incomplete"
+        return ""
+
+
+def inputs_of(ask: Ask, entry: RunEntry, held: Mapping[str, int]) -> str:
+    """Hash what decides a request's result, whether the ranks hold its start or are sent it.
+
+    `held` has the digests of the vectors that the last request left them.
+    """
+    request, digests = ask.request, {}
+    saves_last = isinstance(request, Operate) or (
+        isinstance(request, Prepare) and not request.queries
+    )
+    saves = () if saves_last else ask.saves  # No pause point follows those.
+    if isinstance(request, Step):
+        request = Step(request.step, request.optimizer)
+    elif isinstance(request, Prepare):
+        request = replace(request, start=None)
+    elif isinstance(request, Operate):
+        known = {**held, **{name: stored.digest for name, stored in request.start.items()}}
+        digests = {name: known.get(name, held.get(PSI)) for name in request.vectors}
+        request = replace(request, start={}, start_pass=0)
+    decisive = entry.spec.plan, progress_of(entry), request, digests, saves, ask.held_point
+    return codec.content_hash(codec.encode(decisive))
+
+
+def has_files_from_before_a_loss(before: RunEntry, after: RunEntry) -> bool:
+    """Tell whether a commit names shard files that an earlier epoch's ranks wrote for it."""
+    pending = before.saved_position.attempts if before.saved_position else ()
+    orders_ = filter(None, map(attempt_order, after.attempts.intersection(pending)))
+    return any(epoch < after.epoch for epoch, _ in orders_)
+
+
+def partners_of(counts: Iterable[int]) -> tuple[int, ...]:
+    """Choose the rank that keeps a copy of each rank's file. A lone machine has no partner.
+
+    It is on the machine halfway round the roster, since neighbours are often withdrawn together.
+    """
+    counts = list(counts)
+    firsts, partners = [0, *accumulate(counts)], []
+    for machine, count in enumerate(counts):
+        other = (machine + len(counts) // 2) % len(counts)
+        partners += [firsts[other] + slot % counts[other] for slot in range(count)]
+    return tuple(partners) if len(counts) > 1 else ()
+
+
+def _reports_in(answers: Iterable[orders.Complied]) -> list[PositionReport]:
+    return [codec.decode(own, PositionReport) for answer in answers for own in answer.by_rank]

@@ -1,0 +1,27 @@
+"""The manifest of a position that ranks have saved inside a request."""
+
+from msgspec import Struct, field
+
+
+class PositionFile(Struct, frozen=True):
+    """One rank's file, of which any copy will do."""
+
+    size_bytes: int = field(name="size_bytes")
+    file_hash: bytes = field(name="file_hash")
+
+
+class SavedPosition(Struct, frozen=True, kw_only=True):
+    """All ranks at one pause point of a request. The run's next commit outdates it."""
+
+    folder: str = field(name="folder")
+    inputs: str = field(name="inputs")
+    """A hash of the plan, the request and the vectors that it began with."""
+    arrangement: str = field(name="arrangement")
+    """A hash of the release, the placement and the order of work, without which no record fits."""
+    machines: dict[str, int] = field(name="machines")
+    """Each machine's ranks, in rank order."""
+    files: tuple[PositionFile, ...] = field(name="files")
+    attempts: tuple[str, ...] = field(name="attempts")
+    """Those under which the request had written shard files by then."""
+    work_seconds: float = field(name="work_seconds")
+    save_seconds: float = field(name="save_seconds")

@@ -1,0 +1,167 @@
+"""A step goes on from a saved position after a loss. If that fails, the step is run again."""
+
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from shutil import rmtree
+
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from tests.cluster.test_durable_jobs import bits_of, new_kind, recur  # noqa: F401
+from tests.cluster.test_handovers import GROWING
+from tests.cluster.test_replacing import EAGER, Spot
+from tests.cluster.test_saved_stages import simulate
+from tests.support.clusters import assert_matches_reference_run, descendant, said, train
+from tests.support.etcd import eventually
+
+COPY = {"rank": 1, "file": "000000.position"}
+
+
+class ForcedSave:
+    """Holds rank 0 at a pause point until the leader wants a position, and again after the save."""
+
+    def __init__(self, arm, **where):
+        self._arm, self._point = arm, arm("rank.pause_point", "pause", rank=0, **where)
+
+    def begin(self, cause=None):
+        held = descendant(eventually(lambda: self._point.firings)[0].pid)
+        pausing = self._arm("handover.order", "damage", order="PauseAt")  # It only counts.
+        (cause or partial(self._arm, "position.due", "damage"))()
+        eventually(lambda: pausing.firings)
+        held.resume()
+
+    def make(self):
+        """Return when the ledger names the position. Rank 0 never goes on from it by itself."""
+        going_on = self._arm("handover.rank", "hang", stage="GoOn", rank=0)
+        named = self._arm("position.after", "damage")
+        self.begin()
+        eventually(lambda: named.firings)
+        return eventually(lambda: going_on.firings)[0]
+
+
+def position_files(cluster):
+    return sorted(cluster.folder.glob("**/position-*/*"))
+
+
+def lose_with_its_disk(cluster, name):
+    cluster.kill(int(name[1:]))
+    rmtree(cluster.folder / "nodes" / name)
+
+
+def went_on(client, run="a"):
+    return ["goes on from" in message for message in said(client.history(run), "position")]
+
+
+def finish(spot, planned_ranks=2):
+    seen = [*spot.seen, *spot.events]
+    assert_matches_reference_run(spot.client, "a", seen, planned_ranks=planned_ranks)
+    assert not spot.client.verify("a").problems
+    eventually(lambda: not position_files(spot.cluster))
+
+
+def test_a_position_outlives_a_machine_its_disk_and_the_leader(standing, arm):
+    """It is in the last step, after the ranks have written its shard files."""
+    spot, save = Spot(standing, slots=2), ForcedSave(arm, step=2, phase="backward")
+    spot.train(2, min_ranks=4)
+    first = save.make().where["node"]
+    assert len(position_files(spot.cluster)) == 8
+    again = arm("rank.pause_point", "damage", step=2, phase="forward")
+    spot.cluster.kill(0)
+    lose_with_its_disk(spot.cluster, first)
+    spot.cluster.start(0, slots=0)
+    finish(spot, planned_ranks=4)
+    assert went_on(spot.client) == [True] and not again.firings
+
+
+def test_the_next_allocation_goes_on_from_the_position_of_the_last(standing, arm, tmp_path):
+    cluster = standing(timeouts=replace(EAGER, refuse_s=600), shard_folder=str(tmp_path / "all"))
+    cluster.start(0, slots=0, notice_s=600)
+    cluster.start(1, 2, notice_s=600)
+    save = ForcedSave(arm, step=2, phase="hamiltonian")
+    train(cluster.client, "a", 3, ranks=2, min_ranks=2)
+
+    def end_the_allocation():
+        arm("position.outlasts_notice", "damage", times=1000)
+        staying = arm("node.staying", "damage")
+        for index in 1, 2:
+            cluster.nodes[index].terminate()
+        eventually(lambda: staying.firings)
+        cluster.nodes[0].terminate()
+
+    arm("handover.rank", "hang", stage="GoOn", rank=0, epoch=cluster.client.look_up("a")[1].epoch)
+    save.begin(end_the_allocation)
+    assert [cluster.nodes.pop(index).wait(100) for index in (0, 1, 2)] == [0, 0, 0]
+    assert len(position_files(cluster)) == 2
+    cluster.start(0, slots=0)
+    cluster.start(3, 4)
+    seen = list(train(cluster.client, "a", 3, ranks=2, min_ranks=2))
+    assert_matches_reference_run(cluster.client, "a", cluster.client.history("a"), planned_ranks=2)
+    assert seen and went_on(cluster.client) == [True]
+    eventually(lambda: not position_files(cluster))
+
+
+@pytest.mark.usefixtures("new_kind")
+def test_every_kind_of_run_goes_on_from_a_position(standing, arm):
+    spot = Spot(standing, spares=0)
+    options = {"ranks": 2, "threads": 1, "exact": False, "cluster": spot.cluster.path}
+
+    def grow(run):
+        return qshard.solve("h2o", run=run, ansatz=GROWING, steps=3, **options).energy
+
+    for number, (work, where) in enumerate(
+        [
+            (grow, {"request": "grow", "phase": "hamiltonian"}),
+            (grow, {"step": 2, "phase": "hamiltonian"}),
+            (lambda run: simulate(spot.cluster, run)[0], {}),
+            (lambda run: bool(recur(spot.client, run)), {"step": 4}),
+            (lambda run: bool(recur(spot.client, run)), {"step": 6}),
+        ]
+    ):
+        twin, struck = f"twin{number}", f"struck{number}"
+        wanted, save = (work(twin), bits_of(spot.client, twin)), ForcedSave(arm, **where)
+        with ThreadPoolExecutor(1) as pool:
+            working = pool.submit(work, struck)
+            descendant(save.make().pid).kill()
+            assert (working.result(), bits_of(spot.client, struck)) == wanted
+        assert went_on(spot.client, struck) == [True], where
+
+
+def test_a_fault_at_any_stage_of_a_position_costs_at_most_the_step(standing, arm):
+    spot, runs = Spot(standing, spares=0), iter(range(100))
+
+    def outcome_of(strike):
+        run, save = f"run{next(runs)}", ForcedSave(arm, step=2, phase="hamiltonian")
+        events = train(spot.client, run, 3, ranks=2, min_ranks=2)
+        strike(save)
+        assert_matches_reference_run(spot.client, run, list(events), planned_ranks=2)
+        eventually(lambda: not position_files(spot.cluster))
+        return went_on(spot.client, run)
+
+    def after_a_kill(save, damage=int):
+        rank = descendant(save.make().pid)
+        damage()
+        rank.kill()
+
+    def alter(*copies):
+        files = [path for path in position_files(spot.cluster) if path.name.startswith("000000")]
+        for path in (files[copy] for copy in copies):
+            *data, last = path.read_bytes()
+            path.write_bytes(bytes([*data, last ^ 1]))
+
+    for point, action, where, strike, wanted in [
+        ("handover.rank", "kill", {"stage": "SavePosition"}, ForcedSave.begin, []),
+        ("handover.rank", "kill", {"stage": "copy"}, ForcedSave.begin, []),
+        ("handover.order", "kill", {"order": "SavePosition"}, ForcedSave.begin, []),
+        ("position.before", "kill", {}, ForcedSave.begin, []),
+        ("position.writing", "disk_full", {"rank": 1}, ForcedSave.begin, [False]),
+        ("position.writing", "io_error", COPY, ForcedSave.begin, [False]),
+        ("handover.rank", "kill", {"stage": "RestorePosition"}, after_a_kill, [True]),
+        ("handover.rank", "kill", {"stage": "load"}, after_a_kill, [True, True]),
+        ("position.loaded", "damage", {}, after_a_kill, [True, False]),
+        ("position.saving", "damage", {}, after_a_kill, [True, False]),
+    ]:
+        fault = arm(point, action, **where)
+        assert outcome_of(strike) == wanted and fault.firings, (point, where)
+    assert outcome_of(partial(after_a_kill, damage=partial(alter, 0))) == [True]
+    assert outcome_of(partial(after_a_kill, damage=partial(alter, 0, 1))) == [False]
