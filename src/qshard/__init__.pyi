@@ -1,5 +1,7 @@
 from .api.analysis import Analysis as Analysis
 from .api.analysis import analyze as analyze
+from .api.casscf import nuclear_gradient as nuclear_gradient
+from .api.casscf import to_casscf as to_casscf
 from .api.ci_matrix import ci_matrix as ci_matrix
 from .api.clusters import cluster_clear as cluster_clear
 from .api.clusters import cluster_down as cluster_down

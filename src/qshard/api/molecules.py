@@ -27,6 +27,8 @@ from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.orbitals import dipole_operators, with_orbitals
 from qshard.api.pools import with_pool
+from qshard.api.relaxation import all_orbitals_of, require_same_surroundings, with_relaxation
+from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.several_states import aim_at_several, state_count, with_starts
 from qshard.api.solution import Solution, analysis_of, solution_from
@@ -118,6 +120,7 @@ def solve(
     determinants: DeterminantsLike | None = None,
     warm_start: FilePath | None = None,
     exact: bool | None = None,
+    optimize_orbitals: bool | None = None,
     save_state: SaveState | None = None,
     on_step: OnStep | None = None,
     detach: Literal[False] = False,
@@ -136,6 +139,7 @@ def solve(
     determinants: DeterminantsLike | None = None,
     warm_start: FilePath | None = None,
     exact: bool | None = None,
+    optimize_orbitals: bool | None = None,
     save_state: SaveState | None = None,
     on_step: OnStep | None = None,
     detach: bool,
@@ -153,6 +157,7 @@ def solve(
     determinants: DeterminantsLike | None = None,
     warm_start: FilePath | None = None,
     exact: bool | None = None,
+    optimize_orbitals: bool | None = None,
     save_state: SaveState | None = None,
     on_step: OnStep | None = None,
     detach: bool = False,
@@ -172,6 +177,9 @@ def solve(
     `determinants`, as `start_from` takes them, are a multireference start. The heaviest is then the
     ansatz's reference, and cluster amplitudes start at zero.
 
+    With `optimize_orbitals`, all orbitals relax in each step, as in CASSCF. The solution is then
+    judged in its final orbitals, and has a nuclear gradient.
+
     With `detach` it returns the run's status as soon as a standing cluster has started or queued
     the run. The same call without it then waits for the end, and gives the solution.
     """
@@ -186,6 +194,8 @@ def solve(
         except DamagedError as error:
             earlier, damage = None, error
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
+        relaxes = stored.optimizes_orbitals if optimize_orbitals is None else optimize_orbitals
+        all_orbitals = all_orbitals_of(loaded) if relaxes else None
         defaults: Fields = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
         count = state_count(run, states, stored if earlier else None, determinants is not None)
         defaults = {**defaults, "name": "adapt"} if count > 1 else defaults
@@ -232,6 +242,7 @@ def solve(
         if earlier:
             is_same = is_same_state(system, stored.state) and has_spins_of(system, earlier.circuit)
             _require_alike(run, earlier, problem, recipes * is_same)
+            require_same_surroundings(run, earlier, all_orbitals)
             notes = stored.with_remarks(client.surviving_history(ref).events)
             total = steps or (None if entry and entry.activity.total_steps else default_steps)
             events = client.resume(ref, total, save_state, options)
@@ -244,6 +255,7 @@ def solve(
                 warm_start=origin,
                 warm_start_source=source_of(connection, warm_start) if warm_start else None,
                 determinants=first,
+                optimizes_orbitals=bool(relaxes),
             )
             start = built.params
             if warm_start is not None and grows:
@@ -266,6 +278,7 @@ def solve(
                     problem = with_pool(problem, pool, choice.limits, optimizer, ceiling=ceiling)
             total = steps or default_steps
             problem = replace(problem, notes=notes.stored())
+            problem = with_relaxation(problem, loaded, all_orbitals) if all_orbitals else problem
             if entry and damage:
                 candidates = _as_releases_made_it(problem, basis, recipes)
                 problem = _with_stored_bytes(run, entry.spec.problem, candidates, damage)
@@ -281,18 +294,22 @@ def solve(
             events = client.train(ref, problem, start, optimizer, total, save_state, options)
         if detach:
             return detach_from(connection, events)
-        question = aim.question(system)
+        question, outcome = aim.question(system), None
+        if relaxes or count > 1:  # The yardstick needs the final orbitals.
+            outcome = follow(connection, events, on_step)
+            question, notes = in_final_orbitals(events.run, question, notes)
+        basis = None if relaxes else basis
         if count > 1:
-            follow(connection, events, on_step)
             return solution_of_several(connection, events.run, question, basis, exact, resources)
         with closing(PendingYardstick(client, events.run, notes, question, exact)) as pending:
-            outcome = follow(connection, events, on_step)
+            outcome = outcome or follow(connection, events, on_step)
             resources["cluster"] = connection
             analysis = analysis_of(events.run, resources)
             if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):
                 analysis = _in_orbitals(basis, analysis, events.run, notes, resources)
             solution = solution_from(pending.result(analysis.variance), outcome, analysis, question)
         solution = replace(solution, run=events.run.name)
+        solution = with_nuclear_gradient(solution, events.run, resources) if relaxes else solution
         return as_one_of_several(solution) if states else solution
 
 

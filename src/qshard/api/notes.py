@@ -99,6 +99,8 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
     """What a penalty on Lz is made of."""
     determinants: Determinants | None = field(name="determinants", default=None)
     """The start that `solve` was given."""
+    optimizes_orbitals: bool = field(name="optimizes_orbitals", default=False)
+    """Then no yardstick is recorded, since it holds only for one step's orbitals."""
 
     @classmethod
     def of(cls, problem: Problem) -> Self:
@@ -124,7 +126,7 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
     @property
     def remark(self) -> str | None:
         """The yardstick, as the message of a notice."""
-        if self.yardstick is None:
+        if self.yardstick is None or self.optimizes_orbitals:
             return None
         name = _VALID_CCSD_T if self.exact_energy is None else "full CI"
         return f"{name} energy: {self.yardstick[1]!r}"

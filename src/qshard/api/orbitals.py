@@ -9,25 +9,44 @@ from qshard import codec
 from qshard.api.notes import ChemistryNotes
 from qshard.chemistry import OrbitalBasis, from_ladder_terms, qubit_map
 from qshard.chemistry.pyscf_integrals import cleaned
+from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
 _KEY = "orbital_basis"
+ALL_ORBITALS = "all_orbitals"
+"""The note with all the orbitals that a run began with, if it optimises them."""
 
 
-def with_orbitals(problem: Problem, basis: OrbitalBasis | None) -> Problem:
+def with_orbitals(problem: Problem, basis: OrbitalBasis | None, key: str = _KEY) -> Problem:
     """Return the problem with these orbitals in its notes, if there are any."""
     if basis is None:
         return problem
     text = base64.b64encode(codec.encode(basis)).decode()
-    return replace(problem, notes={**problem.notes, _KEY: text})
+    return replace(problem, notes={**problem.notes, key: text})
 
 
 def orbitals_of(problem: Problem) -> OrbitalBasis | None:
-    """Return the orbitals that `with_orbitals` has put there."""
-    if _KEY not in problem.notes:
-        return None
-    return codec.decode(base64.b64decode(problem.notes[_KEY]), OrbitalBasis)
+    """Return the orbitals that `with_orbitals` has put there, as far as they have relaxed."""
+    if now := problem.orbitals:
+        first = noted_orbitals(problem, ALL_ORBITALS)
+        return first.relaxed(now.rotation, now.core, len(now.integrals.irreps))
+    return noted_orbitals(problem, _KEY) if _KEY in problem.notes else None
+
+
+def noted_orbitals(problem: Problem, key: str) -> OrbitalBasis:
+    """Decode the note with this key."""
+    return codec.decode(base64.b64decode(problem.notes[key]), OrbitalBasis)
+
+
+def require_same_orbitals(first: Problem, second: Problem) -> None:
+    """Refuse to compare two runs' states, if one has optimised orbitals that the other lacks."""
+    checksums = {problem.orbitals and problem.orbitals.checksum for problem in (first, second)}
+    if len(checksums) > 1 and first.hamiltonian and second.hamiltonian:
+        raise InputError(
+            "a run with --optimize-orbitals has orbitals of its own, so the qubits of these two "
+            "states are different orbitals. Compare their ci_matrix and mo_coeff instead"
+        )
 
 
 def dipole_operators(basis: OrbitalBasis | None, notes: ChemistryNotes) -> list[PauliSum]:

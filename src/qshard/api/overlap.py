@@ -8,6 +8,7 @@ import numpy as np
 from qshard.api.connection import Connection, Resources, RunLike, started
 from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params
 from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import require_same_orbitals
 from qshard.api.run_states import RunState, StateSource, state_of
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
@@ -68,6 +69,7 @@ def check_alike(bra: Problem, ket: Problem) -> None:
     """Refuse two states whose qubits are known to mean different things."""
     if bra.circuit.qubits != ket.circuit.qubits:
         raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
+    require_same_orbitals(bra, ket)
     left, right = map(ChemistryNotes.order_of, (bra, ket))
     if left and right and left != right:
         raise InputError(

@@ -63,6 +63,9 @@ class Solution(Struct, frozen=True, eq=False):
         """Name one of the states, for `transition` and `overlap`."""
         return RunState(self.run, range(1 if self.energies is None else len(self.energies))[state])
 
+    nuclear_gradient: Floats | None = None
+    """x, y and z for each atom, in hartree a bohr, once optimised orbitals have converged."""
+
     @property
     def orbital_basis(self) -> OrbitalBasis | None:
         """The orbitals that the state and its density matrices refer to."""

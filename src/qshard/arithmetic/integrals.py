@@ -23,6 +23,13 @@ class SpinIntegrals(NamedTuple):
     one_body: Floats
     two_body: Floats
 
+    def with_idle_orbitals(self, count: int) -> "SpinIntegrals":
+        """Append orbitals that no term names, as a state of very few qubits has them."""
+        one_body, two_body = (
+            np.pad(blocks, [(0, 0), *[(0, count)] * (blocks.ndim - 1)]) for blocks in self[1:]
+        )
+        return SpinIntegrals(self.constant, one_body, two_body)
+
     def between_spins(self, row_excitations: Ints, column_excitations: Ints) -> Floats:
         """Return the weight of each product of two excitations p+ q, given as rows (p, q)."""
         return np.asarray(self.two_body[1][*row_excitations.T[:, :, None], *column_excitations.T])

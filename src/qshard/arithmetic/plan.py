@@ -20,6 +20,7 @@ from qshard.arithmetic.sector_molecular import LateTermsPass, MolecularPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.model.expression import Angle
+from qshard.model.relaxation import Relaxation
 from qshard.model.starts import Starts
 from qshard.state.layout import Layout, Shape
 
@@ -28,7 +29,7 @@ ARITHMETIC_VERSION = 1
 
 STEP_PHASES = ("forward", "basis", "singles", "hamiltonian", "backward")
 """`basis` takes the state to the basis in which the Hamiltonian is quickest. Often it is empty.
-Only half storage has `singles`, which measures what the last singles' derivatives follow from."""
+`singles` measures density matrices: for half storage's last singles, or for orbitals that relax."""
 BRANCH_POINTS = (None, "forward", "hamiltonian")
 """For each of a plan's `chains`, the phase that it follows."""
 
@@ -134,6 +135,8 @@ class Plan(Struct, frozen=True):
     Its one vector takes the place of this plan's, on the same split."""
     starts: Starts | UnsetType = field(name="starts", default=UNSET)
     """The problem's. An evaluation runs the phases once for each, and takes the mean."""
+    relaxation: Relaxation | UnsetType = field(name="relaxation", default=UNSET)
+    """If each step moves the orbitals. The Hamiltonian's weights then only mark their places."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:

@@ -13,7 +13,9 @@ from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.basis_sets import minimal_basis
 from qshard.chemistry.molecule import Molecule, Occupation, check_size, log
 from qshard.chemistry.occupation import fock_operators
+from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.orbital_order import orbital_order, require_clear_core
+from qshard.chemistry.surroundings import AllOrbitals, Surroundings
 from qshard.errors import InputError
 from qshard.model.numbers import whole_numbers
 
@@ -48,6 +50,8 @@ class ActiveSpace(Struct, frozen=True, eq=False):
     active: Numbers
     occupied: Occupation
     """The reference determinant, counted along `active`."""
+    empty: Numbers
+    """Neither filled nor active."""
 
     @property
     def electrons(self) -> tuple[int, int]:
@@ -65,10 +69,12 @@ def selected_space(mean_field: Any, selection: OrbitalChoice) -> ActiveSpace:
     core, active, occupied = partition(
         fullest_first, _electron_counts(mean_field, occupations), selection
     )
+    empty = np.array([np.setdiff1d(fullest_first[0], row) for row in np.hstack([core, active])])
     return ActiveSpace(
         np.take_along_axis(coefficients, core[:, None], axis=2),
         np.take_along_axis(coefficients, active[:, None], axis=2),
         occupied,
+        np.take_along_axis(coefficients, empty[:, None], axis=2),
     )
 
 
@@ -158,11 +164,28 @@ def active_part(
     if part.orbitals < molecule.orbitals and part.electrons[0] == part.electrons[1]:
         target = replace(target, ignores_isym=False)  # The file's writer never solved this space.
     part = replace(part, point_group=group, target=target, roots=molecule.roots)
+    if molecule.restricted and molecule.real_orbitals and not molecule.on_sites:
+        part = replace(part, surroundings=surroundings_in(molecule, core[0].tolist(), a.tolist()))
     if molecule.orbital_basis:
         part = replace(part, orbital_basis=molecule.orbital_basis.narrowed(core, active))
     if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:
         return part
     return part.with_reference(*occupied)
+
+
+def surroundings_in(molecule: Molecule, core: list[int], active: list[int]) -> Surroundings | None:
+    """Find the surroundings of some of a molecule's real, restricted orbitals."""
+    order = [*core, *active, *sorted({*range(molecule.orbitals)} - {*core, *active})]
+    if outer := molecule.surroundings:
+        return Surroundings(lambda: outer.find().reordered(order, len(core)))
+    if molecule.orbital_basis:
+        return None
+    group, (p, q) = molecule.point_group, np.tril_indices(len(order))
+    irreps = group.abelian.orbitals if group else (0,) * len(order)
+    terms = molecule.constant, molecule.one_body[0]
+    by_pairs = molecule.two_body[0, p[:, None], q[:, None], p, q]
+    own = AllOrbitals(OrbitalBasis(np.eye(len(order)), 0), 0, irreps, *terms, lambda: by_pairs)
+    return Surroundings(lambda: own.reordered(order, len(core)))
 
 
 def _with_core_first(

@@ -14,6 +14,7 @@ from qshard.chemistry.determinant_search import filling_energy, search_filling
 from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons, turned_irrep
+from qshard.chemistry.surroundings import Surroundings
 from qshard.errors import InputError
 from qshard.model.numbers import number_array, real_number, whole_numbers, whole_pair
 from qshard.model.pauli import MAX_QUBITS
@@ -67,6 +68,8 @@ class Molecule(Struct, frozen=True, eq=False):
     """The orbitals' coefficients and the dipole, for a geometry or a PySCF object."""
     roots: int = 1
     """How many of the lowest states the source solves for. Above 1, it has no single target."""
+    surroundings: Surroundings | None = None
+    """The source's other orbitals, into which `solve` can relax these."""
 
     @classmethod
     def from_integrals(

@@ -31,6 +31,8 @@ class OrbitalBasis(Struct, frozen=True, eq=False):
     """The keywords with which `pyscf.M` builds those basis functions. None for a cell or model."""
     dipole: Dipole | None = field(name="dipole", default=None)
     """None for a cell or a model."""
+    empty: Floats | None = field(name="empty", default=None)
+    """After an optimisation, the coefficients of the orbitals that it has left empty."""
 
     @property
     def core(self) -> Numbers:
@@ -41,6 +43,17 @@ class OrbitalBasis(Struct, frozen=True, eq=False):
     def active(self) -> Numbers:
         """The coefficients of the orbitals that became qubits."""
         return self.mo_coeff[..., self.ncore :]
+
+    def relaxed(self, rotation: Floats, core: int, active: int) -> "OrbitalBasis":
+        """Rotate the active orbitals. Then freeze the first `core`, and keep `active` more."""
+        turned = self.active @ rotation
+        whole = replace(self, mo_coeff=np.hstack([self.core, turned]))
+        if self.dipole:
+            integrals = rotation.T @ self.dipole.integrals @ rotation
+            whole = replace(whole, dipole=replace(self.dipole, integrals=integrals))
+        places = np.tile(np.arange(core + active), (2, 1))
+        narrow = whole.narrowed(places[:, :core], places[:, core:])
+        return replace(narrow, empty=turned[:, core + active :])
 
     def narrowed(self, frozen: Ints, kept: Ints) -> "OrbitalBasis":
         """Freeze some of the active orbitals and keep others. Both arrays are [spin, place]."""

@@ -18,6 +18,7 @@ from qshard.chemistry.hartree_fock import overlap_error
 from qshard.chemistry.molecule import Molecule, check_size, log
 from qshard.chemistry.occupation import reference_energy
 from qshard.chemistry.pyscf_orbitals import orbital_basis
+from qshard.chemistry.pyscf_surroundings import surroundings_of
 from qshard.chemistry.states.pyscf_labels import electrons_of, labelled, with_target_of_cas
 from qshard.errors import InputError
 
@@ -41,11 +42,14 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
     if has_ewald_term(mean_field):
         madelung = pyscf.pbc.tools.madelung(mean_field.cell, np.zeros((1, 3)))
         constant -= madelung * (space.core.shape[2] + sum(space.electrons) / 2)
+    dispersion = 0.0
     if is_hartree_fock := has_no_functional(pyscf, mean_field):
-        constant += mean_field.get_dispersion() if mean_field.do_disp() else 0.0
-    molecule = without_noise(constant, one_body, two_body, space.electrons)
+        dispersion = mean_field.get_dispersion() if mean_field.do_disp() else 0.0
+    molecule = without_noise(constant + dispersion, one_body, two_body, space.electrons)
     molecule = _with_basis(molecule, mean_field, space.core, space.active)
-    molecule = molecule.with_occupation(*space.occupied)
+    every = np.hstack([space.core[0], space.active[0], space.empty[0]])
+    around = surroundings_of(mean_field, every, space.core.shape[2], dispersion)
+    molecule = replace(molecule, surroundings=around).with_occupation(*space.occupied)
     if is_hartree_fock:
         _check_energy(mean_field, space, molecule)
     return labelled(pyscf, molecule, mean_field, space.active)
@@ -81,6 +85,9 @@ def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:
     molecule = _with_basis(molecule, cas._scf, core, active)
     if len(one_body) == 2:
         return molecule
+    field = private_copy(cas._scf).set(with_df=getattr(in_vacuum, "with_df", None))
+    around = surroundings_of(field, coefficients, cas.ncore, cas=cas)
+    molecule = replace(molecule, surroundings=around)
     return with_target_of_cas(labelled(pyscf, molecule, cas._scf, active), cas)
 
 

@@ -182,6 +182,10 @@ def solve(
     exact: Annotated[
         bool | None, Option(help="Compare with full CI, not CCSD(T). By default, if it is cheap.")
     ] = None,
+    optimize_orbitals: Annotated[
+        bool | None,
+        Option("--optimize-orbitals", help="Relax the orbitals in each step, as CASSCF does."),
+    ] = None,
     save_state: SaveStateOption = None,
     detach: Detach = False,
     json: Json = False,
@@ -215,6 +219,7 @@ def solve(
                 determinants=determinants,
                 warm_start=warm_start,
                 exact=exact,
+                optimize_orbitals=optimize_orbitals,
                 save_state=save_state_of(save_state),
                 on_step=display,
                 detach=detach,
@@ -330,8 +335,13 @@ def _show(solution: "Solution", as_json: bool, on_lattice: bool = False) -> None
         rows.append(("variance", f"{solution.variance:.3g}{unit} (0 in an eigenstate)"))
     analysis = solution.analysis
     shown = "energy", "variance"
+    rows += [(name, str(value)) for name, value in analysis_rows(analysis) if name not in shown]
+    if solution.nuclear_gradient is not None:
+        for atom, slopes in enumerate(solution.nuclear_gradient.round(6) + 0.0):
+            values = " ".join(f"{slope:.6f}" for slope in slopes)
+            rows.append((f"gradient, atom {atom}", f"{values} Ha/bohr"))
     print()
-    print_table([*rows, *(row for row in analysis_rows(analysis) if row[0] not in shown)])
+    print_table(rows)
     print()
     print_state(analysis, analysis.sector)
     if advice := _advice(solution):

@@ -32,7 +32,12 @@ from qshard.compiler.screening import plan_pool
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.sector.subgroups import padded_size
 from qshard.compiler.splits import full_splits, promising_splits
-from qshard.compiler.storage import LEAST_GAIN_OF_A_PARITY, sector_shapes, worthwhile_sector
+from qshard.compiler.storage import (
+    LEAST_GAIN_OF_A_PARITY,
+    relaxing_shapes,
+    sector_shapes,
+    worthwhile_sector,
+)
 from qshard.compiler.switching import with_room_for_a_bra
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
@@ -122,7 +127,8 @@ class Planner:
     @property
     def may_choose_half(self) -> bool:
         """Whether half storage is the planner's to choose, if a proof should allow it."""
-        is_free = self.storage == "auto" and not (self._hasty or self.problem.adaptation)
+        changes = self.problem.adaptation or self.problem.relaxation
+        is_free = self.storage == "auto" and not (self._hasty or changes)
         return is_free and self.vectors == 2 and self._real and bool(self.circuit.conserved)
 
     @cached_property
@@ -158,6 +164,9 @@ class Planner:
     def shapes(self, ranks: int) -> list[Shape]:
         """The splits that could be planned. The first stores the fewest amplitudes."""
         full = self.full_shape(ranks)
+        if self.problem.relaxation:
+            swept = [*self.loaded.operations, *self._pool]
+            return relaxing_shapes(self.problem, self.circuit, swept, full, ranks, self.storage)
         if self.storage == "half":
             return self.halving.shapes(self.loaded, ranks)
         is_asked_for = self.storage == "irrep" and not worthwhile_sector(
@@ -330,6 +339,7 @@ def _plan_for(
         rounding=circuit.rounding,
         strict=rules.strict,
         starts=problem.starts or UNSET,
+        relaxation=problem.relaxation or UNSET,
     )
     if shape.tapering:
         plan = _with_tapered_phases(plan, problem, circuit, gradient)

@@ -141,6 +141,32 @@ def sector_shapes(
     return []
 
 
+def relaxing_shapes(
+    problem: Problem,
+    circuit: LoweredCircuit,
+    swept: Sequence[Operation],
+    full: Shape,
+    ranks: int,
+    storage: Storage,
+) -> list[Shape]:
+    """List the splits for a problem whose orbitals relax. Its sector's sides must be the spins."""
+    assert problem.relaxation
+    if storage in ("full", "half"):
+        raise InputError(f"orbitals cannot be optimised with {storage} storage. Use --storage auto")
+    spin_up = qubit_map(problem.relaxation.active, problem.relaxation.spin_order)[0].tolist()
+    rows = mask_of([*spin_up, *range(circuit.qubits, full.qubits, 2)])
+    sector = find_sector(circuit, full.qubits, measured_flips(problem), rows)
+    tiles = set(map(flipped_qubits, swept))
+    is_too_wide = max(map(int.bit_count, tiles), default=0) > MOST_FLIPPED_QUBITS
+    if is_too_wide or not (sector and sector.has_two_spins):
+        raise InputError(
+            "orbitals can be optimised only for a circuit that keeps each spin's electrons, as "
+            "uccsd and adapt's fermionic pool do"
+        )
+    shape = replace(full, sector=with_group(sector, problem, circuit, storage))
+    return splits_of(shape, tiles, LOCAL_ORBITALS, ranks)
+
+
 def splits_of(shape: Shape, tiles: set[int], fewest: int, ranks: int) -> list[Shape]:
     """List a sector's splits that hold the tiles, and leave `fewest` qubits of each side local."""
     least = {mask_of(members_of(side.axes)[:fewest]) for side in shape.sides}

@@ -1,10 +1,12 @@
 """How much memory a placed plan needs. docs/reference/capacity.md has the measurements."""
 
+from collections import Counter
 from collections.abc import Iterator
 from math import comb
 from typing import NamedTuple
 
 from qshard.arithmetic.plan import Plan
+from qshard.model.relaxation import OrbitalPairs, Relaxation
 from qshard.placement.passes.row import PassSetting
 from qshard.placement.passes.table import row_of
 from qshard.placement.placement import place_whole
@@ -27,6 +29,8 @@ _DENSITY_BYTES = 480
 """For each element of a two-particle matrix: three pairs of spins, and copies of their sums."""
 _REFILL_BYTES, _LEAVING_BYTES = 560, 800
 """Likewise, with half storage: a rank's own tables of H, and its Pauli terms for the variance."""
+_MACHINE_COPIES, _RANK_COPIES = 8, 3
+"""Of a large request, on its way through the agent and the job server, and into a rank."""
 
 
 class Reserve(NamedTuple):
@@ -53,9 +57,19 @@ class Memory:
         ]
         """Each one's own."""
         self._shared_bytes = MACHINE_BYTES + _string_bytes(ownership)
+        if plan.relaxation:
+            self._add_relaxation(plan.relaxation)
         if plan.whole:
             whole = Memory(plan.whole, place_whole(plan.whole, ownership).ownership, threads)
             self.by_rank = list(map(max, self.by_rank, whole.by_rank))
+
+    def _add_relaxation(self, space: Relaxation) -> None:
+        """Every rank is sent the stored integrals, and rank 0 transforms them."""
+        size, stored = len(space.irreps), 8 * OrbitalPairs(space.irreps).integral_count
+        together = max(Counter(space.irreps[: space.occupied]).values())
+        self._shared_bytes += _MACHINE_COPIES * stored
+        self.by_rank = [own + _RANK_COPIES * stored for own in self.by_rank]
+        self.by_rank[0] += 4 * stored + 8 * size**2 * (10 * space.occupied**2 + together * size)
 
     def fullest_machine(self, together: int) -> int:
         """If the ranks fill the machines in order, so many `together` on each."""
@@ -111,5 +125,5 @@ def _density_bytes(plan: Plan) -> int:
 def _turned_bytes(plan: Plan) -> int:
     """Count what each rank makes of a step's turned integrals. An analysis makes more."""
     if not plan.whole:
-        return 0
+        return _REFILL_BYTES * bool(plan.relaxation) * (plan.qubits // 2) ** 4
     return (_REFILL_BYTES + _LEAVING_BYTES * bool(plan.whole.analysis)) * (plan.qubits // 2) ** 4

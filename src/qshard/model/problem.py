@@ -10,6 +10,7 @@ from qshard.errors import InputError
 from qshard.model.adaptation import Adaptation, Layers
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
+from qshard.model.relaxation import OrbitalSpace, Relaxation, RelaxedOrbitals
 from qshard.model.starts import Starts
 
 _LARGEST_WEIGHT = 1e10
@@ -39,6 +40,14 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     the last parameter then chooses its state at 1, and the circuit's at 0."""
     starts: Starts = field(name="starts", default=())
     """If the circuit is trained on several states at once, for their mean energy."""
+    orbital_space: OrbitalSpace | None = field(name="orbital_space", default=None)
+    """If the orbitals are to relax. The Hamiltonian is then that of the orbitals at the start."""
+    orbitals: RelaxedOrbitals | None = field(name="orbitals", default=None)
+    """In the result of such a run: those that the Hamiltonian is in."""
+
+    @property
+    def relaxation(self) -> Relaxation | None:
+        return self.orbital_space.relaxation if self.orbital_space else None
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
         """Return the problem with these generators of the pool after its circuit."""

@@ -96,14 +96,14 @@ class Adapt(Training):
         assert last and spec.optimizer
         result, stalled = last.result, last.optimizer.stalled
         self._ranks_hold_optimizer = False  # A step that was sent ahead may have moved it on.
-        problem = yield Read(lambda run: run.blob(spec.problem))
+        problem, _ = yield from self._read_problem()
         request = Grow(result.params, problem, before.chosen, spec.optimizer, last.optimizer)
         request = replace(request, layers=before.layers, last_gain=before.energy - result.energy)
         had_rough_slopes = before.has_inserted or before.pool_gradient_estimate is not None
         may_grow = result.energy < before.energy or had_rough_slopes
         # An estimate can choose a round, but only the exact gradient can complete the circuit.
         for may_estimate in self._may_estimate, False:
-            request = replace(request, may_estimate=may_estimate)
+            request = replace(request, may_estimate=may_estimate, orbitals=last.orbitals)
             answer: JointAnswer = yield self._again(request, result.step, result.digest)
             assert answer.outcome.grown
             grown = answer.outcome.grown

@@ -1,18 +1,40 @@
 """Training: one committed step after another. Amplitudes are computed again, and never loaded."""
 
-from collections.abc import Sequence
+from collections.abc import Generator, Sequence
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from qshard import codec
 from qshard.arrays import Floats
+from qshard.model.problem import Problem
+from qshard.model.relaxation import OrbitalStart, PackedIntegrals
 from qshard.optimizers.retired import ended_without_evidence
 from qshard.optimizers.state import join_blocks
-from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
+from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure, Read
 from qshard.rank.requests import WHOLE, Grow, Prepare, Step
 from qshard.state.ownership import even_bounds
 from qshard.storage.advance import Advance
 from qshard.storage.history import StoredEvent
 from qshard.storage.manifest import PSI, Manifest, Point, SavedState
+from qshard.storage.view import RunView
+
+
+class _SplitProblem(NamedTuple):
+    """A run's encoded problem, and apart from it the integrals over all orbitals, if it has any."""
+
+    encoded: bytes
+    integrals: PackedIntegrals | None = None
+
+
+def _split_problem(run: RunView) -> _SplitProblem:
+    encoded = run.blob(run.spec.problem)
+    if not run.spec.relaxes:
+        return _SplitProblem(encoded)
+    problem = codec.decode(encoded, Problem)
+    assert problem.orbital_space
+    rest = replace(problem, orbital_space=replace(problem.orbital_space, integrals=None))
+    return _SplitProblem(codec.encode(rest), problem.orbital_space.integrals)
 
 
 class Training(Procedure):
@@ -20,6 +42,7 @@ class Training(Procedure):
 
     command = "train or solve"
     _ranks_hold_optimizer = False
+    _relaxing_problem: _SplitProblem | None = None
 
     @property
     def has_stalled(self) -> bool:
@@ -81,6 +104,7 @@ class Training(Procedure):
             converged=outcome.converged and has_ended,
             result=result,
             best=best,
+            orbitals=outcome.orbitals,
         )
         vectors = {PSI: SavedState(step, params, saved)} if saved.attempt else None
         following = () if has_ended else map(self._ask_step, range(step + 1, self.steps + 1))
@@ -112,15 +136,26 @@ class Training(Procedure):
         """Take one step."""
         spec, manifest = self.entry.spec, self.entry.manifest
         params = manifest.optimizer.point if manifest else spec.initial_params
+        orbitals = None
+        if spec.relaxes and not self._ranks_hold_optimizer:
+            _, integrals = yield from self._read_problem()
+            assert integrals
+            orbitals = OrbitalStart(integrals, manifest.orbitals if manifest else None)
         if self._ranks_hold_optimizer:
             ask = self._ask_step(self.step + 1)
         elif manifest:
-            ask = self._ask_step(self.step + 1, start=manifest.optimizer)
+            ask = self._ask_step(self.step + 1, start=manifest.optimizer, orbitals=orbitals)
         else:
-            ask = self._ask_step(1, initial=params, curvatures=spec.curvatures)
+            ask = self._ask_step(1, initial=params, curvatures=spec.curvatures, orbitals=orbitals)
         answer: JointAnswer = yield ask._replace(held_point=params)
         self._ranks_hold_optimizer, retreat = True, answer.outcome.point
         yield self.commit_of(params if retreat is None else retreat, answer)
+
+    def _read_problem(self) -> Generator[Read, Any, _SplitProblem]:
+        """Read the problem. One with an orbital space may be large, and is read only once."""
+        problem: _SplitProblem = self._relaxing_problem or (yield Read(_split_problem))
+        self._relaxing_problem = problem if problem.integrals else None
+        return problem
 
     def _ask_step(self, step: int, **start: object) -> Ask:
         assert self.entry.spec.optimizer

@@ -1,7 +1,9 @@
 """From a prepared state to its energy and gradient, checked."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import TypeAlias
 
 import numpy as np
 
@@ -31,6 +33,9 @@ from qshard.state.ownership import even_bounds
 
 _SMALL_WEIGHT = 1e-3
 
+Relax: TypeAlias = Callable[[float], float]
+"""Suits the orbitals to psi, given its norm. It returns H's expectation by the density matrices."""
+
 
 @dataclass
 class CheckedEvaluation:
@@ -53,13 +58,18 @@ def total(state: LocalState, rows: Ints) -> Ints:
     return state.mesh.all_reduce(rows)
 
 
-def evaluate_energy(state: LocalState, prepared: Digest) -> CheckedEvaluation:
+def evaluate_energy(
+    state: LocalState, prepared: Digest, relax: Relax | None = None
+) -> CheckedEvaluation:
     """Measure the energy from psi alone, which the forward sweep left with the digest `prepared`.
 
     With no adjoint sweep to reveal damage, psi is compared before and after.
     """
     digest = _change_basis(state, prepared)
-    state.skip("singles")
+    if relax:
+        relax(prepared.norm)
+    else:
+        state.skip("singles")
     with measuring(state, digest, ["hamiltonian"]):
         state.run("hamiltonian")
     expectation = to_float(total(state, state.work.energy_sum))
@@ -81,7 +91,11 @@ def _change_basis(state: LocalState, prepared: Digest) -> Digest:
 
 
 def evaluate_gradient(
-    state: LocalState, norm: float, params: Floats | None, variance: bool
+    state: LocalState,
+    norm: float,
+    params: Floats | None,
+    variance: bool,
+    relax: Relax | None = None,
 ) -> CheckedEvaluation:
     """The energy and gradient by the adjoint method, which needs a second vector, lam = H psi.
 
@@ -107,6 +121,8 @@ def evaluate_gradient(
     by_densities = None
     if plan.last_singles and params is not None:
         by_densities = add_singles_derivatives(state, norm)
+    elif relax:
+        by_densities = relax(norm)
     else:
         state.skip("singles")
     state.run("hamiltonian", part=plan.before_adjoint)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats
+from qshard.chemistry.relaxed_problem import in_orbitals
 from qshard.compiler.planner import grown_plan
 from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts
@@ -36,7 +37,8 @@ def grow(request: Grow, plan: Plan, measured: Sequence[tuple[Screened, States]])
     model = PoolModel.of_mean(problem.adaptation, largest, energies)
     slopes = mean_over_starts([model.slopes(one.slopes(gates, plan.shape)) for one in screenings])
     energy, is_estimated = mean_over_starts(energies), screenings[0].is_estimated
-    answer = next_round(request, problem, model, energy, slopes, is_estimated)
+    present = in_orbitals(problem, request.orbitals)
+    answer = next_round(request, present, model, energy, slopes, is_estimated)
     if answer.optimizer is None:
         return answer
     generators = [*request.chosen.tolist(), *answer.generators.tolist()]

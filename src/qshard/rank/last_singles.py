@@ -27,7 +27,7 @@ def add_singles_derivatives(state: LocalState, norm: float) -> float:
     def find_sums() -> Ints:
         rotation = SinglesRotation(last, work.angles)
         derivatives = rotation.derivatives(
-            orbital_gradients(integrals, _traced(two, electrons), two)
+            orbital_gradients(integrals, traced(two, electrons), two)
         )
         sums = zero_sums(len(work.angle_sums))
         for single, derivative in zip(last.singles, derivatives, strict=True):
@@ -37,12 +37,12 @@ def add_singles_derivatives(state: LocalState, norm: float) -> float:
     if state.mesh.rank == 0:
         sums, _ = made_twice("last singles' derivatives", find_sums)
         work.angle_sums += sums
-    expectation = energy_from(integrals, _traced(two, electrons), two, norm)
+    expectation = energy_from(integrals, traced(two, electrons), two, norm)
     measured.check()
     return expectation
 
 
-def _traced(two: Floats, electrons: int) -> Floats:
+def traced(two: Floats, electrons: int) -> Floats:
     """Return each spin's one-particle matrix, from the two-particle ones."""
     up, mixed, down = two
     with_any_other = np.stack([up + mixed, down + mixed.transpose(2, 3, 0, 1)])

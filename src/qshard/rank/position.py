@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from qshard.arrays import Floats
 from qshard.exchange.exchanger import JointChoices
 from qshard.exchange.replay import RecordedEffect
+from qshard.model.relaxation import OrbitalStart
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.progress import Usage
 from qshard.rank.state import Digest
@@ -25,6 +26,7 @@ class CarriedOver(Struct, frozen=True):
     angles: Floats
     phase: Floats
     has_lam: bool
+    orbitals: OrbitalStart | None = None
 
 
 class RankPosition(Struct, frozen=True):

@@ -163,7 +163,7 @@ class ProgressEstimator:
         else:
             return []
         has_gradient = request.gradient if isinstance(request, Evaluate) else has_adjoint
-        singles = ["singles"] if has_gradient and plan.last_singles else []
+        singles = ["singles"] if (has_gradient and plan.last_singles) or plan.relaxation else []
         measuring = ["basis", *singles, "hamiltonian", *(["backward"] if has_adjoint else [])]
         last = [*measuring, *saves] if plan.whole else [*saves, *measuring]
         return [*["forward", *measuring] * (plan.state_count - 1), "forward", *last]

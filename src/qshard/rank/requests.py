@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
 from qshard.model.adaptation import Layers
+from qshard.model.relaxation import OrbitalStart, RelaxedOrbitals
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Answer, Query
@@ -33,6 +34,8 @@ class Step(Struct, frozen=True, tag=True):
     curvatures: Floats | None = None
     initial: Floats | None = None
     """At step 1, ranks make `start` from these parameters and the `curvatures`."""
+    orbitals: OrbitalStart | None = None
+    """Beside `start` or `initial`, if the orbitals relax."""
 
 
 class Evaluate(Struct, frozen=True, tag=True):
@@ -92,6 +95,8 @@ class Grow(Struct, frozen=True, tag=True, eq=False):
     """By how much the round that has ended lowered the energy."""
     may_estimate: bool = False
     """Whether an estimate of the pool's gradient will do."""
+    orbitals: RelaxedOrbitals | None = None
+    """Those that belong to the `params`, if they relax."""
 
 
 class Operate(Struct, frozen=True, tag=True):
@@ -172,6 +177,8 @@ class Outcome(Struct, frozen=True):
     """The rest of the answer to `Operate`."""
     whole: StateOutline | None = None
     """Of the vector named `WHOLE`."""
+    orbitals: RelaxedOrbitals | None = None
+    """Those of the last accepted step, if they relax."""
 
     def after(self, move: "Move") -> "Outcome":
         """Add the optimizer's verdict on the evaluated point."""

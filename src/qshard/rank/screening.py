@@ -18,6 +18,7 @@ from qshard.rank.health import Discrepancy
 from qshard.rank.measuring import measuring
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.queries import States
+from qshard.rank.relaxation import hamiltonian_bound
 from qshard.rank.sector_density import SpinDensities, measure_densities
 from qshard.rank.state import Digest, LocalState
 from qshard.state.layout import Shape, members_of
@@ -74,6 +75,7 @@ def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) ->
     assert plan.screening and work.lam is not None
     with measuring(state, prepared, ["hamiltonian"]):
         state.run("basis", "hamiltonian")
+        state.skip("singles")
         state.run("hamiltonian")
         lam_before = state.moments(work.lam)
         *earlier, last = plan.screening.phases
@@ -95,7 +97,9 @@ def _measure(state: LocalState, phase: str, neglected_share: float) -> SpinDensi
     plan, work = state.program.plan, state.work
     assert plan.screening
     if plan.phases[phase].kind == "density":
-        return measure_densities(state, phase, plan.screening.hamiltonian_bound, neglected_share)
+        planned = plan.screening.hamiltonian_bound
+        bound = hamiltonian_bound(state.integrals) if state.integrals else planned
+        return measure_densities(state, phase, bound, neglected_share)
     circuit_sums, count = work.angle_sums, plan.screening.gates
     work.angles, work.angle_sums = np.zeros(count), zero_sums(count)
     state.run(phase, "hamiltonian")

@@ -72,6 +72,9 @@ class LocalState:
         self.mesh = mesh
         self._phase = np.zeros(1)
         self._seals: list[Seal] = []
+        self._integral_seals: list[Seal] = []
+        self.integrals: SpinIntegrals | None = None
+        """The Hamiltonian's at this point, if they depend on it."""
         self.file_progress = 0
         self.stopwatch = Stopwatch()
         self.timeline = Timeline(
@@ -82,11 +85,10 @@ class LocalState:
         self._set_up(program)
 
     def _set_up(self, program: Program) -> None:
-        mesh, self.program, self._sweeps = self.mesh, program, program.sweeps
+        mesh, self.program = self.mesh, program
         self.ownership = program.placement.ownership
         self.layout = program.placement.start_layout
-        self.integrals: SpinIntegrals | None = None
-        """The Hamiltonian's at this point, if they depend on it."""
+        self.drop_integrals()
         self.team.scratch(program.scratch_doubles)
         self.instructions = cache(self._arrange)
         self._compare_pieces_once = cache(self._compare_pieces)
@@ -150,7 +152,7 @@ class LocalState:
 
     @property
     def seals(self) -> list[Seal]:
-        return self._seals
+        return [*self._seals, *self._integral_seals]
 
     @property
     def sums(self) -> list[Any]:
@@ -179,7 +181,7 @@ class LocalState:
             )
 
     def take_integrals(self, compute: Callable[[], SpinIntegrals]) -> None:
-        """Refill the Hamiltonian's tables for the point whose angles were just taken."""
+        """Refill the Hamiltonian's tables, which then stay until they are dropped."""
         assert not self.program.plan.has_late_terms
         planned = cast(Refillable, self.program.sweeps["hamiltonian"])
 
@@ -187,14 +189,20 @@ class LocalState:
             integrals = compute()
             return integrals, planned.refilled(integrals)
 
-        self._sweeps = self.program.sweeps  # This frees the last point's tables first.
+        for seal in self._integral_seals:
+            seal.check()
+        self.drop_integrals()  # This frees the last point's tables first.
         (self.integrals, sweep), seal = made_twice("step's integrals", refill)
         self._sweeps = self.program.sweeps | {"hamiltonian": sweep}
-        self._seals.append(seal)
+        self._integral_seals.append(seal)
+
+    def drop_integrals(self) -> None:
+        """Go back to the plan's own tables."""
+        self._sweeps, self._integral_seals, self.integrals = self.program.sweeps, [], None
 
     def check_seals(self) -> None:
         """Check the point's angles and integrals, after their last use."""
-        for seal in self._seals:
+        for seal in self.seals:
             seal.check()
 
     def take_angles(self, angles: Floats, phase: Floats, with_lam: bool) -> None:

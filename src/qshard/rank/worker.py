@@ -41,6 +41,7 @@ from qshard.rank.queries import (
     Values,
 )
 from qshard.rank.rehearsal import rehearse
+from qshard.rank.relaxation import OrbitalKeeper, take_orbitals
 from qshard.rank.requests import (
     WHOLE,
     Evaluate,
@@ -106,6 +107,7 @@ class Worker:
         """Of psi and lam, as the last `Operate` left them."""
         self._vectors: dict[str, tuple[ShardRecord, ...]] = {}
         self._writer = ""
+        self._orbitals = OrbitalKeeper(self._state)
 
     @property
     def progress(self) -> int:
@@ -117,6 +119,8 @@ class Worker:
         if isinstance(request, Step) and request.start is not None:
             self._keep(block_of(request.start, self._first_parameter, self._stop_parameter))
             self._keep_point(request.start.point)
+            self._orbitals.go_on_from(request.orbitals)
+        self._state.drop_integrals()
         points = [self._point] if isinstance(request, Step) else points_of(request)
         seals = [*self._seals, self._state.program.seal]
         self._replay.end()
@@ -218,6 +222,7 @@ class Worker:
         if carried.optimizer:
             self._keep(carried.optimizer)
             self._keep_point(carried.point)
+        self._orbitals.go_on_from(carried.orbitals)
         self._prepared, self._operands = carried.prepared, carried.operands
         state.layout, state.point = carried.layout, (carried.angles, carried.phase, carried.has_lam)
 
@@ -243,7 +248,13 @@ class Worker:
         prepared, *operands = (digest._replace(exact_norm=0) for digest in digests)
         state = self._state
         return CarriedOver(
-            self._optimizer, self._point, prepared, operands, state.layout, *state.point
+            self._optimizer,
+            self._point,
+            prepared,
+            operands,
+            state.layout,
+            *state.point,
+            self._orbitals.start,
         )
 
     def _answer(self, request: Request) -> Outcome:
@@ -307,7 +318,7 @@ class Worker:
         self._keep(move.state)
         found.seal.check()
         self._keep_point(self._gather(move.state.point))
-        return outcome.after(move)
+        return replace(outcome.after(move), orbitals=self._orbitals.conclude(move.accepted))
 
     def _within_domain(
         self, settings: OptimizerSettings, block: OptimizerState
@@ -398,6 +409,7 @@ class Worker:
 
     def _grow(self, request: Grow) -> Outcome:
         state, given = self._state, Seal("optimizer's moments", arrays_of(request.state))
+        take_orbitals(state, request.orbitals)
         parts = for_each_start(state, request.params, lambda at, _: self._screen(request, at))
         measured = [part[1:] for part in parts]
         grown = grow(request, self._plan, measured) if self._mesh.rank == 0 else None
@@ -458,6 +470,8 @@ class Worker:
         def measure_start(point: Floats, is_first: bool) -> tuple[Outcome, CheckedEvaluation]:
             return self._measure_start(point, gradient, save_as if is_first else None, variance)
 
+        if self._plan.relaxation and self._plan.starts:
+            self._orbitals.relax_to_mean(params, lambda point: self._forward(point, False).norm)
         outcomes, parts = zip(*for_each_start(self._state, params, measure_start), strict=True)
         found, summed = mean_evaluation(self._state, parts), partial(total, self._state)
         length = None if found.gradient is None else length_of(found.gradient, summed)
@@ -467,15 +481,22 @@ class Worker:
         self, params: Floats, gradient: bool, save_as: str | None, variance: bool
     ) -> tuple[Outcome, CheckedEvaluation]:
         state, outcome = self._state, self._forward(params, gradient or variance, save_as)
+        relaxes_here = self._plan.relaxation and not self._plan.starts
+        relax = self._orbitals.relax_to_psi if relaxes_here else None
         if gradient or variance:
             found = confirmed(
                 partial(
-                    evaluate_gradient, state, outcome.norm, params if gradient else None, variance
+                    evaluate_gradient,
+                    state,
+                    outcome.norm,
+                    params if gradient else None,
+                    variance,
+                    relax,
                 ),
                 partial(self._run_circuit, params, True),
             )
         else:
-            found = evaluate_energy(state, self._prepared)
+            found = evaluate_energy(state, self._prepared, relax)
         return outcome, found
 
     def _record(self, save_as: str | None) -> Outcome:

@@ -8,6 +8,7 @@ from msgspec.structs import force_setattr
 
 from qshard import codec
 from qshard.arrays import Floats
+from qshard.model.relaxation import RelaxedOrbitals
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.storage.growth import Growth
@@ -48,6 +49,8 @@ class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
     """The identity that the run had before an import gave it a new one."""
     settings: bytes = field(name="settings", default=b"")
     """MessagePack that only the run's own kind reads. It is part of the run's identity."""
+    relaxes: bool = field(name="relaxes", default=False)
+    """Whether the problem has an orbital space."""
 
     def __post_init__(self) -> None:
         """Work out the kind of a run of formats 1 to 4, which do not store it."""
@@ -94,6 +97,8 @@ class Manifest(Struct, frozen=True, eq=False, kw_only=True):
     """The last point that was not a rejected trial."""
     best: Point = field(name="best")
     """Of those, the one with the lowest energy."""
+    orbitals: RelaxedOrbitals | None = field(name="orbitals", default=None)
+    """Those of the `result`, if they relax."""
 
 
 class SavedState(Struct, frozen=True, eq=False):

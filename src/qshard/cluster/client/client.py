@@ -213,9 +213,14 @@ class Client:
         return codec.decode(self._stored_object(run, "problem"), Problem)
 
     def result(self, run: str | RunRef) -> tuple[Problem, Floats]:
-        """The problem with the run's present circuit, and that circuit's parameters so far."""
+        """Return the problem with the run's present circuit and orbitals, and its parameters."""
         run, entry = self._existing(run)
-        return self._grown_problem(run, entry), params_of(entry)
+        problem = self._grown_problem(run, entry)
+        if entry.spec.relaxes:
+            from qshard.chemistry.relaxed_problem import in_orbitals  # Few commands need chemistry.
+
+            problem = in_orbitals(problem, entry.manifest.orbitals if entry.manifest else None)
+        return problem, params_of(entry)
 
     def verify(self, run: str | RunRef, repair: bool = False) -> Verdict:
         """Check the stored state. `resume` also repairs it."""

@@ -84,6 +84,7 @@ def creation_for(
         arithmetic=arithmetic(),
         initial_params=params,
         optimizer=optimizer,
+        relaxes=problem.orbital_space is not None,
         grows=problem.adaptation is not None,
         curvatures=estimate_curvatures(problem) if preconditioned else None,
         identity=identity_of(entry.spec) if entry else calls.new_token(),

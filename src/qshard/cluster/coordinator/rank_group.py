@@ -357,6 +357,8 @@ class RankGroup:
                 fault = "computed from other parameters than the leader holds"
             elif each.optimizer and hash_of(arrays_of(each.optimizer)) != each.optimizer_hash:
                 fault = "reported an optimizer state that was damaged since"
+            elif each.outcome and each.outcome.orbitals and not each.outcome.orbitals.is_intact:
+                fault = "reported orbitals that were damaged since"
             else:
                 continue
             raise Failure("corruption", f"rank {each.rank} {fault}", (self.name_of(each.rank),))

@@ -306,7 +306,12 @@ def _expected_end(entry: RunEntry, live: calls.Description) -> float | None:
 
 def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, object]:
     """Every shard gets a record of its own. Digests are text, as JSON's readers round them."""
-    fields = msgspec.to_builtins(manifest, enc_hook=lambda array: array.tolist())
+    fields = msgspec.to_builtins(
+        replace(manifest, orbitals=None), enc_hook=lambda array: array.tolist()
+    )
+    if orbitals := manifest.orbitals:
+        checksum = f"{orbitals.checksum:016x}"
+        fields["orbitals"] = {"gradient_norm": orbitals.gradient_norm, "checksum": checksum}
     for point in fields["result"], fields["best"]:
         point["digest"] = f"{point['digest']:016x}"
     # Files that the step had may be removed. A repair, or a save after the step, has other ones.

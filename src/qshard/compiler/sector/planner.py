@@ -21,6 +21,7 @@ from qshard.compiler.sector.late_terms import with_late_terms
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
 from qshard.compiler.sector.molecular.planner import plan_molecular
+from qshard.compiler.sector.molecular.relaxing import relaxing_phases
 from qshard.compiler.sector.paulis import plan_paulis
 from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
 from qshard.model.pauli import PauliSum
@@ -72,7 +73,11 @@ def with_sector_phases(
     changes = (a.global_axes != b.global_axes for a, b in pairwise(gates.forward))
     stops, cleanup = tuple(compress(count(1), changes)), 0.0
     step = {"forward": Phase("gates", gates.forward, stops=stops, basis_state=circuit.initial)}
-    if problem.hamiltonian is not None:
+    if problem.relaxation:
+        step |= relaxing_phases(problem, shape, gates.last_global_mask, 1 + gradient)
+        if gradient:
+            step["backward"] = Phase("adjoint", gates.adjoint, 2, basis_state=circuit.initial)
+    elif problem.hamiltonian is not None:
         home = gates.last_global_mask
         operator, cleanup, exchanged = plan_operator(problem.hamiltonian, home, 1 + gradient)
         if gradient and shape.sector:
@@ -104,7 +109,7 @@ def with_sector_phases(
         analysis["density"] = Phase("density", passes, spin_order=spins)
     plan = replace(plan, combinations=gates.combinations, start=gates.start)
     plan = replace(plan, phases=step | analysis, analysis=tuple(analysis), cleanup=cleanup)
-    return with_late_terms(plan) if gradient and may_be_late else plan
+    return with_late_terms(plan) if gradient and may_be_late and not plan.relaxation else plan
 
 
 def start_global_mask(plan: Plan) -> int | None:

@@ -1,0 +1,145 @@
+"""Sets a problem up so that its orbitals relax, and refuses those that cannot."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.api.connection import log
+from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import ALL_ORBITALS, noted_orbitals, with_orbitals
+from qshard.arrays import Floats
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
+from qshard.chemistry.active_space import surroundings_in
+from qshard.chemistry.molecule import LARGEST_ROUNDING, SYMMETRY_TOLERANCE
+from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
+from qshard.errors import InputError, RefusedError
+from qshard.model.adaptation import EXCITATIONS
+from qshard.model.circuit import Circuit
+from qshard.model.problem import Problem
+from qshard.model.relaxation import OrbitalPairs, OrbitalSpace, PackedIntegrals, Relaxation
+from qshard.paths import FilePath
+from qshard.units import counted, size
+
+MOST_INTEGRAL_BYTES = 200 << 20
+"""They travel in one frame, with the rest of the problem and its plan."""
+_INTEGRAL_NOISE = 1e-7
+
+
+def all_orbitals_of(system: Molecule | SpinLattice) -> AllOrbitals:
+    """Find the orbitals into which a molecule's active ones can relax."""
+    if isinstance(system, SpinLattice) or system.on_sites:
+        raise FixedOrbitalsError("a lattice has sites. Leave out --optimize-orbitals")
+    if not (system.restricted and system.real_orbitals):
+        raise FixedOrbitalsError("they must be real, and the same for both spins, as ROHF's are")
+    surroundings = system.surroundings or surroundings_in(system, [], [*range(system.orbitals)])
+    if surroundings is None:
+        raise FixedOrbitalsError(
+            "the molecule is periodic, or was pickled and has lost its other orbitals"
+        )
+    found = surroundings.find()
+    _require_room(found.irreps)
+    return found
+
+
+def with_relaxation(
+    problem: Problem, molecule: Molecule | SpinLattice, found: AllOrbitals
+) -> Problem:
+    """Add the integrals over all orbitals to the molecule's problem."""
+    assert isinstance(molecule, Molecule)
+    notes = ChemistryNotes.of(problem)
+    if notes.penalties.lz:
+        raise FixedOrbitalsError(
+            "this state needs a penalty on Lz, which would change with them. Name its irrep "
+            "in D2h or C2v, for the lowest state of that"
+        )
+    by_pairs, numbers = found.pair_integrals(), OrbitalPairs((0,) * len(found.irreps)).numbers
+    occupied = numbers[: found.core + molecule.orbitals, : found.core + molecule.orbitals]
+    _require_own_integrals(molecule, found, by_pairs[occupied[..., None, None], occupied])
+    irreps = _kept_irreps(found, by_pairs, molecule.energy_unit)
+    active = irreps[found.core :][: molecule.orbitals]
+    if molecule.target.irrep is None and _mixes_irreps(problem.circuit, active, notes.spin_order):
+        irreps = (0,) * len(irreps)  # Symmetric orbitals would not be stationary for such a state.
+    _require_room(irreps)
+    two_body = OrbitalPairs(irreps).packed(lambda p, q: by_pairs[np.ix_(*[numbers[p, q]] * 2)])
+    one_body = np.where(np.equal.outer(irreps, irreps), found.one_body + found.one_body.T, 0) / 2
+    log.info(
+        "%s relax, whose integrals take %s.", counted(len(irreps), "orbital"), size(two_body.nbytes)
+    )
+    penalty = float(notes.penalties.spin_squared)
+    space = OrbitalSpace(
+        Relaxation(irreps, found.core, molecule.orbitals, notes.spin_order, penalty),
+        notes.penalties.operator(molecule, notes.spin_order),
+        PackedIntegrals(irreps, found.constant, one_body, two_body),
+    )
+    return replace(with_orbitals(problem, found.basis, ALL_ORBITALS), orbital_space=space)
+
+
+def require_same_surroundings(run: FilePath, stored: Problem, found: AllOrbitals | None) -> None:
+    """Refuse a run that relaxes in another space. The orbitals' signs and order may differ."""
+    integrals = stored.orbital_space.integrals if stored.orbital_space else None
+    if bool(integrals) != bool(found):
+        how = "with" if integrals else "without"
+        raise InputError(
+            f"the run {run} was started {how} --optimize-orbitals; choose another --run"
+        )
+    if not (integrals and found):
+        return
+    before, now = map(np.linalg.eigvalsh, (integrals.one_body, found.one_body))
+    moles = map(codec.encode, (noted_orbitals(stored, ALL_ORBITALS).mole, found.basis.mole))
+    is_alike = len(set(moles)) == 1 and len(before) == len(now)
+    if not (is_alike and np.allclose(before, now, _INTEGRAL_NOISE, _INTEGRAL_NOISE)):
+        raise InputError(
+            f"the run {run} was started with other positions of the atoms, or other orbitals "
+            "outside the active space. Go on with qshard resume, or choose another --run"
+        )
+
+
+def _require_room(irreps: tuple[int, ...]) -> None:
+    if (needed := 8 * OrbitalPairs(irreps).integral_count) > MOST_INTEGRAL_BYTES:
+        raise RefusedError(
+            f"refused: to optimise {len(irreps)} orbitals of {counted(len({*irreps}), 'irrep')}, "
+            f"the run would store {size(needed)} of integrals, and the limit is "
+            f"{size(MOST_INTEGRAL_BYTES)}. Use a smaller basis, or a geometry with more symmetry"
+        )
+
+
+def _mixes_irreps(circuit: Circuit, irreps: tuple[int, ...], order: SpinOrder) -> bool:
+    labels = np.zeros(circuit.qubits, np.int64)
+    labels[qubit_map(len(irreps), order)] = irreps
+    moves = (gate.qubits for gate in circuit.gates if gate.name in (*EXCITATIONS, "givens"))
+    return any(np.bitwise_xor.reduce(labels[list(qubits)]) for qubits in moves)
+
+
+def _kept_irreps(found: AllOrbitals, by_pairs: Floats, unit: float) -> tuple[int, ...]:
+    """Drop the point group if the integrals break it by more than a rounded geometry does."""
+    labels = np.bitwise_xor.outer(found.irreps, found.irreps)
+    of_pairs = labels[np.tril_indices(len(labels))]
+    rows = (row[of_pairs != label] for label, row in zip(of_pairs, by_pairs, strict=True))
+    largest = max(float(np.abs(forbidden).max(initial=0)) for forbidden in rows)
+    largest = max(largest, np.abs(found.one_body[labels != 0]).max(initial=0))
+    if largest > LARGEST_ROUNDING * unit:
+        log.warning(
+            "warning: integrals of up to %.1e break the point group, so the orbitals may too.",
+            largest,
+        )
+        return (0,) * len(labels)
+    if largest > SYMMETRY_TOLERANCE * unit:
+        log.info("Integrals of up to %.1e are left out, as the point group forbids them.", largest)
+    return found.irreps
+
+
+def _require_own_integrals(molecule: Molecule, found: AllOrbitals, two: Floats) -> None:
+    """Refuse a molecule whose integrals do not follow from those over all its orbitals."""
+    core, active = slice(found.core), slice(found.core, None)
+    one = found.one_body[: len(two), : len(two)]
+    fock = one + 2 * two[core, core].trace() - two[core, :, core].trace(0, 0, 2)
+    differences = (
+        found.constant + (one + fock)[core, core].trace() - molecule.constant,
+        fock[active, active] - molecule.one_body[0],
+        two[active, active, active, active] - molecule.two_body[0],
+    )
+    if not (largest := np.abs(np.concatenate(differences, None)).max()) < _INTEGRAL_NOISE:
+        raise FixedOrbitalsError(
+            f"the molecule's integrals differ by {largest:.1e} from those of its source. It has a "
+            "term outside get_hcore, energy_nuc and the repulsion, or one of them has changed"
+        )

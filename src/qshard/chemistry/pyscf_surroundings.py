@@ -1,0 +1,67 @@
+"""The Hamiltonian of a PySCF object over all its orbitals, for `solve` to optimise them."""
+
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+
+from qshard.arrays import Floats, Numbers
+from qshard.chemistry.active_space import real_array
+from qshard.chemistry.pyscf_import import single_threaded_pyscf
+from qshard.chemistry.pyscf_orbitals import orbital_basis
+from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError, Surroundings
+
+_MOST_KEPT_BYTES = 16 << 20
+
+
+def surroundings_of(
+    mean_field: Any, orbitals: Numbers, core: int, dispersion: float = 0.0, cas: Any = None
+) -> Surroundings:
+    """Keep what gives the integrals over the `orbitals`: the core, the active, then the empty."""
+    obstacle, orbitals = _obstacle(mean_field, cas), np.array(orbitals)
+    field = mean_field.copy()
+    if field.mol.natm and np.asarray(field._eri).nbytes > _MOST_KEPT_BYTES:
+        field._eri = None
+
+    def pair_integrals() -> Floats:
+        with single_threaded_pyscf("optimised orbitals") as pyscf:
+            if fitted := getattr(field, "with_df", None):
+                return np.asarray(fitted.ao2mo(orbitals))
+            source = field.mol.intor("int2e", aosym="s8") if field._eri is None else field._eri
+            found = pyscf.ao2mo.full(source, orbitals)
+            return np.asarray(pyscf.ao2mo.restore(4, found, orbitals.shape[1]))
+
+    def find() -> AllOrbitals:
+        if obstacle:
+            raise FixedOrbitalsError(obstacle)
+        with single_threaded_pyscf("optimised orbitals") as pyscf:
+            real = real_array(orbitals, "orbitals")
+            basis = orbital_basis(field, real[None, :, :0], real[None])
+            one_body = real_array(real.T @ field.get_hcore() @ real, "one-electron integrals")
+            constant = float(field.energy_nuc() + dispersion)
+            irreps = _irreps(pyscf, field.mol, real)
+        return AllOrbitals(basis, int(core), irreps, constant, one_body, pair_integrals)
+
+    return Surroundings(find)
+
+
+def _obstacle(mean_field: Any, cas: Any) -> str | None:
+    if hasattr(mean_field.mol, "lattice_vectors"):
+        return "they are those of a periodic cell"
+    if hasattr(cas or mean_field, "with_solvent"):
+        return "the solvent's field would not follow them. Use FciSolver in PySCF's CASSCF"
+    if mean_field.istype("UHF") and cas is None:
+        return "the mean field is unrestricted. Give RHF or ROHF"
+    frozen = np.asarray(getattr(cas, "frozen", None))  # A count, or a list of orbitals.
+    if getattr(cas, "extrasym", None) is not None or (frozen.size if frozen.ndim else frozen):
+        return "qshard relaxes all of them, so the CAS object must have no `frozen` or `extrasym`"
+    return None
+
+
+def _irreps(pyscf: Any, system: Any, orbitals: Floats) -> tuple[int, ...]:
+    """Label the orbitals, unless the molecule has no symmetry or they are not adapted to it."""
+    labels = np.zeros(orbitals.shape[1], int)
+    if system.symmetry:
+        with suppress(ValueError):
+            labels = pyscf.symm.label_orb_symm(system, system.irrep_id, system.symm_orb, orbitals)
+    return tuple(int(label) % 10 for label in labels)
