@@ -9,6 +9,7 @@ import pytest
 from qshard.cluster.coordinator.allocation import allocate
 from qshard.cluster.coordinator.assignment import Offer
 from qshard.cluster.coordinator.claim import Claim, ClaimState, Demand
+from qshard.forecast.machines import Share
 
 MACHINES = {f"n{index}": Offer(slots=2, cores=2, memory_bytes=10) for index in range(4)}
 CLIENTS, LONGEST = 10, 12
@@ -116,3 +117,15 @@ def test_idle_ranks_give_back_lent_room_also_while_their_machines_are_away():
     request.rest()
     allocate([run, request], {}, {})
     assert request.must == "vacate" and not run.borrowers
+
+
+def test_unequal_shares_find_their_machines_and_hold_no_more():
+    machines = {"wide": Offer(2, 2, 9), "small": Offer(1, 2, 3), "large": Offer(1, 2, 9)}
+    first, second, third = claims = [Claim(), Claim(), Claim()]
+    first.ask(Demand(4, 8, 1, shares=(Share(1, 9), Share(1, 3), Share(2, 5))))
+    allocate([first], machines, {})
+    assert list(first.counts.items()) == [("large", 1), ("small", 1), ("wide", 2)]
+    second.ask(Demand(1, 4, 1))
+    third.ask(Demand(1, 3, 1))
+    allocate(claims, machines | {"wide": Offer(4, 2, 9)}, {})
+    assert (second.counts, third.counts) == ({}, {"wide": 1})

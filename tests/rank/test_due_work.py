@@ -6,9 +6,10 @@ import pytest
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
 from qshard.placement.moves import PassRange
-from qshard.placement.placement import place
+from qshard.placement.placement import place, placements
 from qshard.rank.due_work import DueWork
 from qshard.rank.program import Program
+from qshard.state.ownership import Ownership
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 
@@ -43,3 +44,11 @@ def test_a_rank_with_more_shards_is_due_more_time(program):
     shards = np.array([len(ownership.shards_of(rank)) for rank in range(3)])
     assert len(set(shards)) > 1
     assert due_s / due_s.sum() == pytest.approx(shards / shards.sum())
+
+
+def test_fewer_cores_excuse_a_rank_only_as_far_as_its_share_is_smaller(program):
+    ownership = Ownership(program.plan.shape.axes - 2, (0, 2, 3, 4), cores=(4, 2, 1))
+    unequal = Program(program.plan, placements(program.plan, [ownership])[0])
+    passes = {forward_passes(unequal)[-1]: (1, 1.0)}
+    due_s = [DueWork(unequal, rank).spent_and_due_s(passes)[1] for rank in range(3)]
+    assert due_s == pytest.approx([due_s[0]] * 3) and due_s[0] > 0

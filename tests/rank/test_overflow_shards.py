@@ -14,7 +14,7 @@ from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import join_blocks
 from qshard.optimizers.update import initial_state
-from qshard.placement.placement import place
+from qshard.placement.placement import ownerships, placements
 from qshard.rank.queries import Amplitudes, Expectations, Largest, Marginals, Samples
 from qshard.rank.requests import Prepare, Step
 from qshard.storage.state import StoredState
@@ -35,7 +35,7 @@ def circuit_of(rng, kind):
 
 def with_overflow(plan, ranks):
     """Even where one range of shards for each rank would be a little quicker."""
-    placement = place(plan, ranks, max_doubles=1)
+    placement = placements(plan, ownerships(plan, ranks))[-1]
     home = 1 << (placement.ownership.global_bits - ranks.bit_length())
     ownership = replace(placement.ownership, home=home)
     assert len(ownership.ranges_of(ranks - 1)) == 2

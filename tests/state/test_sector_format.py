@@ -157,5 +157,5 @@ def test_38_qubits_at_half_filling_are_dealt_evenly(ranks, most_gib):
     assert {(each.global_bits, each.global_row_bits) for each in splits} >= {(4, 4), (4, 2)}
     for each in splits:
         assert replace(each, global_bits=0, global_row_bits=0) == shape
-        dealt = sector_ownerships(each, [0b1111], ranks, by_size=False)
+        dealt = sector_ownerships(each, [0b1111], ranks)
         assert 2 * 8 * min(one.most_doubles for one in dealt) < most_gib * 2**30

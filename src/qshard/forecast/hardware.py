@@ -42,6 +42,8 @@ class Hardware(Struct, frozen=True):
     """What a busy link loses on each message of `SMALL_MESSAGE_BYTES` or more, beside its bytes."""
     lost_share: float = 0.0
     """Of the packets, when every connection sends all that it can."""
+    link_growth: float = 0.0
+    """Where machines differ in cores: 0 if their links are alike, 1 if those grow in proportion."""
 
     def __post_init__(self) -> None:
         positive = "cores_per_rank", "ranks_per_machine", "cores_per_machine"

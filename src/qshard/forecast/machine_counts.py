@@ -7,11 +7,12 @@ from functools import cache
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
 from qshard.errors import RefusedError
+from qshard.forecast.fitting import can_hold, place_on
 from qshard.forecast.forecast import Forecast, forecast
 from qshard.forecast.hardware import Hardware
-from qshard.forecast.machines import share_for_jobs
-from qshard.forecast.memory import MACHINE_BYTES, Memory
-from qshard.placement.placement import most_ranks, ownerships, place
+from qshard.forecast.machines import AMPLE_BYTES, Host, share_for_jobs
+from qshard.forecast.memory import MACHINE_BYTES
+from qshard.placement.placement import most_ranks, place
 from qshard.units import size
 
 _MOST_RANKS = 1 << 13
@@ -21,15 +22,19 @@ _REFINEMENTS = 3
 
 
 def fitting_forecast(plan: Plan, ranks: int, hardware: Hardware, steps: int | None) -> Forecast:
-    """As on a cluster, which gives up speed for more even shares if memory is short."""
-    for max_doubles in None, 1:
-        together = hardware.ranks_per_machine
-        placement = place(
-            plan, ranks, max_doubles=max_doubles, ranks_per_machine=together, costs=hardware.costs
-        )
-        if (found := forecast(plan, placement, hardware, steps)).fits is not False:
-            break
-    return found
+    """Forecast a step as a cluster would place it, with more even shares if memory is short."""
+    together = hardware.ranks_per_machine
+    placement = place(plan, ranks, ranks_per_machine=together, costs=hardware.costs)
+    if (found := forecast(plan, placement, hardware, steps)).fits is not False:
+        return found
+    hosts = _like_hosts(placement.ownership.ranks, hardware)
+    return forecast(plan, place_on(plan, hosts, hardware), hardware, steps)
+
+
+def _like_hosts(ranks: int, hardware: Hardware) -> list[Host]:
+    together, memory_bytes = hardware.ranks_per_machine, hardware.memory_bytes or AMPLE_BYTES
+    counts = (min(together, ranks - first) for first in range(0, ranks, together))
+    return [Host(count, hardware.cores_per_rank, memory_bytes) for count in counts]
 
 
 def forecast_within_memory(
@@ -113,11 +118,8 @@ class MachineSearch:
         return bool(found.fits) and found.step_seconds <= step_s
 
     def _holds(self, plan: Plan, count: int) -> bool:
-        threads = self._hardware.cores_per_rank
-        return any(
-            Memory(plan, each, threads).fullest_machine(self._together) <= self._memory_bytes
-            for each in ownerships(plan, count * self._together, by_size=True)
-        )
+        hosts = _like_hosts(min(count * self._together, most_ranks(plan)), self._hardware)
+        return can_hold(plan, hosts, self._hardware.cores_per_rank)
 
     def _forecast(self, count: int) -> Forecast:
         ranks = count * self._together

@@ -3,7 +3,8 @@
 Clients and coordinators import this, so it loads no planner.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+import heapq
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from qshard.forecast.hardware import Hardware
@@ -11,6 +12,8 @@ from qshard.forecast.hardware import Hardware
 _TOLERATED_SLOWDOWN = 1.05
 """Further ranks must shorten a step by more than this to be worth their failures."""
 _CLIENT_BYTES = 1 << 29
+AMPLE_BYTES = 1 << 62
+_MEMORY_BITS = 8
 
 
 class MachineSize(NamedTuple):
@@ -19,6 +22,65 @@ class MachineSize(NamedTuple):
     slots: int
     cores: int
     memory_bytes: int
+
+
+class Host(NamedTuple):
+    """A machine as one job's placement sees it."""
+
+    ranks: int
+    cores: int
+    """For each rank."""
+    memory_bytes: int = AMPLE_BYTES
+
+    @classmethod
+    def of(cls, ranks: int, cores: int, memory_bytes: int, threads: int | None) -> "Host":
+        """Describe a machine. Its memory is rounded down, so that small changes do not show."""
+        ignored = max(0, memory_bytes.bit_length() - _MEMORY_BITS)
+        usable = min(max(1, cores // ranks), threads or max(1, cores))
+        return cls(ranks, usable, memory_bytes >> ignored << ignored)
+
+    def less(self, used_bytes: int) -> "Host":
+        """Return the host without so much of its memory, unless that is ample."""
+        is_ample = self.memory_bytes == AMPLE_BYTES
+        return self if is_ample else self._replace(memory_bytes=self.memory_bytes - used_bytes)
+
+
+class Share(NamedTuple):
+    """What a placement for given hosts needs of one of them."""
+
+    ranks: int
+    memory_bytes: int
+
+
+def in_rank_order(hosts: Sequence[Host]) -> list[int]:
+    """Order hosts with large and small ones in turn, so that neighbours share whole shards."""
+    rising = sorted(range(len(hosts)), key=hosts.__getitem__)
+    return [rising[at // 2 if at % 2 else -1 - at // 2] for at in range(len(hosts))]
+
+
+def spread(capacities: Sequence[int], ranks: int) -> list[int]:
+    """Deal ranks as evenly as the capacities allow. Earlier machines get the odd ones."""
+    counts = [0] * len(capacities)
+    open_machines = [(0, index) for index, capacity in enumerate(capacities) if capacity][:ranks]
+    for _ in range(ranks):
+        count, index = heapq.heappop(open_machines)
+        counts[index] = count + 1
+        if counts[index] < capacities[index]:
+            heapq.heappush(open_machines, (count + 1, index))
+    return counts
+
+
+def roomiest_hosts(
+    sizes: Sequence[tuple[int, int, int]], ranks: int, threads: int | None
+) -> dict[int, Host]:
+    """Spread ranks over machines of these slots, cores and bytes, those with most memory first.
+
+    The result is in rank order, by the machines' indices.
+    """
+    falling = sorted(range(len(sizes)), key=lambda index: -sizes[index][2])
+    counts = zip(falling, spread([sizes[index][0] for index in falling], ranks), strict=True)
+    used = [(index, Host.of(count, *sizes[index][1:], threads)) for index, count in counts if count]
+    return dict(used[at] for at in in_rank_order([host for _, host in used]))
 
 
 def share_for_jobs(memory_bytes: int) -> int:

@@ -1,7 +1,8 @@
 """How much memory a placed plan needs. docs/reference/capacity.md has the measurements."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import accumulate, pairwise
 from math import comb
 from typing import NamedTuple
 
@@ -48,10 +49,12 @@ class Memory:
         densities, turned = _density_bytes(plan), _turned_bytes(plan)
         peers = max(0, min(ownership.ranks, _MOST_COUNTED_PEERS) - _PEERS_IN_SMALLEST)
         least = _SMALLEST_RANK_BYTES + _PEER_BYTES * peers
+        self.bytes_a_double = 8 * plan.vectors
+        """What a rank needs for each further double of its share."""
         self.by_rank = [
             vectors + max(usual, least + panels + turned) + densities
             for rank, panels in enumerate(_sector_scratch_bytes(plan, ownership, threads))
-            for vectors in [8 * plan.vectors * ownership.doubles_of(rank)]
+            for vectors in [self.bytes_a_double * ownership.doubles_of(rank)]
             # A tile's scratch is touched only as far as the vectors fill it.
             for usual in [min(_RANK_BYTES + scratch, least + 2 * threads * vectors)]
         ]
@@ -76,6 +79,11 @@ class Memory:
         firsts = range(0, len(self.by_rank), together)
         own = max(sum(self.by_rank[first : first + together]) for first in firsts)
         return self._shared_bytes + own
+
+    def by_machine(self, counts: Iterable[int]) -> list[int]:
+        """Add up each machine's bytes, if the ranks fill the machines in order, so many on each."""
+        bounds = pairwise(accumulate(counts, initial=0))
+        return [self._shared_bytes + sum(self.by_rank[first:end]) for first, end in bounds]
 
     def reserve(self, together: int) -> Reserve:
         """What a few ranks need beyond the others is reserved once a machine, not for each rank."""

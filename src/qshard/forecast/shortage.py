@@ -9,7 +9,8 @@ from collections.abc import Callable, Sequence
 
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
-from qshard.forecast.machines import Machines, MachineSize, halvings
+from qshard.forecast.fitting import can_hold
+from qshard.forecast.machines import Machines, MachineSize, halvings, roomiest_hosts
 from qshard.forecast.memory import Memory
 from qshard.placement.placement import ownerships
 from qshard.units import size
@@ -56,7 +57,7 @@ def _holds(
     most = min(machines.most_ranks, sum(slots))
     for ranks in most, *halvings(most, machines.least_ranks):
         together = min(ranks, max(slots))
-        for ownership in ownerships(plan, ranks, by_size=True):
+        for ownership in ownerships(plan, ranks):
             needs = Memory(plan, ownership, threads or max(1, cores // together)).reserve(together)
             held = (
                 min(machine.slots, (machine.memory_bytes - needs.machine_bytes) // needs.rank_bytes)
@@ -64,6 +65,9 @@ def _holds(
             )
             if sum(count for count in held if count > 0) >= ownership.ranks:
                 return True
+        hosts = list(roomiest_hosts(sizes, ownership.ranks, threads).values())
+        if can_hold(plan, hosts, threads or max(host.cores for host in hosts)):
+            return True
     return False
 
 

@@ -73,7 +73,9 @@ class _Wire:
         self._doubles = ownership.most_doubles
         self._rank_bytes = 8 * self._doubles
         self._bytes_per_s = NETWORK_EFFICIENCY * hardware.network_bytes_per_s / together
-        self._hardware = hardware
+        self._hardware, self._slowness = hardware, ownership.slowness
+        self._links = 1 + hardware.link_growth * (self._slowness.max() / self._slowness - 1)
+        """Each rank's rate, in units of that of the ranks with the fewest cores."""
         self._trip_s_per_byte = NANOSECONDS["sector remaps" if ownership.sector else "moves"] / 8e9
 
     def cost(self, action: Action, phase: Phase, pieces: int) -> _WireCost:
@@ -87,12 +89,14 @@ class _Wire:
                 messages = rounds * peers
                 is_posted = sent < messages * _POSTED_BYTES
                 trips = rounds * (1 if is_posted else -(-peers // _LINKS_IN_FLIGHT))
-                bytes_s = sent * core_s_per_byte / self.cores
+                for_cores = float((volumes * self._slowness).max()) * self._rank_bytes
+                for_link = float((volumes / self._links).max()) * self._rank_bytes
+                bytes_s = for_cores * core_s_per_byte / self.cores
                 messages_s = messages * hardware.core_s_per_message / hardware.core_speed
                 latency_s = trips * hardware.round_trip_s
                 stalls = min(messages, sent / SMALL_MESSAGE_BYTES) * self._together
                 overhead_s = max(latency_s, messages_s, stalls * hardware.link_s_per_message)
-                link_s = sent / self._bytes_per_s - sent * counted_s / self.cores
+                link_s = for_link / self._bytes_per_s - for_cores * counted_s / self.cores
                 seconds += max(link_s, bytes_s) + overhead_s
                 processor_s += bytes_s + messages_s / self.cores * hardware.core_speed
         return _WireCost(seconds, processor_s)

@@ -7,7 +7,6 @@ and in `planned_rates.py`, so only correctly rounded operations use them.
 from collections.abc import Iterable, Mapping
 from typing import TypeAlias
 
-import numpy as np
 from msgspec import Struct
 
 from qshard.arrays import Floats
@@ -51,8 +50,3 @@ class Costs(Struct, frozen=True):
 
 PLANNED = Costs.of_machine(cores=16, bytes_per_s=PLANNED_BYTES_PER_S)
 """What every plan is made for, whatever the real network, so that runs started alike are equal."""
-
-
-def longest_nanoseconds(work: WorkCounts, rates: Rates) -> float:
-    """For the rank with the most of this work, on one core."""
-    return float(np.max(sum(rates[kind] * counts for kind, counts in work)))

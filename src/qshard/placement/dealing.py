@@ -1,6 +1,5 @@
 """How many global bits a sector gets, and which rank owns which of its unequal shards."""
 
-import heapq
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -9,6 +8,7 @@ from itertools import accumulate, islice
 
 from msgspec.structs import replace
 
+from qshard.placement.loads import balanced, fullest_load, largest_first
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
 from qshard.state.sector_format import SectorFormat
@@ -21,6 +21,8 @@ _MOST_CUTTING_BITS = 2
 _MOST_FINER_SPLITS = 3
 _WORTHWHILE_RELIEF = 0.95
 """More shards are tried if the busiest rank then has less than this share as much."""
+_AMPLE_SHARDS = 16
+"""With so many on the smallest rank, finer splits gain under a percent."""
 
 
 def split(shape: Shape, row_bits: int, column_bits: int) -> Shape:
@@ -52,35 +54,55 @@ def candidate_splits(shape: Shape, tiles: Iterable[int], ranks: int) -> list[Sha
     return list(dict.fromkeys(found)) or [finest_split(shape, tiles)]
 
 
-def sector_ownerships(
-    shape: Shape, tiles: Iterable[int], ranks: int, *, by_size: bool
-) -> list[Ownership]:
-    """A few that are worth placing, among them the planned split if it has enough shards."""
+def sector_ownerships(shape: Shape, tiles: Iterable[int], ranks: int) -> list[Ownership]:
+    """List a few for equal ranks, among them the planned split if it has enough shards."""
     tiles = list(tiles)
     columns, rows = _most_global_bits(shape, tiles)
     shapes = list(_usable(shape, rows, columns, ranks, _nearest))
     shapes = shapes or [finest_split(shape, tiles)]
     coarsest, *others = _ever_more_even(shapes, ranks)
     chosen = [coarsest, *others[-_MOST_FINER_SPLITS:]]
-    if by_size:
-        chosen.append(min(shapes, key=lambda each: deal(each, ranks, by_size=True).most_doubles))
     if shape.sector and shape.sector.labels:  # Global columns may need much padding.
         chosen += islice(_usable(shape, rows, 0, ranks, _nearest), 1)
     if shape in shapes:
         chosen.insert(0, shape)
-    found = [deal(each, ranks, by_size=by_size) for each in dict.fromkeys(chosen)]
+    found = [deal(each, ranks) for each in dict.fromkeys(chosen)]
     if shape in shapes and most_shards(shape) % ranks:
         finer = _finer_splits(shape, rows, columns)
-        cut = (deal(each, ranks, by_size=by_size, whole=shape) for each in finer)
+        cut = (deal(each, ranks, whole=shape) for each in finer)
         limit = _WORTHWHILE_RELIEF * found[0].most_doubles
         found += [each for each in cut if each.most_doubles < limit]
     return found
 
 
+def weighted_sector_ownerships(
+    shape: Shape, tiles: Iterable[int], weights: Sequence[float], by_size: bool
+) -> Iterator[Ownership]:
+    """Deal by these weights, for ever finer splits until the ranks have their due shares."""
+    tiles, ranks = list(tiles), len(weights)
+    columns, rows = _most_global_bits(shape, tiles)
+    for most_columns in dict.fromkeys((columns, 0)):
+        for option in _usable(shape, rows, most_columns, ranks, _nearest):
+            yield (ownership := deal(option, ranks, by_size=by_size, weights=weights))
+            if ownership.shards * min(weights) >= _AMPLE_SHARDS * sum(weights):
+                break
+
+
+def has_room_for(shape: Shape, tiles: Iterable[int], stored: SectorFormat) -> bool:
+    """Tell whether the split of this format leaves each of the tiles local."""
+    columns, rows = _most_global_bits(shape, tiles)
+    return stored.global_column_bits <= columns and stored.global_row_bits <= rows
+
+
 def deal(
-    shape: Shape, ranks: int, *, by_size: bool = False, whole: Shape | None = None
+    shape: Shape,
+    ranks: int,
+    *,
+    by_size: bool = False,
+    whole: Shape | None = None,
+    weights: Sequence[float] = (),
 ) -> Ownership:
-    """Give the costliest shard to the rank with the least load, and so on (Graham's LPT rule).
+    """Share a sector's work out among the ranks, or `by_size` its doubles, as `weights` say.
 
     The shards are then stored in order of their owners, so that each rank has one range.
     With `whole`, a coarser split, each rank first gets equally many of its costliest shards uncut.
@@ -90,9 +112,11 @@ def deal(
     shard_format = _format_of(shape)
     costs = _sizes(shape) if by_size else shard_costs(shape)
     lots = _lots(shape, whole or shape, costs, ranks)
-    assigned = _assigned([sum(costs[shard] for shard in lot) for lot in lots], ranks)
-    owned = [sorted(shard for lot in each for shard in lots[lot]) for each in assigned]
-    prefixes = tuple(shard_format.prefixes[shard] for shards in owned for shard in shards)
+    totals = [sum(costs[shard] for shard in lot) for lot in lots]
+    owned: list[list[int]] = [[] for _ in range(ranks)]
+    for lot, rank in zip(lots, balanced(totals, weights or [1] * ranks), strict=True):
+        owned[rank] += lot
+    prefixes = tuple(shard_format.prefixes[shard] for shards in owned for shard in sorted(shards))
     bounds = 0, *accumulate(map(len, owned))
     return Ownership(shape.shard_bits, bounds, sector=replace(shard_format, prefixes=prefixes))
 
@@ -152,20 +176,10 @@ def _finer_splits(shape: Shape, most_rows: int, most_columns: int) -> Iterator[S
             yield split(shape, rows, columns + bits)
 
 
-def _assigned(costs: Sequence[float], ranks: int) -> list[list[int]]:
-    owned: list[list[int]] = [[] for _ in range(ranks)]
-    loads = [(0.0, rank) for rank in range(ranks)]
-    for shard in sorted(range(len(costs)), key=lambda shard: -costs[shard]):
-        load, rank = loads[0]
-        owned[rank].append(shard)
-        heapq.heapreplace(loads, (load + costs[shard], rank))
-    return owned
-
-
 def busiest_share(shape: Shape, ranks: int) -> float:
-    """Of a step's arithmetic, once the shards are dealt."""
-    costs = shard_costs(shape)
-    return max(sum(costs[shard] for shard in shards) for shards in _assigned(costs, ranks))
+    """Estimate the busiest of so many equal ranks' share of a step's arithmetic."""
+    costs, weights = shard_costs(shape), [1] * ranks
+    return fullest_load(costs, largest_first(costs, weights), weights)
 
 
 def _ever_more_even(shapes: Iterable[Shape], ranks: int) -> Iterator[Shape]:

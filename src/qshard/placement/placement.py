@@ -3,15 +3,24 @@
 A placement only moves bytes. It is made again whenever the rank count changes.
 """
 
-import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import accumulate
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import BRANCH_POINTS, Plan
 from qshard.placement.costs import PLANNED, Costs, Rates
-from qshard.placement.dealing import finest_split, most_shards, sector_ownerships, split
+from qshard.placement.dealing import (
+    finest_split,
+    has_room_for,
+    most_shards,
+    sector_ownerships,
+    split,
+    weighted_sector_ownerships,
+)
+from qshard.placement.loads import in_turns
 from qshard.placement.moves import Shuffle
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
@@ -66,29 +75,45 @@ def place(
     plan: Plan,
     ranks: int,
     *,
-    max_doubles: int | None = None,
     ranks_per_machine: int = 1,
     costs: Costs = PLANNED,
     rates: Rates = NANOSECONDS,
 ) -> Placement:
-    """The quickest placement on `ranks` ranks, or on as many of them as the plan can use.
+    """Find the quickest placement on `ranks` equal ranks, or on as many as the plan can use."""
+    candidates = placements(plan, ownerships(plan, ranks), ranks_per_machine, costs)
+    if len(candidates) == 1:
+        return candidates[0]
+    together = ranks_per_machine if ranks_per_machine < ranks else 1
+    return candidates[quickest([(plan, placed) for placed in candidates], together, rates)]
 
-    If it can, it gives no rank more than `max_doubles` of one vector. Ranks are taken to fill
-    the machines in order, `ranks_per_machine` on each. If one machine holds them all, they are
-    placed as they were planned, and send what `plan` says by default.
+
+def placements(
+    plan: Plan, owned: Iterable[Ownership], ranks_per_machine: int = 1, costs: Costs = PLANNED
+) -> list[Placement]:
+    """List the ways to place the plan with these owners.
+
+    Ranks are taken to fill the machines in order, `ranks_per_machine` on each. If one machine holds
+    them all, they are placed as they were planned, and send what `plan` says by default.
     """
-    if ranks_per_machine >= ranks:
-        ranks_per_machine, costs = 1, PLANNED
-    candidates = [
-        replace(placement, costs=costs)
-        for ownership in ownerships(plan, ranks, by_size=max_doubles is not None)
+    return [
+        replace(placement, costs=costs if ranks_per_machine < ownership.ranks else PLANNED)
+        for ownership in owned
         for placement in _placements(plan, ownership, ranks_per_machine)
     ]
-    room = max(max_doubles or math.inf, min(each.ownership.most_doubles for each in candidates))
-    fitting = [each for each in candidates if each.ownership.most_doubles <= room]
-    if len(fitting) == 1:
-        return fitting[0]
-    return fitting[quickest([(plan, each) for each in fitting], ranks_per_machine, rates)]
+
+
+def place_again(
+    plan: Plan, ownership: Ownership, ranks_per_machine: int, costs: Costs
+) -> Placement | None:
+    """Place the plan with the owners of a saved state, unless those shards are too small for it."""
+    stored = ownership.sector
+    if ownership.shards > most_ranks(plan) or (
+        stored and not has_room_for(plan.shape, plan.tiles, stored)
+    ):
+        return None
+    found = placements(plan, [ownership], ranks_per_machine, costs)
+    options = [(plan, placed) for placed in found if placed.ownership.home == ownership.home]
+    return options[quickest(options, ranks_per_machine)][1]
 
 
 def place_whole(whole: Plan, half: Ownership) -> Placement:
@@ -96,7 +121,7 @@ def place_whole(whole: Plan, half: Ownership) -> Placement:
     assert half.sector
     shape = split(whole.shape, half.sector.global_row_bits, half.sector.global_column_bits)
     stored = replace(SectorFormat.of(shape), prefixes=half.sector.prefixes)
-    placement = _place(whole, Ownership(shape.shard_bits, half.bounds, sector=stored), 0)
+    placement = _place(whole, replace(half, shard_bits=shape.shard_bits, sector=stored), 0)
     assert placement
     return placement
 
@@ -121,19 +146,29 @@ def quickest(
     return min((ns * sent, ns, k) for k, (ns, sent) in estimates.items() if ns <= limit)[2]
 
 
-def ownerships(plan: Plan, ranks: int, *, by_size: bool) -> list[Ownership]:
-    """Those worth placing. `by_size` evens out memory rather than work."""
-    limit = most_ranks(plan)
-    ranks = min(ranks, limit)
+def ownerships(plan: Plan, ranks: int) -> list[Ownership]:
+    """List those that are worth placing on equal ranks."""
+    ranks = min(ranks, most_ranks(plan))
     if plan.shape.sector:
-        return sector_ownerships(plan.shape, plan.tiles, ranks, by_size=by_size)
-    shape = plan.shape
-    room = shape.axes - smallest_turning_shard_bits(shape.axes) - (ranks - 1).bit_length()
-    if room <= _MAX_EXTRA_GLOBAL_BITS or not any(phase.turns_psi for phase in plan.phases.values()):
-        return list(_full_ownerships(plan, ranks, limit, _MAX_EXTRA_GLOBAL_BITS))
+        return sector_ownerships(plan.shape, plan.tiles, ranks)
+    *coarser, finest = _full_ownerships(plan, ranks)
+    if _extra_bits(plan, ranks) <= _MAX_EXTRA_GLOBAL_BITS:
+        return [*coarser, finest]
     # Overflow shards travel at every pass, so the most even ones load the busiest link least.
-    *coarser, finest = _full_ownerships(plan, ranks, limit, min(room, _MAX_TURNING_EXTRA_BITS))
-    return [*(own for own in coarser if own.global_bits <= shape.global_bits), finest]
+    return [*(own for own in coarser if own.global_bits <= plan.shape.global_bits), finest]
+
+
+def weighted_ownerships(plan: Plan, weights: Sequence[float], *, by_size: bool) -> list[Ownership]:
+    """List ever finer ones that share out the work as `weights` say, or `by_size` the memory."""
+    if plan.shape.sector:
+        return list(weighted_sector_ownerships(plan.shape, plan.tiles, weights, by_size))
+    found, last_load = [], np.inf
+    for bits in _full_global_bits(plan, len(weights)):
+        counts = np.bincount(in_turns(1 << bits, weights, least=1))
+        if (load := (counts / weights).max() / (1 << bits)) < last_load:
+            found.append(Ownership(plan.shape.axes - bits, (0, *accumulate(counts.tolist()))))
+            last_load = load
+    return found
 
 
 def smallest_turning_shard_bits(axes: int) -> int:
@@ -141,12 +176,24 @@ def smallest_turning_shard_bits(axes: int) -> int:
     return max(_FEWEST_TURNING_SHARD_BITS, axes - _MAX_TURNING_GLOBAL_BITS)
 
 
-def _full_ownerships(plan: Plan, ranks: int, limit: int, extra: int) -> Iterator[Ownership]:
-    """From the fewest shards upwards, each one more even than the last."""
+def _extra_bits(plan: Plan, ranks: int) -> int:
+    """Return how many global bits a full vector may have beyond one shard for each rank."""
+    if not any(phase.turns_psi for phase in plan.phases.values()):
+        return _MAX_EXTRA_GLOBAL_BITS
+    axes = plan.shape.axes
+    room = axes - smallest_turning_shard_bits(axes) - (ranks - 1).bit_length()
+    return max(_MAX_EXTRA_GLOBAL_BITS, min(room, _MAX_TURNING_EXTRA_BITS))
+
+
+def _full_global_bits(plan: Plan, ranks: int) -> range:
     fewest = (ranks - 1).bit_length()
-    most = min(fewest + extra, limit.bit_length() - 1)
+    return range(fewest, min(fewest + _extra_bits(plan, ranks) + 1, most_ranks(plan).bit_length()))
+
+
+def _full_ownerships(plan: Plan, ranks: int) -> Iterator[Ownership]:
+    """Yield them from the fewest shards upwards, each one more even than the last."""
     largest = None
-    for global_bits in range(fewest, most + 1):
+    for global_bits in _full_global_bits(plan, ranks):
         ownership = Ownership(plan.shape.axes - global_bits, even_bounds(1 << global_bits, ranks))
         if largest is None or ownership.most_doubles < largest:
             largest = ownership.most_doubles
@@ -157,7 +204,8 @@ def _placements(plan: Plan, ownership: Ownership, ranks_per_machine: int) -> Ite
     """With no inner bits, with those of a rank's home group, and with a machine's as well."""
     rank_bits = (ownership.shards // ownership.ranks).bit_length() - 1
     machine_bits = ranks_per_machine.bit_length() - 1 if ranks_per_machine < ownership.ranks else 0
-    grouped = replace(ownership, home=1 << rank_bits) if rank_bits else ownership
+    has_home = rank_bits and np.diff(ownership.bounds).min() >= 1 << rank_bits
+    grouped = replace(ownership, home=1 << rank_bits) if has_home else ownership
     for inner_bits in [0] if ownership.sector else sorted({0, rank_bits, rank_bits + machine_bits}):
         if placement := _place(plan, grouped if inner_bits else ownership, inner_bits):
             yield placement

@@ -3,12 +3,15 @@
 Both the sweeps and the table of costs read their sizes here.
 """
 
+from collections import Counter
 from enum import Enum, auto
+from functools import lru_cache
 from math import comb
 from typing import NamedTuple
 
 from qshard.arithmetic.pair_cores import CoreClass
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
+from qshard.placement.loads import in_turns
 from qshard.placement.routes import Routes, Transmission
 from qshard.state.ownership import Ownership
 from qshard.state.strings import order_of
@@ -60,7 +63,7 @@ class Borrowing(NamedTuple):
 
     @property
     def items_a_round(self) -> int:
-        """For each rank. All ranks must agree on it."""
+        """The mean for a rank. All ranks must agree on it."""
         return -(-self.items // (self.ownership.ranks * self.rounds))
 
     @property
@@ -79,7 +82,7 @@ class Borrowing(NamedTuple):
         ownership = self.ownership
         fullest = ownership.most_doubles * ownership.ranks / ownership.stored_doubles
         items = max(
-            results.buffers(each.rounds, each.overlaps) * each.items_a_round
+            results.buffers(each.rounds, each.overlaps) * most_turns(ownership, each.items_a_round)
             for each in (self._replace(overlaps=False), self._replace(overlaps=True))
         )
         return round(results.parts * fullest * items * self.item_doubles)
@@ -88,6 +91,20 @@ class Borrowing(NamedTuple):
         """With two vectors, as many results come back."""
         times = self.items * self.item_doubles / self.ownership.stored_doubles
         return Transmission(times * routes.lent(vectors), routes.others, vectors * self.rounds)
+
+
+@lru_cache(64)
+def borrowers(ownership: Ownership, items_a_round: int) -> tuple[int, ...]:
+    """Return the rank that takes each item of a round. Those with more cores take more."""
+    weights = ownership.cores or (1,) * ownership.ranks
+    return tuple(in_turns(ownership.ranks * items_a_round, weights))
+
+
+def most_turns(ownership: Ownership, items_a_round: int) -> int:
+    """Return the most items that one rank takes in a round."""
+    if not ownership.cores:
+        return items_a_round
+    return max(Counter(borrowers(ownership, items_a_round)).values(), default=0)
 
 
 def borrowed_panels(

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.placement.costs import Rates, WorkCounts, longest_nanoseconds
+from qshard.placement.costs import Rates, WorkCounts
 from qshard.placement.moves import Action, PassRange, Remap, SpinSwap
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
@@ -28,18 +28,19 @@ class Workload:
         self._plan, self._rates = plan, rates
         self._doubles = np.array(list(map(ownership.doubles_of, range(ownership.ranks))), float)
         self.holdings, self._sector = Holdings(ownership), ownership.sector
+        self._slowness = ownership.slowness
 
     def nanoseconds_of(self, phases: Mapping[str, PlacedPhase]) -> float:
         """For these phases, on one core for each rank."""
         return math.fsum(
-            longest_nanoseconds(self.of_action(action, self._plan.phases[name]), self._rates)
+            self._longest(self.of_action(action, self._plan.phases[name]))
             for name, placed in phases.items()
             for action in placed.actions
         )
 
     def step_nanoseconds(self, phases: Mapping[str, PlacedPhase]) -> float:
         """On one core for each rank. All wait for the busiest after each action."""
-        return math.fsum(longest_nanoseconds(work, self._rates) for _, work in self.of_step(phases))
+        return math.fsum(self._longest(work) for _, work in self.of_step(phases))
 
     def of_step(self, phases: Mapping[str, PlacedPhase]) -> Iterator[tuple[str, WorkCounts]]:
         """For each action, with the part of a step to which ranks charge its time."""
@@ -52,7 +53,7 @@ class Workload:
 
     def nanoseconds(self, action: Action, phase: Phase) -> float:
         """For one double of the fullest rank's vector, on one core."""
-        longest = longest_nanoseconds(self.of_action(action, phase), self._rates)
+        longest = self._longest(self.of_action(action, phase))
         return longest / float(self._doubles.max())
 
     def of_action(self, action: Action, phase: Phase) -> WorkCounts:
@@ -64,3 +65,8 @@ class Workload:
             return [(sector_kind if self._sector else "moves", action.vectors * self._doubles)]
         sites = sites_of(action, phase, self.holdings)
         return [counts for each, site in sites for counts in row_of(each).work(each, site)]
+
+    def _longest(self, work: WorkCounts) -> float:
+        """Return the last rank's nanoseconds, times the cores of the rank that has most."""
+        by_rank = sum(self._rates[kind] * counts for kind, counts in work)
+        return float(np.max(by_rank * self._slowness))

@@ -19,6 +19,7 @@ class DueWork:
 
     def __init__(self, program: Program, rank: int) -> None:
         self._program, self._rank = program, rank
+        self._slowness = program.placement.ownership.slowness
         self._due_s = cache(self._forecast_s)
 
     def spent_and_due_s(
@@ -36,9 +37,13 @@ class DueWork:
         return Workload(self._program.plan, self._program.placement.ownership)
 
     def _forecast_s(self, phase: str, run: PassRange) -> float:
-        """0 unless this rank and most others have a fair part, so that forecast errors cancel."""
+        """0 unless this rank and most others have a fair part, so that forecast errors cancel.
+
+        A rank with fewer cores may take longer, as far as it was given less to do.
+        """
         work = self._workload.of_action(run, self._program.plan.phases[phase])
-        nothing = np.zeros(self._program.placement.ownership.ranks)
+        nothing = np.zeros(len(self._slowness))
         by_rank = sum((NANOSECONDS[kind] * counts for kind, counts in work), nothing)
+        by_rank = np.minimum(by_rank * self._slowness, by_rank.max())
         own, middle = float(by_rank[self._rank]), np.sort(by_rank)[(len(by_rank) - 1) // 2]
         return 1e-9 * own if min(own, middle) >= _FAIR_PART * by_rank.max() else 0.0

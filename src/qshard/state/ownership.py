@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec import Struct, field
 
-from qshard.arrays import Ints
+from qshard.arrays import Floats, Ints
 from qshard.kernels.strings.tables import string_counts
 from qshard.state.layout import Layout
 from qshard.state.sector_format import Matrix, SectorFormat
@@ -27,6 +27,8 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
     home: int = field(name="home", default=0)
     sector: SectorFormat | None = field(name="sector", default=None)
     """None if the full vector is stored."""
+    cores: tuple[int, ...] = field(name="cores", default=())
+    """The cores that each rank was placed for, if they differ."""
 
     @property
     def format(self) -> ShardFormat:
@@ -57,6 +59,13 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
     def fullest_share(self) -> float:
         """What the fullest rank holds, in units of the mean."""
         return self.most_doubles * self.ranks / self.stored_doubles
+
+    @property
+    def slowness(self) -> Floats:
+        """Return each rank's time for the same work, where those with the most cores take 1."""
+        cores = np.array(self.cores or (1,) * self.ranks, float)
+        ratios: Floats = cores.max() / cores
+        return ratios
 
     def doubles_of(self, rank: int) -> int:
         """The length of each of the rank's vectors."""

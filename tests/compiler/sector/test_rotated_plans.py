@@ -9,6 +9,10 @@ from qshard.arithmetic.terms import terms_of
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.molecular.rotated_stops import row_layouts, with_room
+from qshard.forecast.fitting import place_on
+from qshard.forecast.hardware import Hardware
+from qshard.forecast.machines import Host
+from qshard.forecast.memory import Memory
 from qshard.model.pauli import PauliSum
 from qshard.placement.placement import place
 from qshard.rank.health import HamiltonianChecks
@@ -77,5 +81,5 @@ def test_ranks_stay_uneven_rather_than_borrow_for_every_basis():
     plan = molecular_plan(operator, sector_shape(spin_qubits(14), [(7, 7)], global_bits=(3, 0)))
     assert is_rotated(plan)
     assert place(plan, 12).ownership.shards == 16
-    fullest = place(plan, 12).ownership.most_doubles
-    assert place(plan, 12, max_doubles=fullest * 9 // 10).ownership.shards > 16
+    quickest = Memory(plan, place(plan, 12).ownership, 16).fullest_machine(1)
+    assert place_on(plan, [Host(1, 16, quickest)] * 12, Hardware()).ownership.shards == 16

@@ -8,12 +8,13 @@ A request displaces no run for good: the run lends its slots between two steps, 
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping
 
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.cluster.coordinator.assignment import Offer, spread
+from qshard.cluster.coordinator.assignment import Offer
 from qshard.cluster.coordinator.claim import (
     MEMORY,
     SLOTS,
@@ -23,6 +24,7 @@ from qshard.cluster.coordinator.claim import (
     Room,
     sequence,
 )
+from qshard.forecast.machines import spread
 
 _SPEED_STEP = 1.1
 """Machines that differ by less count as equally quick."""
@@ -81,10 +83,11 @@ class _AllocationPass:
         self._index = {name: index for index, name in enumerate(capacity)}
         self._strikes = np.array([strikes.get(name, 0) for name in capacity], np.int64)
         self._log_slowness = np.log([slowness.get(name, 1.0) for name in capacity])
+        self._cores = np.array([offer.cores for offer in capacity.values()], np.int64)
         rows = [(each.slots, each.memory_bytes) for each in capacity.values()]
         self._capacity = np.array(rows, np.int64).reshape(-1, 2).T
         self._nothing = np.zeros_like(self._capacity)
-        self._held = {c: self._amounts(c.granted, c.counts) for c in claims if c.granted}
+        self._held = {c: self._amounts(c.counts, c.memory_bytes) for c in claims if c.granted}
         self._runs = [each for each in self._held if not each.is_request]
         self._with_spares = [each for each in self._runs if each.spares]
         self._idle = [each for each in self._held if each.state is ClaimState.IDLE]
@@ -143,7 +146,7 @@ class _AllocationPass:
         room = self._room_of(claim)
         if goal := claim.goal:
             slots = int(self._capacity[SLOTS][self._eligible(goal)].sum())
-            goal = goal._replace(ranks=min(goal.ranks, slots))
+            goal = goal.for_ranks(min(goal.ranks, slots))
         if not goal or goal.ranks <= claim.ranks:
             claim.short_since = math.inf
             return
@@ -196,7 +199,8 @@ class _AllocationPass:
         return True
 
     def _reserve(self, claim: Claim, demand: Demand, room: Ints) -> None:
-        wanted = self._amounts(demand, self._spread(claim, demand, room))
+        counts = self._spread(claim, demand, room)
+        wanted = self._amounts(counts, demand.bytes_by_machine(counts))
         more = np.maximum(wanted - self._held.get(claim, self._nothing), 0)
         self._now = self._now - more
         if claim.is_request:
@@ -211,7 +215,7 @@ class _AllocationPass:
             self._with_spares += [claim] if claim.spares and not claim.is_request else []
         claim.grant(demand, self._spread(claim, demand, room))
         before = self._held.get(claim, self._nothing)
-        self._held[claim] = held = self._amounts(demand, claim.counts)
+        self._held[claim] = held = self._amounts(claim.counts, claim.memory_bytes)
         self._now = self._now + before - held
         if not claim.is_request:
             self._soon = self._soon + before - held
@@ -219,7 +223,25 @@ class _AllocationPass:
     def _fits(self, claim: Claim, demand: Demand, room: Ints) -> bool:
         if claim.usable(int(np.maximum(room[SLOTS], 0).sum())) < demand.ranks:
             return False
+        if demand.shares:
+            return bool(self._matched(demand, room, np.arange(len(self._names))))
         return bool(self._ranks_in(demand, room).sum() >= demand.ranks)
+
+    def _matched(self, demand: Demand, room: Ints, order: Ints) -> dict[str, int]:
+        """Find a machine for each share, preferably early in `order`. Empty if there is no way.
+
+        Larger shares choose first, and take the fewest slots that do, so this fails only then.
+        """
+        slots = np.minimum(room[SLOTS], max(share.ranks for share in demand.shares))
+        order = order[np.argsort(slots[order], kind="stable")]
+        is_free, chosen = self._eligible(demand), {}
+        wanted = Counter(sorted(demand.shares, key=lambda share: -share.memory_bytes))
+        for share, count in wanted.items():
+            suits = is_free & (slots >= share.ranks) & (room[MEMORY] >= share.memory_bytes)
+            if len(found := order[suits[order]][:count]) < count:
+                return {}
+            is_free[found], chosen[share] = False, iter(np.sort(found))
+        return {self._names[next(chosen[share])]: share.ranks for share in demand.shares}
 
     def _ranks_in(self, demand: Demand, room: Ints) -> Ints:
         by_memory = (room[MEMORY] - demand.machine_bytes) // demand.rank_bytes
@@ -227,11 +249,11 @@ class _AllocationPass:
         return ranks
 
     def _spread(self, claim: Claim, demand: Demand, room: Ints) -> dict[str, int]:
-        """By fewest strikes and not being slow. Then its own, the emptiest and the quickest.
+        """Choose machines with few strikes that are not slow: its own, empty, large or quick ones.
 
         A job's saved files outweigh all that.
         """
-        if claim.home.total() == demand.ranks:
+        if claim.home.total() == demand.ranks and not demand.shares:
             possible = dict(zip(self._names, self._ranks_in(demand, room).tolist(), strict=True))
             if all(count <= possible.get(name, 0) for name, count in claim.home.items()):
                 return dict(claim.home)
@@ -241,7 +263,10 @@ class _AllocationPass:
         steps = np.trunc(self._log_slowness / math.log(_SPEED_STEP))
         is_new &= ~np.isin(self._names, list(claim.position_holders))
         is_cold = ~np.isin(self._names, list(claim.ready_spares))
-        order = np.lexsort((steps, in_use, is_cold, is_new, slow, self._strikes))
+        order = np.lexsort((steps, -self._cores, in_use, is_cold, is_new, slow, self._strikes))
+        if demand.shares:
+            at_home = sorted(order, key=lambda index: self._names[index] not in claim.home)
+            return self._matched(demand, room, np.array(at_home))
         counts = np.zeros(len(order), np.int64)
         counts[order] = spread(self._ranks_in(demand, room)[order].tolist(), demand.ranks)
         return {self._names[index]: int(counts[index]) for index in np.flatnonzero(counts)}
@@ -251,10 +276,10 @@ class _AllocationPass:
         eligible[[self._index[name] for name in demand.excluded if name in self._index]] = False
         return eligible
 
-    def _amounts(self, demand: Demand, counts: Mapping[str, int]) -> Ints:
+    def _amounts(self, counts: Mapping[str, int], memory_bytes: Mapping[str, int]) -> Ints:
         amounts = self._nothing.copy()
         for name in counts.keys() & self._index.keys():
-            amounts[:, self._index[name]] = counts[name], demand.bytes_for(counts[name])
+            amounts[:, self._index[name]] = counts[name], memory_bytes[name]
         return amounts
 
     def _sum(self, claims: Iterable[Claim]) -> Ints:

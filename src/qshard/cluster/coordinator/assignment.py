@@ -1,14 +1,16 @@
 """How many ranks go on which machines, or the numbers that say why none can."""
 
-import heapq
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from statistics import fmean
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from qshard.cluster.protocol.orders import Placed
 from qshard.errors import RefusedError
-from qshard.forecast.machines import fewest_as_quick, halvings
+from qshard.forecast.machines import Host, fewest_as_quick, halvings, roomiest_hosts, spread
 
 
 class Offer(NamedTuple):
@@ -38,9 +40,12 @@ async def assign(
     wanted: int,
     least: int,
     threads: int | None,
-    place: Callable[[int, int, bool, int], Awaitable[Placed]],
+    place: Callable[[int, int, tuple[Host, ...], int], Awaitable[Placed]],
 ) -> Assignment:
-    """The most ranks up to `wanted` that fit. `place` takes the fields of `orders.Place`."""
+    """Find the most ranks up to `wanted` that fit. `place` takes the fields of `orders.Place`.
+
+    The quickest placement for equal machines comes first, and then one for the offers' memory.
+    """
     slots = [offer.slots for offer in offers]
     ranks = min(wanted, sum(slots))
     if ranks < least:
@@ -52,18 +57,27 @@ async def assign(
     memory_bytes = sum(offer.memory_bytes for offer in offers)
     refusal = None
     while ranks >= least:
-        counts = spread(slots, ranks)
+        counts = spread([offer.slots for offer in offers], ranks)
         shares = zip(offers, counts, strict=True)
         most_threads = threads or max(max(1, each.cores // n) for each, n in shares if n)
-        for tight in (False, True):
-            placed = await place(ranks, most_threads, tight, math.gcd(*counts))
+        placed = await place(ranks, most_threads, (), math.gcd(*counts))
+        room = [room_on(offer, placed) for offer in offers]
+        if sum(room) < placed.ranks <= sum(slots) and placed.state_bytes <= memory_bytes:
+            sizes = [offer._replace(slots=own) for offer, own in zip(offers, slots, strict=True)]
+            hosts = roomiest_hosts(sizes, placed.ranks, threads)
+            counts = [hosts[index].ranks if index in hosts else 0 for index in range(len(offers))]
+            placed = await place(ranks, most_threads, tuple(hosts.values()), math.gcd(*counts))
+            if _hold([offers[index] for index in hosts], placed):
+                return Assignment(counts, placed, ranks, most_threads)
+            placed = replace(placed, shares=())
             room = [room_on(offer, placed) for offer in offers]
-            if sum(room) >= placed.ranks:
-                return Assignment(spread(room, placed.ranks), placed, ranks, most_threads)
-            if placed.state_bytes > memory_bytes:
-                raise refusal or _no_room(offers, placed, sum(room), least)
+        if sum(room) >= placed.ranks:
+            return Assignment(spread(room, placed.ranks), placed, ranks, most_threads)
         refusal = refusal or _no_room(offers, placed, sum(room), least)
-        ranks = sum(room)
+        if placed.state_bytes > memory_bytes:
+            break
+        fewer = _without_smallest(offers, slots)
+        ranks, slots = max(sum(room), min(ranks, sum(fewer)) if fewer != slots else 0), fewer
     assert refusal
     raise refusal
 
@@ -80,16 +94,19 @@ async def fewest_that_help(
     return options[fewest_as_quick({k: each.placed.seconds for k, each in options.items()})]
 
 
-def spread(capacities: Sequence[int], ranks: int) -> list[int]:
-    """As evenly as the capacities allow. Earlier machines get the odd ones."""
-    counts = [0] * len(capacities)
-    open_machines = [(0, index) for index, capacity in enumerate(capacities) if capacity][:ranks]
-    for _ in range(ranks):
-        count, index = heapq.heappop(open_machines)
-        counts[index] = count + 1
-        if counts[index] < capacities[index]:
-            heapq.heappush(open_machines, (count + 1, index))
-    return counts
+def _hold(offers: Sequence[Offer], placed: Placed) -> bool:
+    """Tell whether the placement has a share for each of these offers that fits it."""
+    pairs = zip(placed.shares, offers, strict=True)
+    return bool(placed.shares) and all(
+        share.memory_bytes <= offer.memory_bytes for share, offer in pairs
+    )
+
+
+def _without_smallest(offers: Sequence[Offer], slots: Sequence[int]) -> list[int]:
+    """Strike out the slots of machines that may be too small for even one shard."""
+    pairs = list(zip(offers, slots, strict=True))
+    least_bytes = fmean(offer.memory_bytes for offer, count in pairs if count) / 2
+    return [count if offer.memory_bytes >= least_bytes else 0 for offer, count in pairs]
 
 
 def room_on(offer: Offer, placed: Placed) -> int:

@@ -3,13 +3,16 @@
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 from qshard.arrays import Ints
+from qshard.cluster.protocol.orders import Placed
+from qshard.forecast.machines import Share
 
+K = TypeVar("K")
 SLOTS, MEMORY = 0, 1
 sequence = itertools.count()
 """Orders submissions, admissions and shortages, without a clock."""
@@ -23,6 +26,21 @@ class Demand(NamedTuple):
     machine_bytes: int
     excluded: frozenset[str] = frozenset()
     """Machines that it must not use."""
+    shares: tuple[Share, ...] = ()
+    """One for each machine, in rank order. Without any, the ranks may be spread in any way."""
+
+    @classmethod
+    def of(cls, placed: Placed, excluded: frozenset[str] = frozenset()) -> "Demand":
+        return cls(placed.ranks, placed.rank_bytes, placed.machine_bytes, excluded, placed.shares)
+
+    def for_ranks(self, ranks: int) -> "Demand":
+        """Estimate the demand of another number of ranks."""
+        return self if ranks == self.ranks else self._replace(ranks=ranks, shares=())
+
+    def bytes_by_machine(self, counts: Mapping[K, int]) -> dict[K, int]:
+        """Return the memory needed on each machine, given their ranks in rank order."""
+        needs = [share.memory_bytes for share in self.shares]
+        return dict(zip(counts, needs or map(self.bytes_for, counts.values()), strict=True))
 
     def bytes_for(self, count: int) -> int:
         return self.machine_bytes + count * self.rank_bytes
@@ -80,6 +98,8 @@ class Claim:
     granted: Demand | None = None
     counts: dict[str, int] = field(default_factory=dict)
     """The ranks that it holds on each machine."""
+    memory_bytes: dict[str, int] = field(default_factory=dict)
+    """What it holds on each of those."""
 
     most_held: int = 0
     """The most ranks that it has held since it was admitted."""
@@ -137,15 +157,22 @@ class Claim:
     def grant(self, demand: Demand, counts: dict[str, int]) -> None:
         """A job that adopts the last leader's ranks gets their room without asking."""
         self._enter(ClaimState.HOLDING, ClaimState.SIZING, *_ASKING)
-        self.granted, self.counts = demand, counts
+        self.reshape(demand, counts)
         self.most_held = max(self.most_held, self.ranks)
 
-    def hold_also(self, name: str, count: int) -> None:
-        """Take a part of its `room`, for ranks that are to move there."""
-        self.counts = self.counts | {name: count}
+    def reshape(self, demand: Demand, counts: dict[str, int]) -> None:
+        """Hold the room of this demand instead. It must lie within the claim's `room`."""
+        self.granted, self.counts = demand, counts
+        self.memory_bytes = demand.bytes_by_machine(counts)
+
+    def hold_also(self, name: str, like: str) -> None:
+        """Take a part of its `room`, for ranks that are to move there from another machine."""
+        self.counts = self.counts | {name: self.counts[like]}
+        self.memory_bytes[name] = self.memory_bytes[like]
 
     def let_go_of(self, names: Sequence[str]) -> None:
         self.counts = {name: count for name, count in self.counts.items() if name not in names}
+        self.memory_bytes = {name: self.memory_bytes[name] for name in self.counts}
 
     def size_again(self) -> None:
         """On other machines a job may need other ranks. One that has its ranks keeps them."""

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Iterable, Set
+from functools import partial
 
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.assignment import Offer, room_on
@@ -172,23 +173,28 @@ class Departures:
         room, health, successions = claim.room.by_name(), self._health, []
         taken = {*claim.counts, *claim.granted.excluded, *health.quarantined(now), *but}
         spares = {
-            machine: room_on(Offer(room[machine.name][0], 0, room[machine.name][1]), group.placed)
+            machine: Offer(room[machine.name][0], machine.hello.cores, room[machine.name][1])
             for machine in self._membership.having("ready")
             if not (machine.name in taken or machine in self._failed_spares)
             and not self._job.limit_on(machine)
         }
 
-        def drawbacks(spare: Machine) -> tuple[float, ...]:
+        def drawbacks(leaver: Machine, spare: Machine) -> tuple[float, ...]:
             slowness = round(health.speeds.slowness(spare.name, now), 1)
             is_cold = spare.name not in claim.ready_spares
-            return int(health.strikes(spare.name)), slowness, is_cold, spares[spare]
+            lacking = max(0, leaver.hello.cores - spare.hello.cores)
+            size = room_on(spares[spare], group.placed), spare.hello.cores
+            return int(health.strikes(spare.name)), lacking, slowness, is_cold, *size
 
         for leaver in leavers:
             if fitting := [
-                spare for spare, ranks in spares.items() if ranks >= group.counts[leaver]
+                spare
+                for spare, (slots, _, memory_bytes) in spares.items()
+                if slots >= group.counts[leaver] and memory_bytes >= group.bytes_on(leaver)
             ]:
-                successions.append(Succession(leaver, min(fitting, key=drawbacks)))
-                del spares[successions[-1].spare]
+                best = min(fitting, key=partial(drawbacks, leaver))
+                successions.append(Succession(leaver, best))
+                del spares[best]
         return successions
 
     def _make_spares_ready(self) -> None:
@@ -207,7 +213,7 @@ class Departures:
     def _reserve(self, successions: list[Succession]) -> None:
         for succession in successions:
             self._successions[succession.leaver] = succession
-            self._claim.hold_also(succession.spare.name, self._group.counts[succession.leaver])
+            self._claim.hold_also(succession.spare.name, like=succession.leaver.name)
         if successions:
             self._allocator.update_now()  # Idle ranks of other jobs must go first.
 
@@ -247,8 +253,8 @@ class Departures:
         group = self._group
         if not ((progress := group.progress) and progress.left_s is not None):
             return
-        most_ranks = max(group.counts[leaver] for leaver in self._successions)
-        transfer_s = group.placed.state_bytes * most_ranks / group.ranks / group.bytes_per_s
+        largest = max(map(group.part_on, self._successions))
+        transfer_s = group.placed.state_bytes * largest / group.bytes_per_s
         wait_s = self._notice_left_s
         if _WAIT_PER_TRANSFER * transfer_s < wait_s:
             wait_s = min(_WAIT_PER_TRANSFER * transfer_s, _MOST_WAITED_SHARE * wait_s)

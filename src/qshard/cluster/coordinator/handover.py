@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
-from qshard.cluster.coordinator.rank_group import RankGroup
+from qshard.cluster.coordinator.rank_group import RankGroup, opening_on
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
 from qshard.wire import clock
@@ -52,7 +52,7 @@ class Handover:
     ) -> None:
         """Start ranks on the spares while the request goes on."""
         group, spares = self._group, [succession.spare for succession in successions]
-        counts = {pair.spare: group.counts[pair.leaver] for pair in successions}
+        taken = {pair.spare: group.share_on(pair.leaver) for pair in successions}
         places = {
             pair.spare: {"first_rank": group.first_rank_of(pair.leaver)} for pair in successions
         }
@@ -61,8 +61,8 @@ class Handover:
         self._membership.upload(group.job, self._job.load, spares)
         threads = self._job.options.threads
         shares = {
-            spare: group.share_of(spare, count, described.opened, threads)
-            for spare, count in counts.items()
+            spare: opening_on(spare, share, described.opened, threads)
+            for spare, share in taken.items()
         }
         for succession, opened in zip(
             successions, await ask(described.opened, shares), strict=True

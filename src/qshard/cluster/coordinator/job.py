@@ -19,6 +19,7 @@ from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, RequestSeries
+from qshard.storage.state import StoredState
 from qshard.wire import clock
 
 if TYPE_CHECKING:
@@ -40,6 +41,7 @@ class Reason(Enum):
     MACHINE_LEFT_OUT = "a machine is slow or suspect"
     MACHINE_LEAVES = "a machine is drained, or its node ends"
     MORE_RANKS = "it can have more ranks"
+    OTHER_CORES = "its shares were made for a machine with other cores"
 
 
 ReasonToLeave: TypeAlias = Callable[[], Reason | None]
@@ -134,9 +136,14 @@ class Job:
         return self.options.chooses_ranks
 
     @property
+    def home_state(self) -> StoredState | None:
+        """The saved state that it goes on from, if each rank wrote to its machine's own disk."""
+        return None
+
+    @property
     def home(self) -> tuple[str, ...]:
-        """The machine of each rank that saved the state which it goes on from, on its own disk."""
-        return ()
+        """The machine of each rank that saved the `home_state`."""
+        return self.home_state.nodes if self.home_state else ()
 
     def rehearsal_within(self, seconds: float) -> orders.Rehearse | None:
         """Make the order that tests a new machine, if one is needed and takes no longer."""

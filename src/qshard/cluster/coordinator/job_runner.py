@@ -16,7 +16,7 @@ from qshard.cluster.coordinator.assignment import Offer, room_on
 from qshard.cluster.coordinator.departures import Departures
 from qshard.cluster.coordinator.failure import DigestMismatchError, Failure, root_cause
 from qshard.cluster.coordinator.job import Job, Reason
-from qshard.cluster.coordinator.membership import Membership
+from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import RankGroup, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.reading import ReadingBytes, reading_bytes
@@ -24,6 +24,7 @@ from qshard.cluster.coordinator.ready_spares import ReadySpares
 from qshard.cluster.coordinator.reservation import Reservation
 from qshard.cluster.coordinator.scale_up import ScaleUpPolicy
 from qshard.cluster.coordinator.sizing import Sizer
+from qshard.cluster.coordinator.speeds import LARGE_STATE_BYTES
 from qshard.cluster.coordinator.straggler_policy import StragglerPolicy
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.node.settings import NodeSettings
@@ -200,6 +201,8 @@ class JobRunner:
             reason = Reason.ROOM_WANTED
         elif self._should_scale_up(job):
             reason = Reason.MORE_RANKS
+        elif self.group.has_other_cores and self.group.placed.state_bytes >= LARGE_STATE_BYTES:
+            reason = Reason.OTHER_CORES
         self._is_outdated = reason is not None
         may_stay = self._departures.can_replace_all() and not self._departures.overdue()
         return reason or (None if may_stay else Reason.MACHINE_LEAVES)
@@ -258,7 +261,7 @@ class JobRunner:
         left = [each for name, each in room.by_name().items() if each[0] and name not in left_out]
         ranks = min(group.ranks, sum(slots for slots, _ in left))
         spare_bytes = sum(memory_bytes - placed.machine_bytes for _, memory_bytes in left)
-        fits = spare_bytes >= group.ranks * placed.rank_bytes
+        fits = spare_bytes >= sum(group.bytes_on(m) - placed.machine_bytes for m in group.counts)
         return ranks if fits and ranks >= job.options.min_ranks else 0
 
     async def _inherit(self, job: Job) -> bool:
@@ -331,11 +334,7 @@ class JobRunner:
         self.halt()
         sizing, counts = await self.reservation.acquire(job)
         found, options = sizing.assignment, job.options
-        in_order = {m: counts[m] for m in self._membership.machines.values() if m in counts}
-        if {machine.name for machine in counts} == set(home := job.home):
-            in_order = dict(sorted(counts.items(), key=lambda each: home.index(each[0].name)))
-        elif job.positions:
-            in_order = job.positions.seated(in_order)
+        in_order = self._in_rank_order(job, counts, found.placed)
         group = RankGroup(self.key, in_order, found.placed, self._membership, self._timeouts)
         self.group, self._is_outdated = group, False
         self._reading = reading_bytes(job.queries, found.placed.shape)
@@ -367,6 +366,23 @@ class JobRunner:
         self._announce_start(job, group)
         return True
 
+    def _in_rank_order(
+        self, job: Job, counts: dict[Machine, int], placed: orders.Placed
+    ) -> dict[Machine, int]:
+        """Order the machines, if possible so that each has the ranks whose files it holds."""
+        joined = {m: counts[m] for m in self._membership.machines.values() if m in counts}
+        in_order = counts if placed.shares else joined
+        if {machine.name for machine in counts} == set(home := job.home):
+            in_order = dict(sorted(counts.items(), key=lambda item: home.index(item[0].name)))
+        elif job.positions:
+            in_order = job.positions.seated(in_order)
+        held = self.reservation.claim.memory_bytes
+        sizes = [
+            [(counts[m], m.hello.cores, held[m.name]) for m in order]
+            for order in (counts, in_order)
+        ]
+        return counts if placed.shares and sizes[0] != sizes[1] else in_order
+
     async def _announce_compiling(self, job: Job) -> None:
         names: list[str] = []
         while not names:
@@ -383,7 +399,12 @@ class JobRunner:
         machines = "this machine" if self._private else listing(each.name for each in group.counts)
         ranks = f"{group.ranks} {'rank' if group.ranks == 1 else 'ranks'}"
         storage = ", with half storage" if group.placed.shape.is_half else ""
-        job.launched(f"{ranks} started on {machines}{storage}")
+        shares = ""
+        if len(set(group.placed.shares)) > 1 or group.placed.ownership.cores:
+            parts = list(map(group.part_on, group.counts))
+            least, most = min(parts), max(parts)
+            shares = f". Machines hold {100 * least:.3g}% to {100 * most:.3g}% of the state"
+        job.launched(f"{ranks} started on {machines}{storage}{shares}")
 
     def _recover(self, job: Job, error: AttemptError, began_at: float) -> float:
         """End the ranks after a failure. Returns the pause, or raises if no retry can help."""

@@ -14,12 +14,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from qshard.arrays import Floats
+from qshard.cluster.coordinator.claim import Demand
 from qshard.cluster.coordinator.failure import DigestMismatchError, Failure, diagnose, holding_up
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import JobOptions
+from qshard.forecast.machines import Share
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import arrays_of
 from qshard.procedures.procedure import Ask, JointAnswer
@@ -99,6 +101,9 @@ class RankGroup:
         self._stages: list[Round] = []
         self._began_at = clock.now()
         self._bounds = (0, *accumulate(counts.values()))
+        self._bytes_by_machine = Demand.of(placed).bytes_by_machine(counts)
+        self.has_other_cores = False
+        """Whether ranks were handed over to a machine with more or fewer cores."""
 
     @property
     def ranks(self) -> int:
@@ -177,15 +182,22 @@ class RankGroup:
     def first_rank_of(self, machine: Machine) -> int:
         return self._bounds[self._machines.index(machine)]
 
-    def share_of(
-        self, machine: Machine, count: int, order: orders.Open, threads: int | None
-    ) -> dict[str, int]:
-        """Work out the fields of the order that differ between machines."""
-        return {
-            "count": count,
-            "threads": threads or min(order.most_threads, max(1, machine.hello.cores // count)),
-            "memory_bytes": self.placed.machine_bytes + count * self.placed.rank_bytes,
-        }
+    def bytes_on(self, machine: Machine) -> int:
+        """Return the memory that one of the machines must have, or a spare in its place."""
+        return self._bytes_by_machine[machine]
+
+    def share_on(self, machine: Machine) -> Share:
+        return Share(self.counts[machine], self.bytes_on(machine))
+
+    @cached_property
+    def largest_part(self) -> float:
+        return max(map(self.part_on, self.counts))
+
+    def part_on(self, machine: Machine) -> float:
+        """Return the fraction of the state that one of the machines holds."""
+        first, ownership = self.first_rank_of(machine), self.placed.ownership
+        ranks = range(first, first + self.counts[machine])
+        return sum(map(ownership.doubles_of, ranks)) / ownership.stored_doubles
 
     def replace_machines(
         self, successors: Mapping[Machine, Machine], pids: Mapping[Machine, tuple[int, ...]]
@@ -193,6 +205,9 @@ class RankGroup:
         """Put machines that have taken paused ranks over in the place of their predecessors."""
         work = self.paused_work
         self.counts = {successors.get(old, old): count for old, count in self.counts.items()}
+        self._bytes_by_machine = Demand.of(self.placed).bytes_by_machine(self.counts)
+        pairs = successors.items()
+        self.has_other_cores |= any(old.hello.cores != new.hello.cores for old, new in pairs)
         self._machines, known = list(self.counts), {**self.pids, **pids}
         self.pids = {machine: known[machine] for machine in self._machines}
         self._answered_gauges = [None] * len(self._machines)
@@ -235,8 +250,8 @@ class RankGroup:
             job=self.job,
         )
         shares = {
-            machine: self.share_of(machine, count, order, options.threads)
-            for machine, count in self.counts.items()
+            machine: opening_on(machine, self.share_on(machine), order, options.threads)
+            for machine in self.counts
         }
         membership.broadcast(order, self._machines, shares)
         addresses = tuple(each.addresses for each in await self._set_up(opening))
@@ -481,3 +496,11 @@ async def await_setup(round_: Round, timeouts: Timeouts) -> None:
 def listing(items: Iterable[str], most: int = 6) -> str:
     shown = list(items)
     return ", ".join(shown[:most]) + (f" and {len(shown) - most} more" if shown[most:] else "")
+
+
+def opening_on(
+    machine: Machine, share: Share, order: orders.Open, threads: int | None
+) -> dict[str, int]:
+    """Work out the fields of the order that differ between machines."""
+    threads = threads or min(order.most_threads, max(1, machine.hello.cores // share.ranks))
+    return {"count": share.ranks, "threads": threads, "memory_bytes": share.memory_bytes}

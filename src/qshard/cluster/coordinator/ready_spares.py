@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from qshard.cluster.coordinator.allocator import Allocator
-from qshard.cluster.coordinator.claim import Claim, ClaimState
+from qshard.cluster.coordinator.claim import Claim, ClaimState, Demand
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.handover import Handover, SparesFailed, Succession
 from qshard.cluster.coordinator.job import Job
@@ -58,13 +58,14 @@ class ReadySpares:
         spare, count = model.spare, group.counts[model.leaver]
         if spare in self._preparing:
             return
-        if spare in self._rooms and self._rooms[spare].ranks != count:
+        share = group.share_on(model.leaver)
+        demand = Demand.of(group.placed)._replace(ranks=count, shares=(share,))
+        if spare in self._rooms and self._rooms[spare].granted != demand:
             self.forget(spare)
             return
         if spare not in self._rooms:
-            assert self._claim.granted
             room = self._rooms[spare] = Claim(is_request=True)
-            room.grant(self._claim.granted._replace(ranks=count), {spare.name: count})
+            room.grant(demand, {spare.name: count})
             room.rest()
             self._allocator.claims[room] = partial(self._give_way, spare)
             self._claim.ready_spares.add(spare.name)

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from qshard.cluster.coordinator.allocator import Allocator
-from qshard.cluster.coordinator.claim import Claim, ClaimState, Demand
+from qshard.cluster.coordinator.claim import MEMORY, Claim, ClaimState, Demand
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.sizing import Sizer, Sizing
@@ -59,18 +59,19 @@ class Reservation:
                 claim.stop_asking()
             machines = self._membership.machines
             if sizing and machines.keys() >= claim.counts.keys():
+                sizing = await self._fit_to_machines(job, sizing)
+            if sizing and machines.keys() >= claim.counts.keys():
                 break
         self._is_queued = False
-        claim.goal = None if job.is_request else whole.demand._replace(ranks=whole.most_ranks)
+        claim.goal = None if job.is_request else whole.demand.for_ranks(whole.most_ranks)
         self._membership.release(self._key, but=claim.machines)
         return sizing, {machines[name]: count for name, count in claim.counts.items()}
 
     def adopt(self, roster: Roster) -> None:
         """Hold the room of ranks that the last leader launched."""
-        claim, placed = self.claim, roster.placed
-        demand = Demand(placed.ranks, placed.rank_bytes, placed.machine_bytes)
+        claim, demand = self.claim, Demand.of(roster.placed)
         claim.grant(demand, dict(roster.counts))
-        claim.goal = demand._replace(ranks=roster.most_ranks)
+        claim.goal = demand.for_ranks(roster.most_ranks)
         self._membership.release(self._key, but=claim.counts)  # A spare may have stood by.
         self._allocator.update_now()
 
@@ -138,6 +139,22 @@ class Reservation:
         if claim.state is not ClaimState.HOLDING:
             return None
         return self._fewer if self._fewer and claim.granted is self._fewer.demand else whole
+
+    async def _fit_to_machines(self, job: Job, sizing: Sizing) -> Sizing:
+        """Place the job for the very machines that it was granted, if they differ."""
+        claim, machines = self.claim, self._membership.machines
+        counts = {machines[name]: count for name, count in claim.counts.items()}
+        if fitted := await self._sizer.for_machines(job, sizing, counts, self._free_bytes):
+            sizing, counts = fitted
+            claim.reshape(sizing.demand, {machine.name: n for machine, n in counts.items()})
+            self._allocator.update_now()  # Idle ranks of other jobs must go first.
+        return sizing
+
+    def _free_bytes(self) -> Counter[str]:
+        """Find the memory that the job could have on each machine now, with what it holds."""
+        self._allocator.update_now()
+        assert self.claim.room
+        return Counter({name: left[MEMORY] for name, left in self.claim.room.by_name().items()})
 
     async def _while_asking(self, job: Job, whole: Sizing, waited_s: float) -> bool:
         """Act on an allocation that did not grant the demand. True if the claim has changed."""

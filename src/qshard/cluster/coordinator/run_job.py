@@ -25,6 +25,7 @@ from qshard.storage.manifest import Activity, RunEntry, progress_of
 from qshard.storage.retention import POSITION
 from qshard.storage.run import Run
 from qshard.storage.saved_position import SavedPosition
+from qshard.storage.state import StoredState
 from qshard.wire import clock
 from qshard.wire.timeouts import scaled_timeout_s
 
@@ -98,11 +99,11 @@ class RunJob(Job):
         return self.has_started or self.has_waited
 
     @property
-    def home(self) -> tuple[str, ...]:
+    def home_state(self) -> StoredState | None:
         is_loaded = self.procedure.loads_vectors and not self.procedure.files_are_damaged
         if self.context.store.is_shared or not is_loaded:
-            return ()
-        return next((saved.state.nodes for saved in self.entry.vectors.values()), ())
+            return None
+        return next((saved.state for saved in self.entry.vectors.values()), None)
 
     def inherit(self) -> None:
         """Restore from the ledger what the last leader knew of this job."""

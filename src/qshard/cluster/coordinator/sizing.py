@@ -1,6 +1,9 @@
 """How many ranks a job is to have, and the room that they need, or why it cannot run at all."""
 
 import asyncio
+import math
+from collections import Counter
+from collections.abc import Callable
 from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
@@ -16,11 +19,14 @@ from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import await_setup, listing
 from qshard.cluster.coordinator.reading import growing_bytes, reading_bytes
-from qshard.cluster.coordinator.speeds import ClusterSpeeds
+from qshard.cluster.coordinator.speeds import LARGE_STATE_BYTES, ClusterSpeeds
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.errors import QshardError, RefusedError
+from qshard.forecast.machines import AMPLE_BYTES, Host, Share, in_rank_order
+from qshard.state.layout import Shape
+from qshard.state.ownership import Ownership
 from qshard.wire import clock
 
 _KEPT_PLACEMENTS = 16
@@ -97,8 +103,42 @@ class Sizer:
         if ranks < whole.demand.ranks:
             shortage = f"going on with {ranks} of {whole.most_ranks} ranks"
             notice = "degraded", f"{shortage}: other jobs have the rest of the slots or memory"
-        demand = _demand_of(found, whole.demand.excluded)
+        demand = Demand.of(found.placed, whole.demand.excluded)
         return whole._replace(assignment=found, demand=demand, notice=notice)
+
+    async def for_machines(
+        self,
+        job: Job,
+        sizing: Sizing,
+        counts: dict[Machine, int],
+        free_bytes: Callable[[], Counter[str]],
+    ) -> tuple[Sizing, dict[Machine, int]] | None:
+        """Share the state out by these machines' cores, or as they have its files.
+
+        Also returns the machines in rank order. None if the `sizing` stands.
+        """
+        found, threads = sizing.assignment, job.options.threads
+        hosts = {m: Host.of(n, m.hello.cores, AMPLE_BYTES, threads) for m, n in counts.items()}
+        cores = {host.cores for host in hosts.values()}
+        saved = _saved_ownership(job, found.placed, counts)
+        gains = len(cores) > 1 and found.placed.state_bytes >= LARGE_STATE_BYTES
+        if (saved == found.placed.ownership and not found.placed.shares) or not (saved or gains):
+            return None
+        most_threads, together = threads or max(cores), math.gcd(*counts.values())
+        for _ in "with ample memory", "with what is free":
+            machines = list(counts)
+            machines = [machines[index] for index in in_rank_order(list(hosts.values()))]
+            if saved:
+                machines.sort(key=lambda machine: job.home.index(machine.name))
+            fields = found.placed.ranks, most_threads, tuple(hosts[m] for m in machines), together
+            placed = await self._place(job, machines, False, *fields, saved)
+            demand, free = Demand.of(placed, sizing.demand.excluded), free_bytes()
+            in_order = {machine: counts[machine] for machine in machines}
+            if all(own <= free[m.name] for m, own in demand.bytes_by_machine(in_order).items()):
+                found = found._replace(placed=placed, threads=most_threads)
+                return sizing._replace(assignment=found, demand=demand), in_order
+            hosts = {m: Host.of(n, m.hello.cores, free[m.name], threads) for m, n in counts.items()}
+        return None
 
     def _is_overdue(self, waited_s: float) -> bool:
         """Whether to stop waiting for machines that load their kernels."""
@@ -155,7 +195,7 @@ class Sizer:
         forecast = job.chooses_ranks and wanted > job.helpful_ranks and not is_short
         limited = {each.name for each in ready if job.limit_on(each)}
         usable = frozenset(each.name for each in self.usable()) - limited
-        ready.sort(key=lambda machine: int(self._health.strikes(machine.name)))
+        ready.sort(key=lambda node: (int(self._health.strikes(node.name)), -node.hello.cores))
         for suspects in self._health.exclusions(clock.now(), job.key):
             excluded = frozenset(suspects | limited)
             offers = {each: offer_of(each) for each in ready if each.name not in excluded}
@@ -179,7 +219,7 @@ class Sizer:
             is_all = ranks == sum(each.slots for each in offers.values())
             limit, most_ranks = ("are healthy", wanted) if is_all else ("fit in memory", ranks)
             notice = "degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}"
-        return Sizing(found, _demand_of(found, excluded), most_ranks, notice, usable)
+        return Sizing(found, Demand.of(found.placed, excluded), most_ranks, notice, usable)
 
     async def _assign(
         self, job: Job, offers: dict[Machine, Offer], wanted: int, forecast: bool
@@ -204,28 +244,44 @@ class Sizer:
         forecast: bool,
         ranks: int,
         threads: int,
-        tight: bool,
+        hosts: tuple[Host, ...],
         together: int,
+        saved: Ownership | None = None,
     ) -> orders.Placed:
-        """A job server does it, so that no search ever blocks the leader."""
-        key = job.load.plan_hash, forecast, ranks, threads, tight, together, job.speeds
+        """Have the plan placed, and add the memory that the job needs beside its plan."""
+        order = orders.Place(0, ranks, threads, (), together, forecast, job.speeds, saved)
+        if hosts:
+            shape = next(reversed(job.placements.values())).shape
+            rank_bytes, machine_bytes = _extra_bytes(job, shape)
+            hosts = tuple(host.less(machine_bytes + host.ranks * rank_bytes) for host in hosts)
+        placed = await self._placed(job, machines, replace(order, hosts=hosts))
+        rank_bytes, machine_bytes = _extra_bytes(job, placed.shape)
+        return replace(
+            placed,
+            rank_bytes=placed.rank_bytes + rank_bytes,
+            machine_bytes=placed.machine_bytes + machine_bytes,
+            shares=tuple(
+                Share(count, own_bytes + machine_bytes + count * rank_bytes)
+                for count, own_bytes in placed.shares
+            ),
+        )
+
+    async def _placed(
+        self, job: Job, machines: list[Machine], order: orders.Place
+    ) -> orders.Placed:
+        """Ask a job server unless the answer is known, so that no search ever blocks the leader."""
+        key = job.load.plan_hash, order
         placed = job.placements.get(key) or self._placements.get(key)
         if placed is None:
             async with nullcontext() if job.has_started or job.is_request else self._placing:
-                fields = ranks, threads, tight, together, forecast, job.speeds
-                order = orders.Place(0, *fields, job=job.key)
+                order = replace(order, job=job.key)
                 placed = self._placements.get(key) or await self._ask(job, machines, order)
         for cache in job.placements, self._placements:
             cache.pop(key, None)
             cache[key] = placed
             if len(cache) > _KEPT_PLACEMENTS:
                 del cache[next(iter(cache))]
-        extra, growing = reading_bytes(job.queries, placed.shape), growing_bytes(job.problem_bytes)
-        return replace(
-            placed,
-            rank_bytes=placed.rank_bytes + extra.rank + growing.rank,
-            machine_bytes=placed.machine_bytes + extra.machine + growing.machine,
-        )
+        return placed
 
     async def _ask(self, job: Job, machines: list[Machine], order: orders.Place) -> orders.Placed:
         def load_on(machine: Machine) -> tuple[int, bool, int]:
@@ -243,6 +299,16 @@ class Sizer:
         return placed
 
 
-def _demand_of(found: Assignment, excluded: frozenset[str]) -> Demand:
-    placed = found.placed
-    return Demand(placed.ranks, placed.rank_bytes, placed.machine_bytes, excluded)
+def _saved_ownership(
+    job: Job, placed: orders.Placed, counts: dict[Machine, int]
+) -> Ownership | None:
+    """Return the owners of the files that the job goes on from, if it has just their machines."""
+    saved, by_name = job.home_state, {machine.name: count for machine, count in counts.items()}
+    is_home = saved and saved.shape == placed.shape and Counter(saved.nodes) == by_name
+    return saved.ownership if saved and is_home else None
+
+
+def _extra_bytes(job: Job, shape: Shape) -> tuple[int, int]:
+    """Count what a rank and a machine need for the job's answers, and to plan its next round."""
+    reading, growing = reading_bytes(job.queries, shape), growing_bytes(job.problem_bytes)
+    return reading.rank + growing.rank, reading.machine + growing.machine

@@ -18,8 +18,8 @@ _PROBE_S = 1.0
 """For each doubling of the machines, since the longest stall among their links grows with them."""
 _LIFETIME_S = 3600
 """A new job measures again after so long, since the network may have been busy, or changed."""
-_LARGE_STATE_BYTES = 64 << 20
-"""With a given number of ranks, a smaller job gains less from the speeds than a probe takes."""
+LARGE_STATE_BYTES = 64 << 20
+"""A smaller job gains less from a probe, or from a placement for its machines, than those take."""
 
 
 class ClusterSpeeds:
@@ -36,7 +36,7 @@ class ClusterSpeeds:
 
     def is_trial(self, job: Job, group: RankGroup) -> bool:
         """Whether these ranks are only to `measure`, after which the job is sized again."""
-        is_large = group.placed.state_bytes >= _LARGE_STATE_BYTES
+        is_large = group.placed.state_bytes >= LARGE_STATE_BYTES
         is_guess = job.speeds == FAVOURING_RANKS or (is_large and self._are_unknown(job))
         return is_guess and len(group.counts) > 1
 

@@ -94,8 +94,8 @@ class Surveyor:
         for each in filter(None, (runner.group for runner in self._scheduler.runners.values())):
             for machine, count in each.counts.items():
                 slots[machine] += count
-                memory[machine] += count * each.placed.rank_bytes
-                memory[machine] += 0 if each is group else each.placed.machine_bytes
+                memory[machine] += each.bytes_on(machine)
+                memory[machine] -= each.placed.machine_bytes if each is group else 0
         quarantined = self._scheduler.health.quarantined(clock.now())
         offers = (
             Offer(each.hello.slots - slots[each], 0, each.heartbeat.memory_bytes - memory[each])
@@ -138,9 +138,9 @@ class Surveyor:
         pids: defaultdict[Machine, list[int]] = defaultdict(list)
         reserved: Counter[Machine] = Counter()
         for group in filter(None, (runner.group for runner in self._scheduler.all_runners)):
-            for machine, count in group.counts.items():
+            for machine in group.counts:
                 pids[machine] += group.pids.get(machine, ())
-                reserved[machine] += group.placed.machine_bytes + count * group.placed.rank_bytes
+                reserved[machine] += group.bytes_on(machine)
         health = self._scheduler.health
         quarantined, slow = health.quarantined(clock.now()), health.slow
         measured = filter(health.speeds.__contains__, self._membership.machines)

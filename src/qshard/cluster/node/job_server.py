@@ -34,13 +34,14 @@ from qshard.errors import AttemptError, InputError
 from qshard.exchange import arena
 from qshard.exchange.fabric import Address, Fabric
 from qshard.faults import fault_point
+from qshard.forecast.fitting import place_on, shares_of
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import Memory
 from qshard.forecast.step_time import step_time
 from qshard.memory_file import open_memory_file
 from qshard.numerics.jit import load_entries
 from qshard.numerics.seals import used_tables_are_intact
-from qshard.placement.placement import Placement, cost, place
+from qshard.placement.placement import Placement, cost, place, place_again
 from qshard.rank.program import Program
 from qshard.state.ownership import Ownership
 
@@ -153,12 +154,11 @@ class JobServer:
     def _place(self, order: orders.Place) -> orders.Placed:
         fault_point("job_server.placing")
         plan = _decode_plan(self._plan)
-        together, most = order.ranks_per_machine, 1 if order.tight else None
+        together = order.ranks_per_machine
         forward, hardware = plan.phases["forward"], Hardware(order.threads, together)
         hardware = order.speeds.applied_to(hardware) if order.speeds else hardware
-        placement = place(
-            plan, order.ranks, max_doubles=most, ranks_per_machine=together, costs=hardware.costs
-        )
+        placement = _placement_for(plan, order, hardware)
+        memory = Memory(plan, placement.ownership, order.threads)
         encoded = codec.encode(placement)
         if self._kept and self._kept.suit(placement.ownership.ranks, order.threads):
             self._prepare_kept_ranks(encoded, placement.ownership)  # While the leader decides.
@@ -166,13 +166,14 @@ class JobServer:
             order.ticket,
             encoded,
             placement.ownership.ranks,
-            *Memory(plan, placement.ownership, order.threads).reserve(together),
+            *memory.reserve(together),
             8 * plan.vectors * placement.ownership.stored_doubles,
             plan.shape,
             placement.ownership,
             (*forward.stops, len(forward.passes)),
             cost(plan, placement, ranks_per_machine=together),
             sum(step_time(plan, placement, hardware)) if order.forecast else 0.0,
+            shares_of(memory, order.hosts),
         )
 
     def _open(self, order: orders.Open) -> orders.Opened:
@@ -315,3 +316,12 @@ def _build_program(plan: bytes, placement: bytes) -> Program:
         _decode_plan.cache_clear()  # No seal has covered it.
         _programs[plan, placement] = Program(_decode_plan(plan), _decode_placement(placement))
     return _programs[plan, placement]
+
+
+def _placement_for(plan: Plan, order: orders.Place, hardware: Hardware) -> Placement:
+    together, costs = order.ranks_per_machine, hardware.costs
+    if order.ownership and (kept := place_again(plan, order.ownership, together, costs)):
+        return kept
+    if order.hosts:
+        return place_on(plan, order.hosts, hardware)
+    return place(plan, order.ranks, ranks_per_machine=together, costs=costs)

@@ -15,6 +15,7 @@ from qshard.cluster.protocol.events import NoticeKind
 from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.cluster.protocol.options import Transport
+from qshard.forecast.machines import Host, Share
 from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.rank.requests import Report, Request
@@ -101,12 +102,14 @@ class Place(_JobMessage, frozen=True):
     ticket: int
     ranks: int
     threads: int
-    tight: bool
-    """Prefer the least memory to the least time."""
+    hosts: tuple[Host, ...]
+    """The machines in rank order, if they differ or are short of memory."""
     ranks_per_machine: int = 1
     forecast: bool = False
     speeds: Speeds | None = None
     """None if the cluster was never measured."""
+    ownership: Ownership | None = None
+    """To be kept, since each rank has the files of these shards."""
 
 
 class Open(_JobMessage, frozen=True):
@@ -449,6 +452,8 @@ class Placed(_NodeMessage, frozen=True):
     """In proportion to a step's time."""
     seconds: float = 0.0
     """The forecast for a step, if it was asked for."""
+    shares: tuple[Share, ...] = ()
+    """For each of the order's `hosts`. They take the place of the two sizes above."""
 
 
 class Opened(_NodeMessage, frozen=True):

@@ -50,7 +50,7 @@ def panel_scratch_by_rank(own: OnOneSide, setting: PassSetting) -> list[int]:
     ownership, most = setting.ownership, panel_scratch(own, setting)
     doubles, stored = [most] * ownership.ranks, ownership.sector
     assert stored
-    if streamed_bits(own, ownership):
+    if streamed_bits(own, ownership) and not ownership.cores:
         order, lanes = order_of(stored.labels), PANEL_ROW // stored.planes
         # Labels of unequal sizes may take more panels than their mean does.
         holders = min(order, 2) * max(panels.items for panels in _panels(own, ownership))

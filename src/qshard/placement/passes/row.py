@@ -113,7 +113,10 @@ class Holdings:
         return shares
 
     def evenly(self, total: float) -> Floats:
-        return np.full(self.ranks, total / self.ranks)
+        """Share out work that any rank can do, so that all cores have equally much."""
+        cores = self.ownership.cores or (1,) * self.ranks
+        shares: Floats = total * np.array(cores, float) / sum(cores)
+        return shares
 
 
 class Site(NamedTuple):

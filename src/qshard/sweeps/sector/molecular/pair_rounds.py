@@ -12,7 +12,7 @@ from qshard.kernels.sector.molecular.pair_tables import Jobs
 from qshard.kernels.sector.molecular.same_tables import PREFIX_BITS
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts, deposit_bits
-from qshard.placement.streaming import borrowed_rows
+from qshard.placement.streaming import borrowed_rows, borrowers
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import Transfer
@@ -73,21 +73,23 @@ class JobDealer:
 
     def rounds(self, rank: int, overlaps: bool) -> list[PairRound]:
         ownership, jobs = self._binding.ownership, self._cores.row_cores
-        ranks = ownership.ranks
-        step = ranks * borrowed_rows(ownership, self._cores, overlaps).items_a_round
-        pieces = self._pieces(rank, lambda jobs, owners: (jobs % ranks == rank) | (owners == rank))
+        turns = borrowers(ownership, borrowed_rows(ownership, self._cores, overlaps).items_a_round)
+        step, takers = len(turns), np.resize(turns, jobs)
+        pieces = self._pieces(rank, lambda jobs, owners: (takers[jobs] == rank) | (owners == rank))
         pieces = pieces[np.argsort(pieces[:, _JOB], kind="stable")]
         firsts = range(0, jobs, step)
         by_round = np.split(pieces, np.searchsorted(pieces[:, _JOB], firsts[1:]))
         return [
-            self._round(rank, slice(first + rank, first + step, ranks), own)
+            self._round(rank, takers, slice(first, first + step), own)
             for first, own in zip(firsts, by_round, strict=True)
         ]
 
-    def _round(self, rank: int, jobs: slice, pieces: Ints) -> PairRound:
-        borrowed = pieces[pieces[:, _JOB] % jobs.step == rank]
+    def _round(self, rank: int, takers: Ints, dealt: slice, pieces: Ints) -> PairRound:
+        """Lay out the round of the jobs `dealt`. `takers` has the rank for every job."""
+        jobs = dealt.start + np.flatnonzero(takers[dealt] == rank)
+        borrowed = pieces[takers[pieces[:, _JOB]] == rank]
         lent = pieces[pieces[:, _OWNER] == rank]
-        workers, owners = lent[:, _JOB] % jobs.step, borrowed[:, _OWNER]
+        workers, owners = takers[lent[:, _JOB]], borrowed[:, _OWNER]
         transfer = Transfer.of(
             _totals(workers, lent[:, _LENGTH]), _totals(owners, borrowed[:, _LENGTH])
         )
@@ -95,7 +97,7 @@ class JobDealer:
         places = _offsets(workers, lent[:, _LENGTH], transfer.lent)
         cores, added = (np.ascontiguousarray(masks[jobs]) for masks in self._masks)
         starts = np.zeros((len(cores), self._runs * LANES), np.int64)
-        starts[(borrowed[:, _JOB] - jobs.start) // jobs.step, borrowed[:, _START]] = sources
+        starts[jobs.searchsorted(borrowed[:, _JOB]), borrowed[:, _START]] = sources
         return PairRound(
             Jobs(cores, added, starts.reshape(-1, self._runs, LANES), np.zeros_like(added)),
             np.column_stack([lent[:, _OFFSET], places, lent[:, _LENGTH]]),

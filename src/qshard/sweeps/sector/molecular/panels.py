@@ -10,7 +10,7 @@ import numpy as np
 from qshard.arrays import Ints
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.sector.molecular.same_tables import COUNT
-from qshard.placement.streaming import Borrowing, borrowed_panels
+from qshard.placement.streaming import Borrowing, borrowed_panels, borrowers
 from qshard.state.layout import mask_of, members_of
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
@@ -90,9 +90,11 @@ class PanelDealer:
         count = -(-len(panels) // (len(workers) * panels_a_round))
         step = len(workers) * -(-len(panels) // (len(workers) * max(1, count)))
         rounds, pieces, starts, transfers = [], list[tuple[int, ...]](), list[list[int]](), []
+        turns = borrowers(ownership, step // len(workers)) if self.is_streamed else (rank,) * step
         for first in range(0, len(panels), step or 1):
-            own = panels[first : first + step]
-            by_worker = {each: own[k :: len(workers)] for k, each in enumerate(workers)}
+            by_worker: dict[int, list[_Panel]] = {worker: [] for worker in workers}
+            for worker, panel in zip(turns, panels[first : first + step], strict=False):
+                by_worker[worker].append(panel)
             before = len(pieces), len(starts)
             transfers.append(self._lay_out(rank, by_worker, pieces, starts))
             rounds.append((before[0], len(pieces), before[1], len(starts)))
@@ -102,7 +104,7 @@ class PanelDealer:
             np.array(starts, np.int64).reshape(-1, (1 << len(self._side.global_axes)) + 2),
             lanes.table,
             transfers,
-            step // len(workers),
+            max(Counter(turns).values(), default=0),
         )
 
     def _ones(self, matrix: Matrix) -> tuple[int, int]:
