@@ -17,6 +17,8 @@ from .api.evaluation import Evaluation as Evaluation
 from .api.evaluation import Simulation as Simulation
 from .api.evaluation import evaluate as evaluate
 from .api.evaluation import simulate as simulate
+from .api.exact import ExactStates as ExactStates
+from .api.exact import exact as exact
 from .api.molecules import AnsatzSettings as AnsatzSettings
 from .api.molecules import solve as solve
 from .api.monitoring import metrics as metrics

@@ -120,6 +120,10 @@ def analyze(
                 "ask for the density matrices"
             )
         pairs = spin_operators(qubits) if correlations and not has_orbitals else []
+        if source.stored and density_matrices and notes.spinors:
+            raise InputError("the density matrices of an exact state need orbitals, not spinors")
+        spread = source.stored.residual**2 if source.stored and variance else None
+        variance = variance and not source.stored
 
         own = [load_operator(each, order) for each in observables]
         spins = sector_operators(notes) if fermionic else []
@@ -131,6 +135,7 @@ def analyze(
         over_orbitals = of_orbitals or (density_matrices and not notes.spinors)
         fermions = order if over_orbitals else None
         problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
+        problem = replace(problem, space=subject.space and replace(subject.space, vectors=1))
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
         queries: tuple[Query, ...] = *questions.queries, Expectations()
         if over_orbitals:
@@ -139,7 +144,7 @@ def analyze(
 
         session = connection.session(problem, options)
         moments = session.request(Evaluate(values, variance=True)) if variance else None
-        result = session.request(Prepare(values, queries=queries))
+        result = session.request(source.request(*queries))
         means, *rest = result.outcome.answers[len(questions.queries) :]
         assert isinstance(means, Values)
         found = means.values.tolist()
@@ -167,7 +172,7 @@ def analyze(
             qubits,
             *questions.replies(result.outcome.answers),
             energy=moments.outcome.energy if moments else found[-1] if operator else None,
-            variance=moments.outcome.variance if moments else None,
+            variance=moments.outcome.variance if moments else spread,
             observables=found[: len(own)],
             sector=sector,
             one_rdm=matrices.one if matrices else None,

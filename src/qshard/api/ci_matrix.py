@@ -3,6 +3,7 @@
 from typing import Unpack
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.api.analysis import subject_of
 from qshard.api.connection import Resources, RunLike, log, started
@@ -16,7 +17,6 @@ from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.numerics.bit_tables import deposit_bits
 from qshard.rank.queries import MAX_STATES, AmplitudeBlock, NonZeros
-from qshard.rank.requests import Prepare
 
 _TOLERATED_LEAK = 1e-8
 _SMALLEST_PIECE, _USUAL_PIECES = 1 << 20, 32
@@ -42,7 +42,7 @@ def ci_matrix(
     """
     with started(resources) as (connection, options):
         source = subject_of(connection, options, circuit, molecule, params, run, spin_order, state)
-        subject, values = source.problem, source.params
+        subject = source.problem
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
         counts = notes.electrons if electrons is None else electron_counts(electrons)
         order = spin_order or notes.spin_order
@@ -53,14 +53,17 @@ def ci_matrix(
             )
         check_size(orbitals, counts)
         rows, columns, passed = ci_strings(orbitals, counts, order)
-        session = connection.session(Problem(subject.circuit), options)
+        session = connection.session(
+            Problem(subject.circuit, space=subject.space and replace(subject.space, vectors=1)),
+            options,
+        )
         matrix = np.empty((len(rows), len(columns)))
         piece = min(max(matrix.size // _USUAL_PIECES, _SMALLEST_PIECE), MAX_STATES)
         height = max(piece // len(columns), 1)
         for first in range(0, len(rows), height):
             part = slice(first, first + height)
-            request = Prepare(
-                values, queries=(AmplitudeBlock(rows[part], columns),), reads_on=first > 0
+            request = replace(
+                source.request(AmplitudeBlock(rows[part], columns)), reads_on=first > 0
             )
             (answer,) = session.request(request).outcome.answers
             assert isinstance(answer, NonZeros)

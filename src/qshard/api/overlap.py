@@ -15,7 +15,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
-from qshard.rank.queries import Amplitudes, States
+from qshard.rank.queries import Amplitudes, Expectations, States, Values
 from qshard.rank.requests import Prepare
 
 StateLike: TypeAlias = RunLike | RunState | Circuit | tuple[CircuitLike, ParamsLike]
@@ -31,6 +31,12 @@ def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> c
     with started(resources) as (connection, options):
         left, right = (load_state(connection, options, state) for state in (bra, ket))
         check_alike(left.problem, right.problem)
+        if left.stored or right.stored:
+            from qshard.api.stored_pairs import answer_between_stored  # It needs Numba.
+
+            means = answer_between_stored(connection, options, left, right, Expectations())
+            assert isinstance(means, Values)
+            return complex(means.values[0])
         problem = paired(left.problem.circuit, right.problem.circuit)
         first = Amplitudes(np.zeros(1, np.int64))
         request = Prepare(np.append(left.params, right.params), queries=(first,))

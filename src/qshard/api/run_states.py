@@ -4,15 +4,20 @@ import operator
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from qshard.api.connection import Connection, RunLike, run_ref
+from qshard.api.stored_states import stored_vector
 from qshard.api.subspace import subspace_of
 from qshard.arrays import Floats
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.problem import Problem
+from qshard.model.search import basis_state_circuit
+from qshard.rank.queries import Query
+from qshard.rank.requests import Prepare, StoredVector
 from qshard.units import counted
 
 
@@ -25,16 +30,27 @@ class RunState:
 
 
 class StateSource(NamedTuple):
-    """A state as a problem's circuit with its parameters."""
+    """A state as a problem's circuit with its parameters, or as a vector that a run has stored."""
 
     problem: Problem
     params: Floats
+    stored: StoredVector | None = None
+    """With it, the circuit is only a stand-in, and the problem's `space` gives the storage."""
+
+    def request(self, *queries: Query) -> Prepare:
+        """Ask ranks to make or load the state, and to answer the queries."""
+        return Prepare(self.params, queries=queries, stored=self.stored)
 
 
 def state_of(connection: Connection, options: Options, run: RunLike, index: int = 0) -> StateSource:
     """Find the source of a run's state with this number."""
     found = run if isinstance(run, RunSnapshot) else connection.client.snapshot(run_ref(run))
     (problem, params), entry = connection.client.result(found), found.found.entry
+    if entry and problem.search and problem.space:
+        require_state(found.name, index, problem.search.count)
+        stored = stored_vector(connection, found, entry, index, options)
+        circuit = basis_state_circuit(problem.circuit.qubits, problem.space.reference)
+        return StateSource(replace(problem, circuit=circuit), np.zeros(0), stored)
     require_state(found.name, index, len(problem.starts) or 1)
     if entry and problem.starts:
         params = subspace_of(connection, options, entry, problem, params).points[index]

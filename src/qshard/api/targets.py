@@ -1,5 +1,8 @@
 """Chooses the state that `solve` trains for, and with it the reference, start and penalties."""
 
+from collections.abc import Callable
+from functools import partial
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -108,14 +111,7 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         return Aim(system)
     multiplicity = abs(alpha - beta) + 1 if system.restricted else None
     wanted = replace(system, target=replace(asked, multiplicity=multiplicity))
-    lowest = lowest_levels(replace(system, target=Target()))
-    levels = [each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted)
-    level = _likeliest(levels, system)
-    level.require_momentum_of(wanted)
-    if asked.ignores_isym and wanted.point_group:
-        require_one_reading(wanted, reference_irrep(level.molecule), level.estimate, _estimate)
-    if others := [each for each in lowest if not _is_target(each, wanted)]:
-        _report_lower(others[0], level, wanted, asked)
+    level, lowest = _surveyed(wanted, asked, partial(_likeliest, molecule=system))
 
     molecule, start = level.molecule, None
     weight, largest = _weight(level, level, system), float(abs(level.amplitudes).max() ** 2)
@@ -138,6 +134,27 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
     evidence = Expectation.of(level), group_of_irrep(molecule)
     state = ChosenState(_name(molecule), molecule.occupied, multiplicity, *evidence)
     return Aim(molecule, state, penalties, start)
+
+
+def reviewed_level(molecule: Molecule) -> Level:
+    """Estimate the target's lowest state, with `aim_at`'s refusals and warnings but no full CI."""
+    if molecule.unmet_wish:
+        raise InputError(molecule.unmet_wish)
+    return _surveyed(molecule, molecule.target, itemgetter(0))[0]
+
+
+def _surveyed(
+    wanted: Molecule, asked: Target, choose: Callable[[list[Level]], Level]
+) -> tuple[Level, list[Level]]:
+    """Return the level that is chosen among the wanted ones, and the lowest of any kind."""
+    lowest = lowest_levels(replace(wanted, target=Target()))
+    level = choose([each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted))
+    level.require_momentum_of(wanted)
+    if asked.ignores_isym and wanted.point_group:
+        require_one_reading(wanted, reference_irrep(level.molecule), level.estimate, _estimate)
+    if others := [each for each in lowest if not _is_target(each, wanted)]:
+        _report_lower(others[0], level, wanted, asked)
+    return level, lowest
 
 
 def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None) -> Aim:

@@ -80,6 +80,11 @@ def transition(
             points = [np.concatenate([left.params, right.params, [on]]) for on in (1.0, 0.0)]
 
         def answer(problem: Problem, query: Query) -> Answer:
+            if left.stored or right.stored:
+                from qshard.api.stored_pairs import answer_between_stored  # It needs Numba.
+
+                measured = problem.observables, problem.density_matrices
+                return answer_between_stored(connection, options, left, right, query, *measured)
             request = Prepare(points[1], queries=(query,), bra=Prepare(points[0]))
             session = connection.session(replace(problem, is_transition=True), options)
             return session.request(request).outcome.answers[0]

@@ -21,6 +21,7 @@ from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.model.expression import Angle
 from qshard.model.relaxation import Relaxation
+from qshard.model.search import Search, Space
 from qshard.model.starts import Starts
 from qshard.state.layout import Layout, Shape
 
@@ -64,10 +65,12 @@ class Phase(Struct, frozen=True):
     """Where the forward sweep starts, or the adjoint sweep ends, as a mask of axes."""
     leaving: Terms | None = field(name="leaving", default=None)
     """The terms that take a state out of the sector, or change its parities, for the variance."""
+    repeats: bool = field(name="repeats", default=False)
+    """Whether an operator adds to what lam holds, and ends in the layout that it starts from."""
 
     def vectors_before(self, index: int) -> int:
         """How many vectors hold data. An operator's first pass that applies terms creates lam."""
-        is_first = index == 0 or not self.passes[index - 1].uses_lam
+        is_first = not self.repeats and (index == 0 or not self.passes[index - 1].uses_lam)
         return 1 if self.kind == "operator" and is_first else self.vectors
 
     @property
@@ -137,11 +140,16 @@ class Plan(Struct, frozen=True):
     """The problem's. An evaluation runs the phases once for each, and takes the mean."""
     relaxation: Relaxation | UnsetType = field(name="relaxation", default=UNSET)
     """If each step moves the orbitals. The Hamiltonian's weights then only mark their places."""
+    space: Space | None = field(name="space", default=None)
+    search: Search | None = field(name="search", default=None)
+    """The problem's. A search's operators are the phases "hamiltonian", "penalty" and "spin"."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:
         """The orders in which phases run. The others branch off the first, at `BRANCH_POINTS`."""
         step = tuple(name for name in STEP_PHASES if name in self.phases)
+        if self.search:
+            return step, (), tuple(name for name in self.phases if name not in step)
         return step, self.analysis, *([self.screening.phases] if self.screening else [])
 
     @property
@@ -173,4 +181,6 @@ class Plan(Struct, frozen=True):
 
     @property
     def vectors(self) -> int:
+        if self.space:
+            return self.space.vectors
         return max(phase.vectors for phase in self.phases.values())

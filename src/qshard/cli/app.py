@@ -19,6 +19,7 @@ from qshard.cli import (
     analysis,
     clusters,
     computing,
+    exact,
     molecules,
     parameter_sweep,
     planning,
@@ -33,7 +34,7 @@ from qshard.cluster.node.limits import exceeded_limit
 from qshard.errors import InputError, QshardError, RefusedError
 
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
-    "Molecules": (molecules.demo, molecules.solve, molecules.ansatz),
+    "Molecules": (molecules.demo, molecules.solve, exact.exact, molecules.ansatz),
     "Train": (training.train, parameter_sweep.sweep, training.resume),
     "Compute": (
         computing.evaluate,

@@ -90,24 +90,27 @@ class MoleculeOptions:
     def load(self) -> "Molecule | SpinLattice":
         from qshard.api.sources import load_system
 
+        return load_system(self.molecule, **self.keywords)
+
+    @property
+    def keywords(self) -> dict[str, Any]:
         occupied = None
         if self.occupied is not None:
             up, *down = (integers(part, "--occupied") or [] for part in self.occupied.split("/", 1))
             occupied = up, down[0] if down else up
-        return load_system(
-            self.molecule,
-            basis=self.basis,
-            charge=self.charge,
-            spin=self.spin,
-            unit=self.unit,
-            active_space=pair(self.active_space, "--active-space"),
-            orbitals=integers(self.orbitals, "--orbitals"),
-            frozen=integers(self.frozen, "--frozen"),
-            avas=None if self.avas is None else [each.strip() for each in self.avas.split(",")],
-            occupied=occupied,
-            multiplicity=self.multiplicity,
-            irrep=self.irrep,
-        )
+        return {
+            "basis": self.basis,
+            "charge": self.charge,
+            "spin": self.spin,
+            "unit": self.unit,
+            "active_space": pair(self.active_space, "--active-space"),
+            "orbitals": integers(self.orbitals, "--orbitals"),
+            "frozen": integers(self.frozen, "--frozen"),
+            "avas": None if self.avas is None else [each.strip() for each in self.avas.split(",")],
+            "occupied": occupied,
+            "multiplicity": self.multiplicity,
+            "irrep": self.irrep,
+        }
 
 
 @dataclass

@@ -82,7 +82,7 @@ class StepDisplay:
     def __init__(self, steps: int, as_json: bool) -> None:
         self._steps, self._as_json = None if steps == UNLIMITED_STEPS else steps, as_json
         self._recent_seconds: deque[float] = deque(maxlen=_AVERAGED_STEPS)
-        self._energy = ""
+        self._energy, self.norm_name = "", "gradient"
         self._live = _new_bars(on_stderr=False) if sys.stdout.isatty() and not as_json else None
 
     def __enter__(self) -> Self:
@@ -118,7 +118,9 @@ class StepDisplay:
                 details=f"{self._energy}  {duration(pace)} a step{left}",
             )
         else:
-            norm = "" if step.gradient_norm is None else f"  gradient {step.gradient_norm:.2e}"
+            norm = (
+                "" if step.gradient_norm is None else f"  {self.norm_name} {step.gradient_norm:.2e}"
+            )
             trial = "" if step.accepted else "  (trial)"
             print(f"{count}  {energy}{norm}  {duration(step.seconds)}{left}{trial}", flush=True)
 
@@ -160,7 +162,8 @@ def show_outcome(status: "RunStatus", as_json: bool) -> None:
         done = f"{status.step:,} of {counted(status.steps, 'step')}"
         done = counted(status.step, "step") if status.steps == UNLIMITED_STEPS else done
         raise QshardError(f"the run is {status.state} after {done}; qshard resume goes on with it")
-    verb = "The optimizer converged" if status.converged else "Done"
+    solver = "optimizer" if status.optimizer else "search"
+    verb = f"The {solver} converged" if status.converged else "Done"
     verb = "The optimizer stalled, without converging," if status.stalled else verb
     energy = "" if status.energy is None else f" Energy {status.energy:.12f}"
     (say if as_json else print)(f"{verb} after {counted(status.step, 'step')}.{energy}")

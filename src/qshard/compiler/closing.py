@@ -41,7 +41,9 @@ def lower_problem(
         opened = replace(circuit, gates=[*circuit.gates, *undoing]) if flipped else circuit
         return replace(problem, circuit=opened), lower(opened, rules), flipped
 
-    is_measured = problem.operators or problem.density_matrices or problem.is_transition
+    is_measured = (
+        problem.operators or problem.density_matrices or problem.is_transition or problem.space
+    )
     options = []
     for flipped in [0] if is_measured else _likely_flips(circuit, rules):
         options.append(option(flipped))

@@ -234,7 +234,7 @@ class Planner:
             pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
             circuit = tapered_circuit(circuit, shape.tapering)
         layout = self._layout_for(circuit, shape)
-        plan = _plan_for(problem, circuit, shape, layout, self._gradient, self._rules, self._hasty)
+        plan = plan_for(problem, circuit, shape, layout, self._gradient, self._rules, self._hasty)
         if not (problem.adaptation and problem.hamiltonian):
             return plan
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
@@ -245,12 +245,12 @@ class Planner:
     def _half_plan(self, shape: Shape) -> Plan:
         problem, halving, rules = self.problem, self.halving, self._rules
         layout = self._layout_for(halving.body, shape)
-        half = _plan_for(
+        half = plan_for(
             problem, halving.body, shape, layout, self._gradient, rules, halving=halving
         )
         shape = replace(shape, real=self._real, sector=halving.whole_sector, is_half=False)
         reading, layout = replace(problem, hamiltonian=None), self._layout_for(self.loaded, shape)
-        return replace(half, whole=_plan_for(reading, self.loaded, shape, layout, False, rules))
+        return replace(half, whole=plan_for(reading, self.loaded, shape, layout, False, rules))
 
     def _layout_for(self, circuit: LoweredCircuit, shape: Shape) -> Layout | None:
         return None if self._layout is None else _start_layout(self._layout, circuit, shape)
@@ -261,7 +261,7 @@ def is_tiny(problem: Problem) -> bool:
     terms = sum(len(each.coefficients) for each in problem.operators)
     work = (len(problem.circuit.gates) + terms // _TERMS_A_GATE + 1) << problem.circuit.qubits
     return work <= _MOST_TINY_WORK and not (
-        problem.bra or problem.adaptation or problem.is_transition
+        problem.bra or problem.adaptation or problem.is_transition or problem.space
     )
 
 
@@ -286,7 +286,7 @@ def grown_plan(
             "this release does not compile the run's starting circuit as its plan has it, so the "
             "circuit cannot grow. Go on with qshard resume --replan"
         )
-    longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, rules)
+    longer = plan_for(problem, circuit, plan.shape, plan.start_layout, True, rules)
     return _with_screening(longer, screening, plan.phases["pool"])
 
 
@@ -312,7 +312,7 @@ def _stored(plan: Plan, circuit: LoweredCircuit) -> LoweredCircuit | None:
     return None
 
 
-def _plan_for(
+def plan_for(
     problem: Problem,
     circuit: LoweredCircuit,
     shape: Shape,

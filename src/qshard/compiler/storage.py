@@ -132,7 +132,7 @@ def sector_shapes(
             f"this circuit cannot use irrep storage: {gates} keep no symmetry beyond the numbers "
             "of particles. Use --storage auto"
         )
-    fewest = LOCAL_ORBITALS if problem.density_matrices else _FEWEST_LOCAL_QUBITS
+    fewest = fewest_local_qubits(problem)
     for each in dict.fromkeys((labelled, sector)):
         shapes = splits_of(replace(full, sector=each), tiles, fewest, ranks)
         idles_ranks = max(map(most_shards, shapes)) < min(ranks, 1 << full.global_bits)
@@ -165,6 +165,11 @@ def relaxing_shapes(
         )
     shape = replace(full, sector=with_group(sector, problem, circuit, storage))
     return splits_of(shape, tiles, LOCAL_ORBITALS, ranks)
+
+
+def fewest_local_qubits(problem: Problem) -> int:
+    """Count the qubits of each side of a sector that the problem needs inside a shard."""
+    return LOCAL_ORBITALS if problem.density_matrices else _FEWEST_LOCAL_QUBITS
 
 
 def splits_of(shape: Shape, tiles: set[int], fewest: int, ranks: int) -> list[Shape]:

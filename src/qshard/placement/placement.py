@@ -61,6 +61,11 @@ class Placement(Struct, frozen=True):
         shorter = replace(operator, actions=operator.actions[plan.before_adjoint])
         return self.phases | {"hamiltonian": shorter}
 
+    @property
+    def resting_layout(self) -> Layout:
+        """That of a finished state, and of a search's vectors between its operators."""
+        return self.phases.get("basis", self.phases["forward"]).layout_after
+
 
 def most_ranks(plan: Plan) -> int:
     """Beyond this many ranks a shard would not hold the plan's widest tile."""
@@ -244,7 +249,10 @@ def _place(plan: Plan, ownership: Ownership, inner_bits: int) -> Placement | Non
     """The lowest `inner_bits` global bits lie inside a rank or machine, and are cheap to change."""
     start_layout = plan.start_layout
     phases: dict[str, PlacedPhase] = {}
-    for chain, branch_point in zip(plan.chains, BRANCH_POINTS, strict=False):
+    chains = list(zip(plan.chains, BRANCH_POINTS, strict=False))
+    if plan.search:  # Each of its operators starts from the same layout.
+        chains[1:] = (((name,), "basis") for name in plan.chains[-1])
+    for chain, branch_point in chains:
         layout = phases[branch_point].layout_after if branch_point else start_layout
         passes = [each for name in chain for each in plan.phases[name].passes]
         walk = (

@@ -101,6 +101,30 @@ class SectorWalk(LayoutWalk):
         if each.transposed != self._is_transposed:
             yield from self._swap_spins(vectors, each.reached)
         (top,) = self._targets[self._passes_done]
+        yield from self._moves_to(top, each, vectors)
+
+    def _moves_back(self, layout: Layout, vectors: int) -> Iterator[Remap | Shuffle]:
+        """Go to the layout's global axes and order of columns. Ranks then reorder the rows."""
+        top, anywhere = layout[self._shard_bits :], Pass(tile=0)
+        self._next_tops[self._passes_done :] = [top]
+        while (detour := self._detour(top)) != top:
+            yield from self._moves_to(detour, anywhere, vectors)
+        yield from self._moves_to(top, Pass(tile=0, lowest=layout[: self._column_bits]), vectors)
+
+    def _detour(self, top: Top) -> Top:
+        """Find the next global axes on the way to these. An axis moves by way of a local bit."""
+        local, now = self.layout[: self._shard_bits], self.layout[self._shard_bits :]
+        spare, found = [axis for axis in reversed(local) if axis not in top], []
+        for present, wanted in zip(now, top, strict=True):
+            if wanted != present and wanted not in local:
+                (side,) = (side.axes for side in self._shape.sides if side.axes >> present & 1)
+                free = (axis for axis in spare if side >> axis & 1 and axis not in found)
+                found.append(next(free, present) if present in top else present)
+            else:
+                found.append(wanted)
+        return tuple(found)
+
+    def _moves_to(self, top: Top, each: Pass, vectors: int) -> Iterator[Remap | Shuffle]:
         leaving = [bit for bit, axis in enumerate(self.layout[: self._column_bits]) if axis in top]
         good_enough = min(_LOWEST_SWAPPED_COLUMN_BIT, self._column_bits - len(leaving) - 1)
         if leaving and self._format.labels:

@@ -19,6 +19,8 @@ from qshard.state.ownership import Ownership
 
 _PLAIN_TRIPS = {1: 4, 2: 5}
 """To clear, digest and check one or two vectors."""
+_SEARCH_TRIPS = 5
+"""For each vector of a search for eigenstates."""
 
 
 class Workload:
@@ -44,7 +46,9 @@ class Workload:
 
     def of_step(self, phases: Mapping[str, PlacedPhase]) -> Iterator[tuple[str, WorkCounts]]:
         """For each action, with the part of a step to which ranks charge its time."""
-        yield "other", [("plain trips", _PLAIN_TRIPS[self._plan.vectors] * self._doubles)]
+        vectors = self._plan.vectors
+        trips = _SEARCH_TRIPS * vectors if self._plan.space else _PLAIN_TRIPS[vectors]
+        yield "other", [("plain trips", trips * self._doubles)]
         for name in self._plan.chains[0]:
             part = "hamiltonian" if name in ("basis", "singles") else name
             for action in phases[name].actions:

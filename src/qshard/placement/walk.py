@@ -3,10 +3,11 @@
 from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Phase
 from qshard.placement.global_sets import Top, choose_global_sets
-from qshard.placement.moves import Action, PassRange, Remap, Shuffle
+from qshard.placement.moves import Action, PassRange, Remap, Shuffle, moves_between
 from qshard.state.layout import (
     Layout,
     Parities,
@@ -41,7 +42,7 @@ class LayoutWalk:
 
     def through(self, phase: Phase) -> PlacedPhase:
         actions: list[Action] = []
-        stops = set(phase.stops)
+        stops, first_layout = set(phase.stops), self.layout
         for index, each in enumerate(phase.passes):
             actions += self._early_shuffle(phase, index)
             actions += self._moves_before(each, phase.vectors_before(index))
@@ -52,7 +53,14 @@ class LayoutWalk:
                 actions.append(PassRange(index, index + 1, self.layout))
             self.layout = each.layout_after(self.layout)
             self._passes_done += 1
+        if phase.repeats:
+            actions += self._moves_back(first_layout, phase.vectors)
+            self.layout = first_layout
         return PlacedPhase(tuple(actions), self.layout)
+
+    def _moves_back(self, layout: Layout, vectors: int) -> Iterator[Remap | Shuffle]:
+        for move in moves_between(self.layout, layout, self._shard_bits):
+            yield replace(move, vectors=vectors)
 
     def _early_shuffle(self, phase: Phase, index: int) -> Iterator[Shuffle]:
         """Make before a remap the shuffle that would be the first after it, if a pass asks so."""

@@ -2,6 +2,7 @@
 
 from qshard.errors import InputError
 from qshard.procedures.adapt import Adapt
+from qshard.procedures.exact import ExactSearch
 from qshard.procedures.procedure import Procedure
 from qshard.procedures.simulation import StagedSimulation
 from qshard.procedures.training import Training
@@ -11,6 +12,7 @@ KINDS: dict[str, type[Procedure]] = {
     "train": Training,
     "adapt": Adapt,
     "simulate": StagedSimulation,
+    "exact": ExactSearch,
 }
 
 

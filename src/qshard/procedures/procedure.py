@@ -115,6 +115,15 @@ class Procedure:
         return self.entry.steps.length
 
     @property
+    def energy(self) -> float | None:
+        """That of the run's result so far."""
+        return self.entry.manifest.result.energy if self.entry.manifest else None
+
+    @property
+    def has_converged(self) -> bool:
+        return bool(self.entry.manifest and self.entry.manifest.converged) and not self.has_stalled
+
+    @property
     def has_stalled(self) -> bool:
         """Whether the run has ended in a search that failed."""
         return False

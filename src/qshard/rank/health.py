@@ -79,7 +79,7 @@ class HamiltonianChecks:
     def __init__(self, plan: Plan) -> None:
         phase = plan.phases.get("hamiltonian")
         passes = phase.passes if phase else ()
-        self.weight = _total_size(_weights_in(passes, skipped=RotatedBasis))
+        self.weight = weight_of(passes)
         """The sizes of H's terms together, without its constant."""
         tables = [table[table != 0] for table in _weights_in(passes)]
         shape = plan.shape
@@ -132,6 +132,11 @@ class HamiltonianChecks:
         what = f"the squared length of H psi after {sweep}"
         rounding = self._truncation + _LEAST_TOLERANCE * max(0.0, early - before)
         return expect(self._plan, what, after, before, before, rounding)
+
+
+def weight_of(passes: tuple[Struct, ...]) -> float:
+    """Add up the sizes of the terms that an operator's passes apply."""
+    return _total_size(_weights_in(passes, skipped=RotatedBasis))
 
 
 def _total_size(tables: Iterable[Floats]) -> float:

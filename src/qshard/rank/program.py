@@ -16,7 +16,7 @@ from qshard.model.tape import AngleTape
 from qshard.numerics.seals import Seal, arrays_in
 from qshard.placement.moves import PassRange
 from qshard.placement.placement import Placement, place_whole
-from qshard.rank.health import HamiltonianChecks
+from qshard.rank.health import HamiltonianChecks, weight_of
 from qshard.state.layout import Layout
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.chain import Chain
@@ -37,6 +37,11 @@ class Program:
         self.global_phase = AngleTape([plan.global_phase], plan.parameter_count)
         self.drift = DriftCheck(plan.drift, plan.parameter_count) if plan.drift else None
         self.checks = HamiltonianChecks(plan)
+        self.operator_weights = {
+            name: weight_of(phase.passes) or 1.0
+            for name, phase in plan.phases.items()
+            if phase.repeats
+        }
         self.constants = {name: np.array([each.constant]) for name, each in plan.phases.items()}
         """Each phase's identity term, where the seal covers it."""
         self.starts = np.array(plan.starts or (), float)
@@ -60,7 +65,10 @@ class Program:
             placed_whole = place_whole(plan.whole, placement.ownership)
             self.whole = Program(plan.whole, replace(placed_whole, costs=placement.costs))
         singles = plan.last_singles and (plan.last_singles.gates, plan.last_singles.integrals)
-        self.seal: Seal = Seal("plan's tables", arrays_in(*tables, self.starts, singles))
+        guesses = plan.search and [
+            (guess.states, guess.amplitudes) for guess in plan.search.guesses
+        ]
+        self.seal: Seal = Seal("plan's tables", arrays_in(*tables, self.starts, guesses, singles))
 
     @property
     def scratch_doubles(self) -> int:

@@ -20,7 +20,7 @@ from qshard.placement.traffic import Traffic
 from qshard.progress import Progress
 from qshard.rank.program import Program
 from qshard.rank.queries import DensityMatrices, Expectations
-from qshard.rank.requests import Evaluate, Prepare, Request, Step
+from qshard.rank.requests import Evaluate, Operate, Prepare, Request, Step
 from qshard.state.slices import Slice
 
 PHASES = "forward", "save", "hamiltonian", "backward", "observables", "density matrices"
@@ -113,7 +113,7 @@ class ProgressEstimator:
         whole, inside = now.since(entered[0][1]), now.since(began)
         if (spent_s := whole.compute_s + whole.exchange_s) < least_s:
             return None
-        step = request.step if isinstance(request, Step) else 0
+        step = request.step if isinstance(request, Step | Operate) else 0
         if phase not in phases:
             return Progress(self._label(phase), step=step)
         start, stop = self._forward_span(request)
@@ -161,7 +161,7 @@ class ProgressEstimator:
         elif isinstance(request, Evaluate):
             has_adjoint = request.gradient or request.variance
         else:
-            return []
+            return ["hamiltonian"] if plan.search else []
         has_gradient = request.gradient if isinstance(request, Evaluate) else has_adjoint
         singles = ["singles"] if (has_gradient and plan.last_singles) or plan.relaxation else []
         measuring = ["basis", *singles, "hamiltonian", *(["backward"] if has_adjoint else [])]

@@ -46,6 +46,15 @@ class Evaluate(Struct, frozen=True, tag=True):
     variance: bool = False
 
 
+class StoredVector(Struct, frozen=True):
+    """An eigenstate that a run has saved, with that run's name and identity."""
+
+    run: str
+    identity: str
+    state: StoredState
+    residual: float
+
+
 class Prepare(Struct, frozen=True, tag=True):
     """The forward pass alone: digests the state, and may save it and answer queries on it."""
 
@@ -62,6 +71,8 @@ class Prepare(Struct, frozen=True, tag=True):
     """Whether the state may be read as it is, if the last request left it with these `params`."""
     bra: "Prepare | None" = None
     """For the plan of a transition. The one query is then answered between its state and this."""
+    stored: StoredVector | None = None
+    """It is loaded in place of the circuit's state."""
 
 
 class RequestSeries(Struct, frozen=True, tag=True):
@@ -106,7 +117,7 @@ class Operate(Struct, frozen=True, tag=True):
     step: int
     data: bytes
     vectors: tuple[str, ...]
-    """The names under which psi, and then lam, are loaded, digested and saved."""
+    """The names under which psi, lam and any further vectors are loaded, digested and saved."""
     start: dict[str, StoredState] = {}
     """The vectors to load first. They must have been saved in one layout."""
     start_pass: int = 0

@@ -5,9 +5,11 @@ from pathlib import Path
 from qshard.faults import fault_context
 from qshard.kernels.state.sums import clear
 from qshard.placement.moves import PassRange, moves_between
+from qshard.rank.loading import read_at_rest
 from qshard.rank.state import LocalState
 from qshard.state.layout import Layout
 from qshard.storage.ledger import DamagedError
+from qshard.storage.manifest import CIRCUIT_END
 from qshard.storage.shard_files import read_grids, read_range, write_shards
 from qshard.storage.state import ShardRecord, StoredState
 
@@ -34,7 +36,9 @@ def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass:
 
 def _load(state: LocalState, folder: Path, stored: StoredState, start_pass: int) -> Layout:
     fault_context(phase="load")
-    if stored.ownership.sector:
+    if start_pass == CIRCUIT_END:
+        read_at_rest(state, folder, stored)
+    elif stored.ownership.sector:
         program = state.program
         state.layout = [program.placement.start_layout, *program.layouts_after["forward"]][
             start_pass

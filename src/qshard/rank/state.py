@@ -360,7 +360,7 @@ class LocalState:
 
     @property
     def _live(self) -> list[Floats]:
-        return self._vectors[: 1 if self.work.lam is None else 2]
+        return [self.work.psi] if self.work.lam is None else [self.work.psi, self.work.lam]
 
     @cached_property
     def _background(self) -> BackgroundPasses:

@@ -35,7 +35,7 @@ def answer_between(state: LocalState, prepare: Callable[[bool], Digest], query: 
         parts = _hermitian_parts(state, query)
         if not plan.shape.real:
             _hold_both(state, prepare)
-            _multiply_by_i(state, state.vectors[1])
+            multiply_by_i(state, state.vectors[1])
             others = _hermitian_parts(state, query)
             parts = [part + 1j * other for part, other in zip(parts, others, strict=True)]
     if phase:
@@ -114,7 +114,8 @@ def _in_pieces(state: LocalState, change: Callable[[Floats, Floats], None]) -> N
     state.team.run(work)
 
 
-def _multiply_by_i(state: LocalState, vector: Floats) -> None:
+def multiply_by_i(state: LocalState, vector: Floats) -> None:
+    """Multiply one of the rank's complex vectors by i, in place."""
     for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout):
         rows, columns, distance = real_parts(grid, state.imaginary_bit)
         height = max(_DOUBLES_AT_ONCE // len(columns), 1)

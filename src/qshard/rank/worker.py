@@ -23,6 +23,7 @@ from qshard.optimizers.state import OptimizerState, arrays_of, as_reported, bloc
 from qshard.optimizers.update import retreated, steepest_for, update
 from qshard.rank.answers import answer_all
 from qshard.rank.averaging import for_each_start, mean_evaluation
+from qshard.rank.eigen import search  # noqa: F401  It must be loaded before ranks are forked.
 from qshard.rank.evaluation import CheckedEvaluation, evaluate_energy, evaluate_gradient, total
 from qshard.rank.growing import grow
 from qshard.rank.health import confirmed, expect
@@ -62,7 +63,7 @@ from qshard.rank.screening import Screened, has_few_amplitudes, neglected_share_
 from qshard.rank.state import Digest, LocalState
 from qshard.rank.transition import answer_between
 from qshard.state.ownership import even_bounds
-from qshard.storage.manifest import PSI
+from qshard.storage.manifest import CIRCUIT_END, PSI
 from qshard.storage.state import ShardRecord
 
 
@@ -83,6 +84,7 @@ class Worker:
         operations: Mapping[str, Callable[[LocalState, bytes], Outcome]] = {},
         at_pause_point: Callable[[], None] | None = None,
         node: str = "",
+        folder_of: Callable[[str], Path] = Path,
     ) -> None:
         mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
@@ -91,6 +93,8 @@ class Worker:
         self._replay.at_pause_point = at_pause_point
         self._plan, self._mesh, self._folder = program.plan, mesh, shard_folder
         self._before_saving, self._operations = before_saving, operations
+        self._folder_of = folder_of
+        """Gives the shard folder of another run."""
         bounds = even_bounds(program.plan.parameter_count, mesh.ranks)
         self._first_parameter, self._stop_parameter = bounds[mesh.rank : mesh.rank + 2]
         self._point = np.zeros(0)
@@ -361,8 +365,15 @@ class Worker:
 
     def _prepare(self, request: Prepare, held: Floats | None) -> Outcome:
         state = self._state
-        if request.reads_on and held is not None and np.array_equal(held, request.params):
+        is_held = request.reads_on and held is not None and np.array_equal(held, request.params)
+        if is_held and request.stored:
+            is_held = state.whole_digest(self._prepared) == request.stored.state.digest
+        if is_held:
             outcome = Outcome(layout=state.layout, phase=state.phase, norm=self._prepared.norm)
+        elif stored := request.stored:
+            self._begin(request.params)
+            load_state(state, self._folder_of(stored.run), stored.state, CIRCUIT_END)
+            outcome = self._record(None)
         else:
             self._begin(start_points(request.params, state.program.starts)[0])
             if request.start is not None:

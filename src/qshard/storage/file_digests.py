@@ -19,17 +19,25 @@ def digest_of_file(
     file: FileIO, state: StoredState, shard: int, on_progress: Callable[[], object]
 ) -> int:
     digest = 0
+    for rows, columns, values in amplitudes_in_file(file, state, shard):
+        digest += _digest_of(
+            values, rows[:, None] * _KEY_MULTIPLIER + (columns + 1) * _KEY_MULTIPLIER
+        )
+        on_progress()
+    return digest % 2**64
+
+
+def amplitudes_in_file(
+    file: FileIO, state: StoredState, shard: int
+) -> Iterator[tuple[Ints, Ints, Floats]]:
+    """Yield a shard in small matrices, each after the logical indices of its rows and columns."""
     for grid in state.ownership.format.grids(shard, state.layout, _BATCH_DOUBLES):
         for part in _parts_of(grid):
             starts, rows, columns = part.relabelled(state.layout)
-            row_keys, column_keys = rows * _KEY_MULTIPLIER, (columns + 1) * _KEY_MULTIPLIER
             height = -(-_BATCH_DOUBLES // len(columns))
             for first in range(0, len(starts), height):
                 own = slice(first, first + height)
-                values = _read_rows(file, starts[own], len(columns))
-                digest += _digest_of(values, row_keys[own, None] + column_keys)
-                on_progress()
-    return digest % 2**64
+                yield rows[own], columns, _read_rows(file, starts[own], len(columns))
 
 
 def _parts_of(grid: Grid) -> Iterator[Grid]:

@@ -105,6 +105,7 @@ class PlanMaker:
         self, problem: Problem, options: JobOptions, is_for_run: bool, gradient: bool, strict: bool
     ) -> bytes:
         from qshard.compiler.planner import Planner, is_tiny
+        from qshard.compiler.space_planner import planner_for
         from qshard.forecast.sizing import plan_for_job
 
         is_free = options.storage == "auto" and options.layout is None and options.min_ranks == 1
@@ -118,7 +119,7 @@ class PlanMaker:
             inputs = problem, options, gradient, strict, known
             key = codec.content_hash(codec.encode(inputs))
         if key != last_key:
-            planner = Planner(
+            planner = planner_for(
                 problem, options.layout, gradient=gradient, storage=options.storage, strict=strict
             )
             advise = is_for_run or self._is_new_and_large(problem.circuit)

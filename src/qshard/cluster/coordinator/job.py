@@ -261,11 +261,16 @@ class ComputeJob(Job):
 
     is_request = True
 
-    def __init__(self, call: calls.Compute, load: orders.Load) -> None:
+    def __init__(self, call: calls.Compute, load: orders.Load, home: tuple[str, ...] = ()) -> None:
         super().__init__("", call.options)
+        self._home = home
         self.load, self._request = load, call.request
         parts = call.request.requests if isinstance(call.request, RequestSeries) else [call.request]
         self.queries = tuple(q for each in parts if isinstance(each, Prepare) for q in each.queries)
+
+    @property
+    def home(self) -> tuple[str, ...]:
+        return self._home
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         started = clock.now()

@@ -244,6 +244,7 @@ class Rank:
             operations,
             self._at_pause_point if may_move else None,
             settings.name,
+            folder_of=settings.shard_folder,
         )
         self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
 

@@ -267,15 +267,15 @@ def committed_at(entry: RunEntry) -> float | None:
 
 
 def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
-    manifest, has_stalled = entry.manifest, procedure_at(entry).has_stalled
+    manifest, procedure = entry.manifest, procedure_at(entry)
     return RunStatus(
         state=live.state or resting_state(entry),
         step=entry.steps.length,
         steps=entry.activity.total_steps,
-        energy=manifest.result.energy if manifest else None,
+        energy=procedure.energy,
         params=params_of(entry),
-        converged=bool(manifest and manifest.converged) and not has_stalled,
-        stalled=has_stalled,
+        converged=procedure.has_converged,
+        stalled=procedure.has_stalled,
         optimizer=entry.spec.optimizer,
         manifest=_spelled_out(manifest, entry.saved) if manifest else None,
         coordinator=live.coordinator,

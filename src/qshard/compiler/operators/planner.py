@@ -89,12 +89,14 @@ def plan_hamiltonian(
     tour: Tour = "closed",
     unit: float = 1.0,
     is_filled: bool = True,
+    keeps_basis: bool = False,
 ) -> HamiltonianPlan:
     """Return passes for all terms but the constant, which start with `entry_global_mask` global.
 
     Unless the state `is_filled`, they are of the kinds that skip its blocks of zeros.
     """
-    basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
+    terms = terms_of(operator, shape)
+    basis_change, terms = ((), terms) if keeps_basis else to_jordan_wigner(terms, shape)
     is_tour = shape.global_bits > 0
     if basis_change and is_tour:
         entry_global_mask = plan_stages(basis_change, shape)[-1].global_mask

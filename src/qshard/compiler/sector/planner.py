@@ -41,7 +41,8 @@ def with_sector_phases(
     gates = plan_gates(circuit, shape, start, is_trained=is_trained, swaps_last=may_be_late)
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
-    flips = echelon_form({*map(flipped_qubits, circuit.operations), *circuit.start_flips})
+    given = problem.space.flips if problem.space else ()
+    flips = echelon_form({*map(flipped_qubits, circuit.operations), *circuit.start_flips, *given})
 
     def plan_operator(
         operator: PauliSum, entry: int, vectors: int, has_exact_zeros: bool = True
@@ -54,7 +55,11 @@ def with_sector_phases(
         terms = without_symmetry_noise(
             terms_of(operator, shape), shape, _flips(gates, problem), unit
         )
-        if exchanged := [] if problem.adaptation else exchanged_modes(terms, shape):
+        if (
+            exchanged := []
+            if problem.adaptation or problem.search
+            else exchanged_modes(terms, shape)
+        ):
             terms = conjugated(terms, exchanged)
         unit *= operator_share(plan, vectors == 2)
         reached: Parities = ()
@@ -121,6 +126,7 @@ def start_global_mask(plan: Plan) -> int | None:
 def _flips(gates: GatePlan, problem: Problem) -> Iterator[int]:
     """Of the circuit's start and rotations, and of those that may be added to it."""
     yield from gates.start.flips if gates.start else ()
+    yield from problem.space.flips if problem.space else ()
     yield from {rotation.x for each in gates.forward for rotation in each.rotations}
     if problem.adaptation:
         yield from {each.x for each in pool_rotations(problem.adaptation.pool)}

@@ -1,0 +1,245 @@
+"""The lowest eigenstates of a molecule, a lattice or an operator, found on the ranks."""
+
+import math
+import os
+import shlex
+from typing import Any, Literal, Unpack, overload
+
+from msgspec import Struct
+
+from qshard.api.connection import Connection, Resources, log, run_name, started
+from qshard.api.inputs import load_operator, read_operator
+from qshard.api.molecules import is_same_hamiltonian
+from qshard.api.notes import ChemistryNotes
+from qshard.api.run_states import RunState, state_of
+from qshard.api.runs import OnStep, detach_from, follow
+from qshard.api.search_problem import System, Wanted, with_spin_target
+from qshard.api.search_runs import recipe_of, start_search
+from qshard.api.sources import load_system
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder
+from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
+from qshard.chemistry.molecule import electron_counts
+from qshard.chemistry.states.survey import state_name
+from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.events import RunStatus
+from qshard.cluster.protocol.options import SaveState, check_schedule, whole_number
+from qshard.errors import InputError
+from qshard.formats.fcidump import is_fcidump
+from qshard.formats.text import read_text
+from qshard.model.numbers import real_number
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.paths import FilePath
+from qshard.procedures.exact import KIND, ExactSearch
+from qshard.storage.ledger import DamagedError
+
+_MOST_STATES, _MOST_VECTORS = 100, 400
+_PURE_SPIN = 1e-3
+
+
+class ExactStates(Struct, frozen=True, eq=False):
+    """The lowest eigenstates that `exact` found. `found[k]` names state k for `overlap`."""
+
+    energies: list[float]
+    """Lowest first."""
+    residuals: list[float]
+    """The length of (H - E) psi for each. Its square over the gap bounds the energy's error."""
+    spins: list[float | None]
+    """The total spin S of each, where the Hamiltonian keeps it and it is known."""
+    applications: int
+    """Of H to a vector. Each is one step of the run."""
+    converged: bool
+    """False if the run reached its `steps` first. The last energy is then an upper bound."""
+    state: str | None
+    """What was asked for, such as "singlet of symmetry A1"."""
+    run: str
+    status: RunStatus
+
+    def __getitem__(self, state: int) -> RunState:
+        return RunState(self.run, range(len(self.energies))[state])
+
+
+@overload
+def exact(
+    system: Any,
+    *,
+    run: FilePath,
+    states: int | None = None,
+    warm_start: FilePath | RunState | None = None,
+    electrons: tuple[int, int] | None = None,
+    spin_order: SpinOrder | None = None,
+    tolerance: float | None = None,
+    vectors: int | None = None,
+    steps: int | None = None,
+    save_state: SaveState | None = None,
+    on_step: OnStep | None = None,
+    detach: Literal[False] = False,
+    **resources: Unpack[Resources],
+) -> ExactStates: ...
+@overload
+def exact(
+    system: Any, *, run: FilePath, detach: bool, **keywords: Any
+) -> ExactStates | RunStatus: ...
+def exact(  # type: ignore[misc]
+    system: Any,
+    *,
+    run: FilePath,
+    states: int | None = None,
+    warm_start: FilePath | RunState | None = None,
+    electrons: tuple[int, int] | None = None,
+    spin_order: SpinOrder | None = None,
+    tolerance: float | None = None,
+    vectors: int | None = None,
+    steps: int | None = None,
+    save_state: SaveState | None = None,
+    on_step: OnStep | None = None,
+    detach: bool = False,
+    **resources: Unpack[Resources],
+) -> ExactStates | RunStatus:
+    """Find the lowest eigenstates of what `solve` takes, or of any Hamiltonian, as a durable run.
+
+    A molecule's states have its multiplicity, and its irrep if it has one. The same call again
+    resumes the run. `analyze(run=..., state=k)` reads the states.
+
+    Args:
+        system: A molecule, a lattice, a `PauliSum`, or a file with one of them.
+        run: A directory, or with `cluster` a name.
+        states: How many are wanted. By default, one.
+        warm_start: A trained run whose state is the first start.
+        electrons: For an operator, the numbers of up and down spins to search among.
+        spin_order: Of the qubits. By default it is the warm start's, or interleaved.
+        tolerance: The residual to reach. By default it makes the energies right to 1e-8.
+        vectors: How many the ranks hold. Two give Lanczos's method, which is the default for one
+            large state. `states` + 6 or more give Davidson's, which applies H less often.
+        steps: The most applications of H, in all.
+        save_state: When the vectors are written to files, besides every few minutes.
+        on_step: Called with each committed application.
+        detach: Return the run's status as soon as a standing cluster has started or queued it.
+        **resources: Where it runs.
+    """
+    check_schedule(steps, save_state)
+    states = None if states is None else whole_number("states", states, 1, _MOST_STATES)
+    vectors = None if vectors is None else whole_number("vectors", vectors, 2, _MOST_VECTORS)
+    if tolerance is not None and not (tolerance := real_number(tolerance, "the tolerance")) > 0:
+        raise InputError(f"--tolerance is {tolerance}, but must be above 0")
+    electrons = None if electrons is None else electron_counts(electrons)
+    with started(resources, detach) as (connection, options):
+        client, loaded = connection.client, with_spin_target(load_searched(system))
+        if electrons and not isinstance(loaded, PauliSum):
+            raise InputError("--electrons is for an operator. A molecule or lattice has its own")
+        ref, entry = client.look_up(run_name(run))
+        if entry and entry.spec.kind != KIND:
+            raise InputError(
+                f"the run {run} is no search for eigenstates. Choose another --run, and start from "
+                f"this one with --warm-start {shlex.quote(os.fspath(run))}"
+            )
+        if entry and (earlier := _intact_problem(connection, ref)):
+            _require_alike(
+                run, earlier, loaded, electrons, (states, spin_order, vectors, tolerance)
+            )
+            events = client.resume(ref, steps, save_state, options)
+        else:
+            if warm_start is not None and not isinstance(warm_start, RunState):
+                warm_start = RunState(warm_start)
+            warm = (
+                state_of(connection, options, warm_start.run, warm_start.state)
+                if warm_start
+                else None
+            )
+            order = spin_order or (warm and ChemistryNotes.order_of(warm.problem)) or "interleaved"
+            wanted = Wanted(
+                states or 1, order, electrons, options.storage or "auto", vectors, tolerance
+            )
+            events = start_search(connection, options, ref, loaded, wanted, warm, steps, save_state)
+        if detach:
+            return detach_from(connection, events)
+        status = follow(connection, events, on_step)
+        return _result(connection, events.run, os.fspath(run), loaded, status)
+
+
+def load_searched(source: Any, **options: Any) -> System:
+    """Load a molecule or lattice as `load_system` does, or else an operator."""
+    is_file = isinstance(source, str | os.PathLike) and os.path.isfile(source)  # noqa: PTH113
+    if (
+        is_file
+        and not is_fcidump(read_text(source))
+        and all(value is None for value in options.values())
+    ):
+        try:
+            return read_operator(source)
+        except InputError as as_operator:
+            try:
+                return load_system(source)
+            except InputError as as_geometry:
+                raise InputError(
+                    f"as an operator: {as_operator}. As a geometry: {as_geometry}"
+                ) from None
+    if isinstance(source, PauliSum) or (is_fermionic(source) and not is_foreign_molecule(source)):
+        return read_operator(source)
+    return load_system(source, **options)
+
+
+def _intact_problem(connection: Connection, run: RunRef) -> Problem | None:
+    """Fetch the run's problem. One that is damaged is made and stored again."""
+    try:
+        return connection.client.problem(run)
+    except DamagedError:
+        return None
+
+
+def _require_alike(
+    run: FilePath,
+    earlier: Problem,
+    system: System,
+    electrons: tuple[int, int] | None,
+    given: tuple[int | None, SpinOrder | None, int | None, float | None],
+) -> None:
+    """Refuse another system or setting. PySCF's last digits vary, so close integrals pass."""
+    assert earlier.search and earlier.space and earlier.hamiltonian
+    notes, (states, order, vectors, tolerance) = ChemistryNotes.of(earlier), given
+    differences = {
+        "Hamiltonian": not is_same_hamiltonian(
+            earlier.hamiltonian, load_operator(system, notes.spin_order)
+        ),
+        "filling, spin or symmetry": earlier.notes[KIND] != recipe_of(system, electrons),
+        "--states": states not in (None, earlier.search.count),
+        "--spin-order": order not in (None, ChemistryNotes.order_of(earlier) or order),
+        "--vectors": vectors not in (None, earlier.space.vectors, earlier.space.vectors + 1),
+        "--tolerance": tolerance is not None
+        and earlier.search.tolerances != (tolerance, tolerance),
+    }
+    if names := [name for name, differs in differences.items() if differs]:
+        raise InputError(
+            f"the run {run} was started with another {' and '.join(names)}. Go on with it as it "
+            f"is (qshard resume {shlex.quote(os.fspath(run))}), or choose another --run"
+        )
+
+
+def _result(
+    connection: Connection, run: RunRef, name: str, system: System, status: RunStatus
+) -> ExactStates:
+    entry = connection.client.look_up(run)[1]
+    assert entry
+    roots, asked, kind = ExactSearch(entry, status.steps).roots, None, None
+    if isinstance(system, Molecule) and (multiplicity := system.target.multiplicity):
+        asked = (multiplicity - 1) / 2 if status.converged else None
+    if isinstance(system, Molecule) and not system.spinors:
+        kind = state_name(system)
+    spins = [asked if root.spin_squared is None else _spin(root.spin_squared) for root in roots]
+    if mixed := [
+        k for k, spin in enumerate(spins) if spin is not None and not (2 * spin).is_integer()
+    ]:
+        log.warning(
+            "warning: state %d is a mixture of total spins that have the same energy.%s",
+            *(mixed[0], " --multiplicity chooses one." * (not isinstance(system, SpinLattice))),
+        )
+    energies, residuals = [root.energy for root in roots], [root.residual for root in roots]
+    return ExactStates(
+        energies, residuals, spins, status.step, status.converged, kind, name, status
+    )
+
+
+def _spin(spin_squared: float) -> float:
+    """Solve S(S + 1) for S, and round it to a half if it is that near one."""
+    spin = math.sqrt(spin_squared + 0.25) - 0.5
+    return round(2 * spin) / 2 if abs(spin - round(2 * spin) / 2) < _PURE_SPIN else spin

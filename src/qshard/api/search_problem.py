@@ -1,0 +1,227 @@
+"""From a molecule, a lattice or an operator to the problem of finding its lowest eigenstates."""
+
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.api.inputs import load_operator, load_problem
+from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import with_orbitals
+from qshard.api.search_space import Span, chosen_space, require_conserved, within_counts
+from qshard.api.targets import reviewed_level
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
+from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.fci import determinant_count
+from qshard.chemistry.molecule import Occupation, check_size
+from qshard.chemistry.operators import spin_squared_operator, state_penalty
+from qshard.chemistry.states.guesses import Guess, lowest_guesses
+from qshard.chemistry.states.survey import state_name
+from qshard.chemistry.symmetry import symmetry_labels
+from qshard.errors import InputError
+from qshard.model.circuit import Circuit
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.model.search import LANCZOS_VECTORS, Search, SparseGuess, basis_state_circuit
+from qshard.numerics.gf2 import Basis, null_space
+from qshard.state.layout import mask_of, members_of
+from qshard.state.sector import Storage
+from qshard.units import counted
+
+System = Molecule | SpinLattice | PauliSum
+
+_TOLERANCES = 1e-6, 3e-5
+"""Residuals in the search's unit: for a tiny or unknown gap, and for one that guesses show."""
+_FEW_DETERMINANTS = 1 << 22
+"""Up to here all guesses are kept. Beyond, those that surely lie higher must not cost memory."""
+_MOST_SPARE_GUESSES = 64
+
+
+class Wanted(NamedTuple):
+    """The choices of a search. None leaves one to qshard."""
+
+    states: int = 1
+    spin_order: SpinOrder = "interleaved"
+    electrons: tuple[int, int] | None = None
+    storage: Storage = "auto"
+    vectors: int | None = None
+    tolerance: float | None = None
+
+
+def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) -> Problem:
+    """Describe the search for a system's lowest states, which may start from a circuit's state."""
+    system, order = with_spin_target(system), wanted.spin_order
+    hamiltonian = load_operator(system, order)
+    if isinstance(system, Molecule):
+        span, search = _of_molecule(system, hamiltonian, wanted)
+    elif isinstance(system, SpinLattice):
+        span = within_counts(system.qubits, mask_of(system.neel_sites), [(1 << system.qubits) - 1])
+        spin = _total_spin(system.qubits) if system.delta == 1 else None
+        search = replace(_plain_search(hamiltonian, span, wanted), spin_squared=spin)
+    else:
+        span = _span_of_operator(hamiltonian, wanted, warm.qubits if warm else 1)
+        search = _plain_search(hamiltonian, span, wanted)
+    if wanted.states > span.size:
+        raise InputError(
+            f"there {'is only 1 state' if span.size == 1 else f'are only {span.size} states'}"
+        )
+    if wanted.tolerance:
+        search = replace(search, tolerances=(wanted.tolerance, wanted.tolerance))
+    if warm and warm.qubits != span.qubits:
+        raise InputError(f"the warm start has {warm.qubits} qubits, and this problem {span.qubits}")
+    problem = load_problem(basis_state_circuit(span.qubits, span.reference), system, order)
+    problem = replace(problem, circuit=warm or problem.circuit)
+    space = chosen_space(problem, span, wanted.storage, wanted.states, wanted.vectors)
+    if space.vectors == LANCZOS_VECTORS and search.guesses:  # No step of it spoils a symmetry.
+        search = replace(search, penalty_weight=0.0)
+    problem = replace(problem, space=space, search=replace(search, is_warm=warm is not None))
+    if wanted.electrons:
+        notes = ChemistryNotes(span.qubits // 2, wanted.electrons, order, restricted=False)
+        return replace(problem, notes=notes.stored())
+    return with_orbitals(problem, system.orbital_basis if isinstance(system, Molecule) else None)
+
+
+def with_spin_target(system: System) -> System:
+    """Give a molecule the least spin that its Sz allows, as `solve` does. A lattice takes any."""
+    if not isinstance(system, Molecule) or (system.on_sites and not system.target.multiplicity):
+        return system
+    alpha, beta = system.electrons
+    multiplicity = abs(alpha - beta) + 1 if system.restricted and not system.spinors else None
+    return replace(system, target=replace(system.target, multiplicity=multiplicity))
+
+
+def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> Search:
+    """Describe a search from random starts, in the unit of the largest coupling."""
+    sizes, is_diagonal = np.abs(hamiltonian.coefficients), hamiltonian.x == 0
+    unit = 4 * float(sizes[~is_diagonal].max(initial=0.0) or sizes.max(initial=0.0)) or 1.0
+    terms = (part[is_diagonal] for part in (hamiltonian.x, hamiltonian.z, hamiltonian.coefficients))
+    tolerance = _TOLERANCES[0] * min(unit, 1.0)
+    return Search(
+        count=wanted.states,
+        conserved=span.conserved,
+        tolerances=(tolerance, tolerance),
+        unit=unit,
+        diagonal=PauliSum(hamiltonian.constant, *terms),
+    )
+
+
+def _span_of_operator(operator: PauliSum, wanted: Wanted, fewest_qubits: int) -> Span:
+    qubits = max(operator.qubits, fewest_qubits)
+    if wanted.electrons is None:
+        return within_counts(qubits, 0, [])
+    check_size(orbitals := (qubits + 1) // 2, wanted.electrons)
+    up, down = (tuple(range(count)) for count in wanted.electrons)
+    span = _span_of_spins(orbitals, (up, down), wanted.spin_order)
+    require_conserved(operator, span)
+    return span
+
+
+def _span_of_spins(orbitals: int, occupied: Occupation, order: SpinOrder) -> Span:
+    spins = qubit_map(orbitals, order).tolist()
+    filled = (qubits[k] for qubits, own in zip(spins, occupied, strict=True) for k in own)
+    return within_counts(2 * orbitals, mask_of(filled), [*map(mask_of, spins)])
+
+
+def _of_molecule(molecule: Molecule, hamiltonian: PauliSum, wanted: Wanted) -> tuple[Span, Search]:
+    order, target = wanted.spin_order, molecule.target
+    is_surveyed = not molecule.spinors and (not molecule.on_sites or target.irrep is not None)
+    occupied = reference_occupation(reviewed_level(molecule).molecule if is_surveyed else molecule)
+    span = _span_of_spins(molecule.orbitals, occupied, order)
+    if molecule.spinors:
+        span = within_counts(span.qubits, span.reference, [sum(span.conserved)])
+        return span, _plain_search(hamiltonian, span, wanted)
+    search, axial = _plain_search(hamiltonian, span, wanted), axial_momentum(molecule)
+    if not molecule.on_sites:
+        search = replace(search, unit=molecule.energy_unit)
+    if molecule.restricted:
+        search = replace(search, spin_squared=spin_squared_operator(molecule.orbitals, order))
+    if target.multiplicity:
+        search = replace(search, diagonal=_spin_averaged(search.diagonal, molecule.orbitals, order))
+    if target.multiplicity or axial:
+        penalty = state_penalty(molecule, axial, order)
+        search = replace(search, penalty=penalty, penalty_weight=search.unit / 2)
+    own_symmetry = _keeping(span, symmetry_labels(molecule).tolist(), order)
+    if not (molecule.on_sites or molecule.is_complex):
+        guesses = lowest_guesses(molecule, wanted.states, order)
+        if len(guesses) >= wanted.states:
+            return _with_guesses(molecule, own_symmetry, search, guesses)
+        if guesses and not any(guess.doubt for guess in guesses):
+            raise InputError(
+                f"the active space has only {counted(len(guesses), 'state')} of the kind that is "
+                f"asked for: {state_name(molecule)}"
+            )
+    if target.keeps_reference and not (target.in_point_group and molecule.point_group):
+        return own_symmetry, search
+    if molecule.point_group and (target.keeps_reference or target.irrep is not None):
+        return _keeping(span, [*molecule.point_group.abelian.orbitals] * 2, order), search
+    return span, search
+
+
+def _keeping(span: Span, labels: list[int], order: SpinOrder) -> Span:
+    """Narrow a span to its reference's symmetry. The labels have all spins up first."""
+    qubits = qubit_map(span.qubits // 2, order).ravel().tolist()
+    parities = [
+        mask_of(qubit for qubit, label in zip(qubits, labels, strict=True) if label >> bit & 1)
+        for bit in range(max(labels).bit_length())
+    ]
+    return span._replace(flips=tuple(null_space(span.flips, parities)))
+
+
+def _with_guesses(
+    molecule: Molecule, symmetry: Span, search: Search, guesses: list[Guess]
+) -> tuple[Span, Search]:
+    """Keep the guesses that may be of wanted states, and span only their symmetries."""
+    count, within = search.count, Basis(symmetry.flips)
+    labels = [within.divide(int(guess.states[0]))[0] for guess in guesses]
+    numbers = sorted(range(len(guesses)), key=lambda number: guesses[number].energy)
+    ceiling = guesses[numbers[count - 1]].energy
+    floors = [guess.energy - guess.doubt for guess in guesses]
+    numbers[count:] = sorted(numbers[count:], key=floors.__getitem__)[:_MOST_SPARE_GUESSES]
+    is_small = determinant_count(molecule) <= _FEW_DETERMINANTS
+    reference = int(guesses[numbers[0]].states[0])
+    for number in numbers:
+        if floors[number] <= ceiling or (is_small and guesses[number].doubt):
+            within.add(labels[number] ^ reference)
+
+    def with_gap(number: int) -> SparseGuess:
+        alike = (
+            other for k, other in enumerate(guesses) if k != number and labels[k] == labels[number]
+        )
+        gaps = (abs(other.estimate - guesses[number].estimate) for other in alike)
+        return SparseGuess(*guesses[number], min(gaps, default=search.unit))
+
+    kept = tuple(with_gap(number) for number in numbers if labels[number] ^ reference in within)
+    least, most = (search.unit * tolerance for tolerance in _TOLERANCES)
+    weight = search.penalty_weight and search.penalty_weight + ceiling - guesses[numbers[0]].energy
+    needs_penalty = count > 1 or axial_momentum(molecule)
+    search = replace(
+        search,
+        guesses=kept,
+        tolerances=(least, most),
+        penalty_weight=weight if needs_penalty else 0.0,
+    )
+    return symmetry._replace(reference=reference, flips=tuple(within.vectors)), search
+
+
+def _spin_averaged(diagonal: PauliSum, orbitals: int, order: SpinOrder) -> PauliSum:
+    """Make each term the same for all spins of its orbitals, so that the sum commutes with S^2."""
+    spins = {
+        qubit: (up, down)
+        for up, down in qubit_map(orbitals, order).T.tolist()
+        for qubit in (up, down)
+    }
+    masks, weights = [], []
+    for mask, weight in zip(diagonal.z.tolist(), diagonal.coefficients.tolist(), strict=True):
+        images = [mask]
+        for both in (mask_of(spins[qubit]) for qubit in members_of(mask)):
+            images += [image ^ both for image in images if image & both != both]
+        masks += images
+        weights += [weight / len(images)] * len(images)
+    return PauliSum.from_masks([0] * len(masks), masks, weights, diagonal.constant)
+
+
+def _total_spin(sites: int) -> PauliSum:
+    pairs = combinations(range(sites), 2)
+    terms = ((0.5, f"{axis}{p} {axis}{q}") for p, q in pairs for axis in "XYZ")
+    return PauliSum.from_terms(terms) + 0.75 * sites

@@ -1,0 +1,61 @@
+"""Starts the run of a search for eigenstates."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.api.connection import Connection, log
+from qshard.api.notes import ChemistryNotes
+from qshard.api.run_states import StateSource
+from qshard.api.search_problem import System, Wanted, search_problem
+from qshard.chemistry import Molecule, SpinLattice
+from qshard.cluster.client import RunEvents
+from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.options import Options, SaveState
+from qshard.errors import InputError
+from qshard.model.search import LANCZOS_VECTORS
+from qshard.procedures.exact import KIND
+from qshard.units import UNLIMITED_STEPS, counted
+
+
+def start_search(
+    connection: Connection,
+    options: Options,
+    run: RunRef,
+    system: System,
+    wanted: Wanted,
+    warm: StateSource | None = None,
+    steps: int | None = None,
+    save_state: SaveState | None = None,
+) -> RunEvents:
+    """Describe, plan and submit a search. Lanczos's method makes its state only when asked to."""
+    if warm and warm.stored:
+        raise InputError("a warm start is a trained run, and this one is itself exact")
+    if warm and (order := ChemistryNotes.order_of(warm.problem)) not in (None, wanted.spin_order):
+        raise InputError(f"the warm start has {order} spins, not {wanted.spin_order}")
+    problem = search_problem(system, wanted, warm.problem.circuit if warm else None)
+    problem = replace(problem, notes=problem.notes | {KIND: recipe_of(system, wanted.electrons)})
+    assert problem.space
+    is_lanczos = problem.space.vectors == LANCZOS_VECTORS
+    log.info(
+        "Seeking %s of %s by %s's method, in %d vectors.",
+        *(counted(wanted.states, "state"), counted(problem.circuit.qubits, "qubit")),
+        *("Lanczos" if is_lanczos else "Davidson", problem.space.vectors),
+    )
+    params = warm.params if warm else np.zeros(0)
+    goal = steps or UNLIMITED_STEPS, save_state or ("never" if is_lanczos else "final")
+    settings = codec.encode(wanted.states)
+    return connection.client.train(run, problem, params, None, *goal, options, KIND, settings)
+
+
+def recipe_of(system: System, electrons: tuple[int, int] | None) -> str:
+    """Hash what chooses a system's states, apart from its Hamiltonian."""
+    choices: object = electrons
+    if isinstance(system, SpinLattice):
+        choices = system.down
+    elif isinstance(system, Molecule):
+        target, group = system.target, system.point_group
+        irrep = group.irrep_name(target.irrep) if group and target.irrep is not None else None
+        occupied = system.occupied if target.keeps_reference else None
+        choices = system.electrons, target.multiplicity, irrep, occupied
+    return codec.content_hash(codec.encode(choices))

@@ -1,0 +1,132 @@
+"""Chooses the storage of eigenvectors, and how many vectors a search keeps."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.api.connection import log
+from qshard.arithmetic.operations import LoweredCircuit, Rotation
+from qshard.arithmetic.terms import is_real, terms_of
+from qshard.compiler.lowering.lower import lower
+from qshard.compiler.sector.detection import find_sector
+from qshard.compiler.sector.leaving import leaving_terms
+from qshard.compiler.sector.subgroups import padded_size
+from qshard.compiler.storage import measured_flips, with_group
+from qshard.errors import InputError
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.model.search import LANCZOS_VECTORS, Space
+from qshard.numerics.gf2 import null_space, units
+from qshard.state.layout import MIN_SHARD_QUBITS, Shape
+from qshard.state.sector import Sector, Storage
+
+_FEWEST_PAIRS, _USUAL_PAIRS = 3, 12
+"""Of Davidson's basis vectors and their images."""
+_SPARE_BYTES = 1 << 30
+"""A search takes more vectors than it must as long as all of them fit into this."""
+
+
+class Span(NamedTuple):
+    """The basis states in which a search looks."""
+
+    qubits: int
+    reference: int
+    conserved: tuple[int, ...]
+    """In each of these masks they have as many ones as the reference."""
+    flips: tuple[int, ...]
+    """They differ from it by sums of these."""
+
+    @property
+    def size(self) -> int:
+        """The number of basis states that the counts allow."""
+        ways = (
+            math.comb(mask.bit_count(), (mask & self.reference).bit_count())
+            for mask in self.conserved
+        )
+        return math.prod(ways) << (self.qubits - sum(self.conserved).bit_count())
+
+
+def within_counts(qubits: int, reference: int, conserved: Sequence[int]) -> Span:
+    flips = null_space(units((1 << qubits) - 1), conserved)
+    return Span(qubits, reference, tuple(conserved), tuple(flips))
+
+
+def require_conserved(operator: PauliSum, span: Span) -> None:
+    """Refuse an operator that changes the number of electrons of either spin."""
+    sector = _sector_of(span, operator.x)
+    shape = Shape(max(span.qubits, MIN_SHARD_QUBITS), is_real(operator), 0, sector)
+    if sector and len(leaving_terms(terms_of(operator, shape), sector)):
+        raise InputError(
+            "this operator does not keep the number of electrons of each spin. Leave out "
+            "--electrons to search all states, or give the other --spin-order"
+        )
+
+
+def chosen_space(
+    problem: Problem, span: Span, storage: Storage, count: int, vectors: int | None
+) -> Space:
+    """Choose the storage of a search for `count` states, and its number of vectors."""
+    space = space_holding(problem, span, storage)
+    planes = 1 if space.real else 2
+    fewest = planes * count + 2 * _FEWEST_PAIRS
+    if vectors is None:
+        spare = _SPARE_BYTES // (8 * planes * _stored_amplitudes(space, span.qubits)) - fewest
+        vectors = fewest + min(max(spare, 0), 2 * (_USUAL_PAIRS - _FEWEST_PAIRS))
+        vectors = LANCZOS_VECTORS if count == 1 and spare < 0 else vectors
+    if vectors == LANCZOS_VECTORS and count == 1:
+        return replace(space, vectors=vectors)
+    if vectors < fewest:
+        raise InputError(
+            f"--vectors is {vectors}, but Davidson's method needs at least {fewest} here. "
+            f"Lanczos's method needs {LANCZOS_VECTORS}, and finds one state"
+        )
+    return replace(space, vectors=vectors - (vectors - fewest) % 2)
+
+
+def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
+    """Choose the storage of one vector that holds both the span and the circuit's state."""
+    circuit = lower(problem.circuit)
+    real = circuit.real and all(map(is_real, problem.operators))
+    space = Space(real=real, vectors=1, reference=span.reference, flips=span.flips)
+    sector = None if storage == "full" else _sector_of(span, measured_flips(problem))
+    if sector and not _conserves(circuit, span):
+        log.info(
+            "The circuit does not keep the same numbers of particles, so the full vector is stored."
+        )
+        sector = None
+    if sector:
+        moves = (
+            Rotation(flip, 0, (), 0) for flip in (*span.flips, span.reference ^ circuit.initial)
+        )
+        circuit = replace(circuit, operations=(*circuit.operations, *moves))
+        sector = with_group(sector, problem, circuit, storage)
+        space = replace(space, row_axes=sector.row_axes, counts=sector.counts)
+        space = replace(space, labels=sector.labels, irrep=sector.irrep)
+    if not {"half": False, "sector": space.counts, "irrep": space.labels}.get(storage, True):
+        raise InputError(f"these eigenstates cannot use {storage} storage. Use --storage auto")
+    return space
+
+
+def _sector_of(span: Span, flips: np.ndarray) -> Sector | None:
+    """Find the sector of the span's counts. Of two, the first is that of the rows."""
+    circuit = LoweredCircuit(span.qubits, span.reference, (), (), True, (), span.conserved)
+    rows = span.conserved[0] if len(span.conserved) == 2 else None
+    return find_sector(circuit, max(span.qubits, MIN_SHARD_QUBITS), flips, rows)
+
+
+def _conserves(circuit: LoweredCircuit, span: Span) -> bool:
+    return all(
+        sum(own for own in circuit.conserved if own & mask) == mask
+        and (circuit.initial & mask).bit_count() == (span.reference & mask).bit_count()
+        for mask in span.conserved
+    )
+
+
+def _stored_amplitudes(space: Space, qubits: int) -> int:
+    if not space.counts:
+        return 1 << qubits
+    columns = ((1 << max(qubits, MIN_SHARD_QUBITS)) - 1) & ~space.row_axes
+    return padded_size(Sector(space.row_axes, columns, space.counts, space.labels, space.irrep))

@@ -1,0 +1,49 @@
+"""Matrix elements between a state that `exact` has stored and any other."""
+
+from msgspec.structs import replace
+
+from qshard.api.connection import Connection
+from qshard.api.run_states import StateSource
+from qshard.api.search_space import Span, space_holding
+from qshard.chemistry import SpinOrder
+from qshard.cluster.protocol.options import Options
+from qshard.compiler.lowering.lower import lower
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.numerics.gf2 import Basis
+from qshard.rank.queries import Answer, Query
+from qshard.rank.requests import Prepare
+
+
+def answer_between_stored(
+    connection: Connection,
+    options: Options,
+    bra: StateSource,
+    ket: StateSource,
+    query: Query,
+    observables: tuple[PauliSum, ...] = (),
+    density_matrices: SpinOrder | None = None,
+) -> Answer:
+    """Answer a query between two states, in a storage that holds both. One at least is stored."""
+    stored, other = (bra, ket) if bra.stored else (ket, bra)
+    problem = Problem(
+        other.problem.circuit, None, observables, density_matrices, is_transition=True
+    )
+    span = _span_of(stored.problem)
+    flips = [*span.flips, span.reference ^ lower(problem.circuit).initial]
+    if other.stored:
+        flips += (second := _span_of(other.problem)).flips
+        span = span if span.conserved == second.conserved else span._replace(conserved=())
+    span = span._replace(flips=tuple(Basis(flips).vectors))
+    space = space_holding(problem, span, options.storage or "auto")
+    real = space.real and all(side.stored.state.shape.real for side in (bra, ket) if side.stored)
+    problem = replace(problem, space=replace(space, real=real, vectors=2))
+    first = Prepare(other.params, stored=bra.stored)
+    request = Prepare(other.params, queries=(query,), bra=first, stored=ket.stored)
+    return connection.session(problem, options).request(request).outcome.answers[0]
+
+
+def _span_of(problem: Problem) -> Span:
+    assert problem.space and problem.search
+    reference, flips = problem.space.reference, problem.space.flips
+    return Span(problem.circuit.qubits, reference, problem.search.conserved, flips)

@@ -1,0 +1,34 @@
+"""The states of `exact`, which ranks load from a run's files since no circuit makes them."""
+
+from msgspec.structs import replace
+
+from qshard.api.connection import Connection, log
+from qshard.api.runs import follow
+from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.options import Options
+from qshard.errors import InputError
+from qshard.procedures.exact import SearchRecord, stored_states
+from qshard.rank.requests import StoredVector
+from qshard.storage.manifest import RunEntry
+from qshard.units import UNLIMITED_STEPS
+
+
+def stored_vector(
+    connection: Connection, run: RunRef, entry: RunEntry, index: int, options: Options
+) -> StoredVector:
+    """Find the files of a finished search's state. A run that has none goes on to make them."""
+    record, run = SearchRecord.of(entry), RunRef(run.name, run.identity)
+    if (record.latest.is_finished or record.saved.is_finished) and not stored_states(entry):
+        log.info("The run has saved no state yet, and applies H as often again to make it.")
+        events = connection.client.resume(
+            run, UNLIMITED_STEPS, "final", replace(options, storage=None)
+        )
+        follow(connection, events, None)
+        entry = connection.client.look_up(events.run)[1] or entry
+    if not (states := stored_states(entry)):
+        raise InputError(
+            f"the run {run.name} has not found its states yet. Go on with qshard resume"
+        )
+    assert run.identity
+    root = SearchRecord.of(entry).latest.roots[index]
+    return StoredVector(run.name, run.identity, states[index], root.residual)

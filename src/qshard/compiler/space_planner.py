@@ -1,0 +1,125 @@
+"""Plans a problem whose storage is given: a search for eigenstates, or the analysis of one."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.operator_passes import ClearPass
+from qshard.arithmetic.plan import Phase, Plan
+from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.operators.excitations import noise_unit
+from qshard.compiler.operators.planner import plan_hamiltonian
+from qshard.compiler.planner import Planner, plan_for
+from qshard.compiler.splits import full_splits
+from qshard.compiler.storage import fewest_local_qubits, splits_of
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.model.search import Search, Space
+from qshard.state.layout import Shape
+from qshard.state.sector import Sector, Storage
+
+_ADDING = {"overwrites": False, "precedes_lam": False, "moves_lam": True}
+"""The fields by which a pass takes lam to be empty, with the values that make it keep lam."""
+
+
+def planner_for(
+    problem: Problem,
+    layout: Sequence[int] | None,
+    *,
+    gradient: bool,
+    storage: Storage,
+    strict: bool = False,
+) -> Planner:
+    """Make the planner that suits a problem."""
+    if problem.space:
+        return SpacePlanner(problem, problem.space, layout, strict)
+    return Planner(problem, layout, gradient=gradient, storage=storage, strict=strict)
+
+
+class SpacePlanner(Planner):
+    """A planner that only splits the problem's own space among the ranks."""
+
+    def __init__(
+        self, problem: Problem, space: Space, layout: Sequence[int] | None, strict: bool
+    ) -> None:
+        if space.real:
+            problem = replace(problem, observables=tuple(map(_real_part, problem.observables)))
+        super().__init__(problem, layout, gradient=False, storage="auto", strict=strict)
+        self._space, self._real, self.vectors = space, space.real, space.vectors
+
+    @property
+    def may_choose_half(self) -> bool:
+        return False
+
+    def tapered_splits(self, ranks: int) -> list[Shape]:
+        return []
+
+    def shapes(self, ranks: int) -> list[Shape]:
+        full, space = self.full_shape(ranks), self._space
+        if not space.counts:
+            return full_splits(full, ranks)
+        columns = ((1 << full.qubits) - 1) & ~space.row_axes
+        sector = Sector(space.row_axes, columns, space.counts, space.labels, space.irrep)
+        tiles = set(map(flipped_qubits, self.loaded.operations))
+        fewest = fewest_local_qubits(self.problem)
+        return splits_of(replace(full, sector=sector), tiles, fewest, ranks)
+
+    def _make_plan(self, shape: Shape) -> Plan:
+        problem, circuit = self.problem, self.loaded if shape.sector else self._own
+        reading, layout = replace(problem, hamiltonian=None), self._layout_for(circuit, shape)
+        plan = plan_for(reading, circuit, shape, layout, False, self._rules)
+        plan = replace(plan, space=self._space)
+        return self._with_search(plan, problem.search) if problem.search else plan
+
+    def _with_search(self, plan: Plan, search: Search) -> Plan:
+        operators = {
+            "hamiltonian": self.problem.hamiltonian,
+            "penalty": search.penalty,
+            "spin": search.spin_squared,
+        }
+        phases, cleanup = {}, 0.0
+        for name, operator in operators.items():
+            if operator is not None:
+                phase, removed = self._plan_operator(operator, plan.shape)
+                phases[name], cleanup = _repeating(phase), cleanup + removed
+        first = next(iter(phases["hamiltonian"].passes), ClearPass(tile=0))
+        resting = ClearPass(tile=first.tile, global_axes=first.global_axes)
+        if first.global_axes & plan.shape.imaginary_mask:  # Multiplying by i needs it local.
+            resting = ClearPass(tile=0)
+        phases = plan.phases | {"basis": Phase("operator", (resting,), 2)} | phases
+        search = replace(search, penalty=None, spin_squared=None)
+        return replace(plan, phases=phases, search=search, cleanup=cleanup)
+
+    def _plan_operator(self, operator: PauliSum, shape: Shape) -> tuple[Phase, float]:
+        """Plan an operator as training does, but in the qubits' own basis. Add its clean-up."""
+        if shape.sector:
+            problem = replace(self.problem, hamiltonian=operator)
+            step = plan_for(problem, self._without_gates(), shape, None, True, self._rules)
+            return step.phases["hamiltonian"], step.cleanup
+        planned = plan_hamiltonian(operator, shape, unit=noise_unit(operator), keeps_basis=True)
+        return Phase("operator", planned.passes, 2, constant=operator.constant), planned.cleanup
+
+    def _without_gates(self) -> LoweredCircuit:
+        space, qubits = self._space, self.circuit.qubits
+        axes = tuple(range(qubits))
+        return LoweredCircuit(qubits, space.reference, (), (), space.real, axes)
+
+
+def _repeating(phase: Phase) -> Phase:
+    """Make an operator add to lam, and end in the layout that it starts from."""
+    passes = (
+        replace(stored, **{name: value for name, value in _ADDING.items() if hasattr(stored, name)})
+        for stored in phase.passes
+        if not isinstance(stored, ClearPass)
+    )
+    return replace(phase, passes=tuple(passes), leaving=None, repeats=True)
+
+
+def _real_part(operator: PauliSum) -> PauliSum:
+    """Leave out the terms whose mean is zero in any real state."""
+    kept = np.bitwise_count(operator.x & operator.z) % 2 == 0
+    return PauliSum(
+        operator.constant, operator.x[kept], operator.z[kept], operator.coefficients[kept]
+    )

@@ -1,0 +1,117 @@
+"""Where a rank's amplitudes lie between two operators, and how they get back there."""
+
+import math
+from collections.abc import Callable, Hashable, Iterator
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from qshard.arithmetic.plan import Plan
+from qshard.arrays import Ints
+from qshard.kernels.state.combining import cycle_rows
+from qshard.model.pauli import PauliSum
+from qshard.model.symmetry import kept_labels, label_of
+from qshard.numerics.bit_tables import deposit_bits, extract_bits
+from qshard.numerics.seals import CachedTables
+from qshard.rank.state import LocalState
+from qshard.state.layout import Layout
+from qshard.state.strings import strings
+
+T = TypeVar("T")
+
+_DIAGONAL_BITS = 50
+_SCATTER = 0x1E3779B97F4A7C15
+
+_tables: WeakKeyDictionary[LocalState, dict[Hashable, CachedTables[Any]]] = WeakKeyDictionary()
+
+
+def diagonal_unit(diagonal: PauliSum) -> float:
+    """Return the power of two of which the weights are taken as multiples, to add them exactly."""
+    weight = math.fsum(np.abs(diagonal.coefficients).tolist())
+    return math.ldexp(1.0, math.frexp(weight)[1] - _DIAGONAL_BITS)
+
+
+def grid_tables(state: LocalState) -> list[tuple[Ints, Ints, Ints]]:
+    """List the rows, columns and terms of each grid, as `combine_grid` takes them."""
+    return _cached(state, "grids", lambda: list(_grid_tables(state)))
+
+
+def restore_row_order(state: LocalState) -> None:
+    """Take psi and lam to the resting layout from one that differs in a sector's local rows."""
+    now, resting = state.layout, state.program.placement.resting_layout
+
+    def reorder_rows() -> None:
+        for cycles in _cached(state, now, lambda: list(_row_cycles(state, now, resting))):
+            for vector in state.vectors[:2]:
+                state.team.run(cycle_rows, vector, *cycles)
+
+    if now != resting:
+        state.replay.result_of(None, reorder_rows)
+        state.layout = resting
+
+
+def _cached(state: LocalState, key: Hashable, build: Callable[[], T]) -> T:
+    own = _tables.setdefault(state, {})
+    if key not in own:
+        own[key] = CachedTables(build())
+    found: T = own[key].use()
+    return found
+
+
+def _grid_tables(state: LocalState) -> Iterator[tuple[Ints, Ints, Ints]]:
+    plan, layout = state.program.plan, state.program.placement.resting_layout
+    diagonal = plan.search.diagonal if plan.search else PauliSum.from_terms([])
+    weights = np.rint(diagonal.coefficients / diagonal_unit(diagonal)).astype(np.int64)
+    classify, of_columns = _classifier(plan), dict[bytes, tuple[Ints, Ints]]()
+    for _, grid in state.ownership.grids_of(state.mesh.rank, layout):
+        starts, rows, columns = grid.relabelled(layout)
+        if (key := columns.tobytes()) not in of_columns:
+            column_axes = np.bitwise_or.reduce(columns)
+            terms = np.column_stack([diagonal.z & column_axes, diagonal.z & ~column_axes, weights])
+            own_part = np.zeros_like(columns)
+            for mask, _, weight in terms[terms[:, 1] == 0].tolist():
+                own_part += np.where(np.bitwise_count(columns & mask) & 1, -weight, weight)
+            terms = terms[terms[:, 1] != 0]
+            table = np.stack([columns, classify(columns, False), own_part])
+            of_columns[key] = table, terms[np.argsort(terms[:, 0], kind="stable")]
+        yield np.stack([rows, classify(rows, True), starts]), *of_columns[key]
+
+
+def _classifier(plan: Plan) -> Callable[[Ints, bool], Ints]:
+    """Give a row and a column the same class if together they make a wanted basis state."""
+    assert plan.space
+    reference, labels = plan.space.reference, kept_labels(plan.space.flips, plan.shape.qubits)
+
+    def classify(indices: Ints, are_rows: bool) -> Ints:
+        classes = label_of(indices ^ reference if are_rows else indices, labels)
+        for mask in plan.search.conserved if plan.search else ():
+            ones = np.bitwise_count(indices & mask).astype(np.int64)
+            classes = classes * _SCATTER + (
+                (reference & mask).bit_count() - ones if are_rows else ones
+            )
+        return classes
+
+    return classify
+
+
+def _row_cycles(state: LocalState, now: Layout, wanted: Layout) -> Iterator[tuple[Ints, Ints, int]]:
+    """Yield the arguments of `cycle_rows` for each plane of each of the rank's matrices."""
+    stored = state.ownership.sector
+    assert stored
+    local = slice(stored.column_bits, stored.column_bits + stored.row_bits)
+    for matrix in state.ownership.matrices_of(state.mesh.rank):
+        rows = strings(stored.row_bits, matrix.row_ones)
+        sources = rows.searchsorted(extract_bits(deposit_bits(rows, wanted[local]), now[local]))
+        moving = {row: source for row, source in enumerate(sources.tolist()) if row != source}
+        members, bounds = [], [0]
+        while moving:
+            row, source = moving.popitem()
+            members.append(row)
+            while source != row:
+                members.append(source)
+                source = moving.pop(source)
+            bounds.append(len(members))
+        for plane in range(stored.planes):
+            starts = (np.array(members, np.int64) + plane * matrix.height) * matrix.width
+            yield matrix.offset + starts, np.array(bounds), matrix.width

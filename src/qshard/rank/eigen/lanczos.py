@@ -1,0 +1,82 @@
+"""Lanczos's method in psi and lam alone, for the lowest energy and then for its state.
+
+The first trip along the recurrence finds the coefficients s of the state in the Lanczos vectors v,
+and forgets those. The second needs no third vector to add them up in: the partial sums p obey
+(H - E) p[j] = beta[j] (s[j] v[j + 1] - s[j + 1] v[j]), so H is applied to p instead of v.
+"""
+
+import math
+
+from qshard.numerics.tridiagonal import eigenvalue, lowest_vector
+from qshard.rank.eigen.operators import Estimate, Operators
+from qshard.rank.eigen.progress import Recurrence, Tridiagonal
+from qshard.rank.eigen.starts import normalise
+from qshard.rank.eigen.trips import LAM, PSI
+
+
+def advance(operators: Operators, recurrence: Recurrence) -> Estimate | None:
+    """Apply H once. Return None while the state of an earlier cycle is being added up."""
+    cycle = recurrence.cycles[recurrence.cycle]
+    if cycle is recurrence.cycles[-1]:
+        if not cycle.alphas:
+            recurrence.impurity = operators.mean("penalty") or 0.0
+        return _extend(operators, cycle)
+    _add_next_vector(operators, cycle, recurrence.position)
+    recurrence.position += 1
+    if recurrence.position == len(cycle.alphas) - 1:
+        recurrence.cycle, recurrence.position = recurrence.cycle + 1, 0
+        normalise(operators)
+    return None
+
+
+def weight_of_start(cycle: Tridiagonal) -> float:
+    """Return the squared overlap of the cycle's start with its lowest state."""
+    first = _lowest(cycle)[1][0]
+    return first * first
+
+
+def _lowest(cycle: Tridiagonal) -> tuple[float, list[float]]:
+    energy = eigenvalue(cycle.alphas, cycle.betas, 0)
+    return energy, lowest_vector(cycle.alphas, cycle.betas, energy)
+
+
+def _extend(operators: Operators, cycle: Tridiagonal) -> Estimate:
+    """Go from v[j] in psi and beta[j] v[j + 1] in lam to the next two."""
+    trip, bound = operators.trip(), operators.bound
+    psi, lam = trip.read(PSI), None
+    if cycle.betas:
+        lam = trip.combine([(-cycle.betas[-1], psi)], bound)
+        psi = trip.combine([(1 / cycle.betas[-1], trip.read(LAM))])
+    staged = operators.stage(trip, psi, lam)
+    trip.run()
+    trip = operators.apply(staged)
+    alpha = trip.dot(trip.read(PSI), trip.read(LAM))
+    trip.run()
+    trip = operators.trip()
+    lam = trip.project(trip.combine([(1.0, trip.read(LAM)), (-alpha(), trip.read(PSI))], bound))
+    trip.write(LAM, lam)
+    square = trip.dot(lam, lam)
+    trip.run()
+    cycle.alphas.append(alpha())
+    cycle.betas.append(math.sqrt(square()))
+    energy, state = _lowest(cycle)
+    gap = eigenvalue(cycle.alphas, cycle.betas, 1) - energy if len(state) > 1 else math.inf
+    return Estimate(energy + operators.constant, abs(state[-1]) * cycle.betas[-1], gap)
+
+
+def _add_next_vector(operators: Operators, cycle: Tridiagonal, position: int) -> None:
+    """Go from p[j] in psi and s[j] v[j] in lam, both over the length of p[j], to the next two."""
+    energy, state = _lowest(cycle)
+    beta, ratio = cycle.betas[position], state[position + 1] / state[position]
+    squares = [value * value for value in state[: position + 2]]
+    shrinking = math.sqrt(math.fsum(squares[:-1]) / math.fsum(squares))
+    trip = operators.trip()
+    psi, last = trip.read(PSI), trip.read(LAM if position else PSI)
+    staged = operators.stage(trip, psi, trip.combine([(beta * ratio, last)], operators.bound))
+    trip.run()
+    trip, factor = operators.apply(staged), shrinking * ratio / beta
+    psi, lam = trip.read(PSI), trip.read(LAM)
+    last = trip.project(trip.combine([(factor, lam), (-factor * energy, psi)]))
+    trip.write(PSI, trip.project(trip.combine([(shrinking, psi), (1.0, last)])))
+    trip.write(LAM, last)
+    trip.run()

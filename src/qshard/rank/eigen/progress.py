@@ -1,0 +1,107 @@
+"""All that a search for eigenstates knows between two applications of H, but for its vectors.
+
+Ranks keep none of it: each request brings it, and each answer returns it. It is also stored, so a
+change to these types is a change to docs/reference/formats.md.
+"""
+
+from msgspec import Struct, field
+
+from qshard.arrays import Floats
+
+
+class Start(Struct, frozen=True):
+    """A vector from which one state is sought. Ranks can make it again at any time."""
+
+    weights: tuple[float, ...] = field(name="weights", default=())
+    """Of the guesses."""
+    is_warm: bool = field(name="is_warm", default=False)
+    seed: int = field(name="seed", default=0)
+    """If not 0, a random vector is added."""
+
+
+class Subspace(Struct, eq=False, tag="Subspace"):
+    """Davidson's orthonormal basis, as its products show it. psi holds the next direction."""
+
+    matrix: Floats = field(name="matrix")
+    """The operator within the basis."""
+    couplings: Floats = field(name="couplings")
+    """The operator from each basis vector to each vector of the states that were found."""
+    state: Floats = field(name="state")
+    """The coefficients of the lowest state."""
+    products: list[float] = field(name="products", default_factory=list)
+    """Of the next direction with the found states' vectors, with the basis, and with itself."""
+
+
+class Tridiagonal(Struct):
+    """The operator in the vectors of one Lanczos recurrence. The last beta leads out of them."""
+
+    alphas: list[float] = field(name="alphas", default_factory=list)
+    betas: list[float] = field(name="betas", default_factory=list)
+
+
+class Recurrence(Struct, tag="Recurrence"):
+    """Lanczos's method. Each cycle starts from the lowest state of the one before."""
+
+    cycles: list[Tridiagonal] = field(name="cycles")
+    cycle: int = field(name="cycle", default=0)
+    position: int = field(name="position", default=0)
+    """So many applications of this cycle are in the vectors. Only the last cycle grows."""
+    impurity: float = field(name="impurity", default=0.0)
+    """The mean of the penalty at the start of the last cycle."""
+
+
+class Attempt(Struct):
+    """The search for one state, from one start."""
+
+    start: Start = field(name="start")
+    method: Subspace | Recurrence = field(name="method")
+    weights: list[float] = field(name="weights", default_factory=list)
+    """The start's overlap with each guess."""
+    penalty_weight: float = field(name="penalty_weight", default=0.0)
+    applications: int = field(name="applications", default=0)
+
+
+class Root(Struct):
+    """An eigenstate, or the present estimate of one."""
+
+    energy: float = field(name="energy")
+    residual: float = field(name="residual")
+    spin_squared: float | None = field(name="spin_squared", default=None)
+
+
+class SearchProgress(Struct):
+    """A search after so many applications of H."""
+
+    applications: int = field(name="applications", default=0)
+    digests: dict[int, int] = field(name="digests", default_factory=dict)
+    """Of each of the ranks' vectors that is still needed, by its number."""
+    roots: list[Root] = field(name="roots", default_factory=list)
+    """The lowest that have been found, by rising energy."""
+    attempt: Attempt | None = field(name="attempt", default=None)
+    estimate: Root | None = field(name="estimate", default=None)
+    """That of the attempt."""
+    attempts: int = field(name="attempts", default=0)
+    used: list[list[float]] = field(name="used", default_factory=list)
+    """The combinations of guesses that earlier attempts have dealt with."""
+    lowering: float = field(name="lowering", default=0.0)
+    """The most by which a state has turned out to lie below its guess."""
+    penalty_weight: float = field(name="penalty_weight", default=0.0)
+    """If it had to be raised."""
+    recipe: Attempt | None = field(name="recipe", default=None)
+    """The recurrence that found the root, from which its vector can be made."""
+    is_finished: bool = field(name="is_finished", default=False)
+    slots: list[int] = field(name="slots", default_factory=list)
+    """Once it is finished, the number of the vector that holds each root, if they were made."""
+
+
+class Application(Struct, frozen=True, eq=False):
+    """Asks the ranks to apply H once more."""
+
+    progress: SearchProgress
+    params: Floats
+    """Of the circuit of a warm start."""
+
+
+def vector_name(slot: int) -> str:
+    """Name one of the ranks' vectors, as a run stores it."""
+    return f"vector {slot}"

@@ -1,0 +1,86 @@
+"""Loads a stored vector into any plan that has room for it, from whichever ranks have its files."""
+
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.state.sums import clear
+from qshard.numerics.bit_tables import extract_bits
+from qshard.placement.moves import moves_between
+from qshard.rank.state import LocalState
+from qshard.storage.file_digests import amplitudes_in_file
+from qshard.storage.shard_files import ShardsDamagedError, read_grids, read_range, verify_shards
+from qshard.storage.state import StoredState
+
+
+def read_at_rest(state: LocalState, folder: Path, stored: StoredState) -> None:
+    """Make psi the stored vector, in the resting layout. The caller checks its digest."""
+    resting, shape = state.program.placement.resting_layout, state.program.plan.shape
+    state.layout = resting
+    state.scan(clear, state.work.psi)  # Where padding lies depends on the layout.
+    is_here = bytes((folder / str(record.file)).exists() for record in stored.records())
+    reach = state.mesh.all_gather(is_here)
+    is_shared, own, theirs = len(set(reach)) == 1, shape.sector, stored.shape.sector
+    if is_shared and own and theirs and own.row_axes == theirs.row_axes:
+        grids = [
+            grid.relabelled(resting)
+            for _, grid in state.ownership.grids_of(state.mesh.rank, resting)
+        ]
+        if not state.ownership.sector or state.ownership.sector.shape_in(resting).sector == own:
+            return read_grids(folder, stored, grids, state.work.psi, state.note_file_progress)
+    if is_shared and not (own or theirs) and shape.axes == stored.shape.axes:
+        state.layout = stored.layout
+        for part in state.work.ranges():
+            read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
+        return state.execute(moves_between(stored.layout, resting, state.ownership.shard_bits))
+    shards = [shard for shard in range(stored.shards) if _reader(reach, shard) == state.mesh.rank]
+    if faults := verify_shards(folder, stored, shards, state.note_file_progress):
+        raise ShardsDamagedError(faults)
+    return _deal_out(state, _batches(folder, stored, shards))
+
+
+def _reader(reach: list[bytes], shard: int) -> int:
+    """Choose the rank that reads a file. If none has it, the first will say so."""
+    holders = [rank for rank, is_there in enumerate(reach) if is_there[shard]] or [0]
+    return holders[shard % len(holders)]
+
+
+def _batches(
+    folder: Path, stored: StoredState, shards: Iterable[int]
+) -> Iterator[tuple[Ints, Floats]]:
+    for shard in shards:
+        with (folder / str(stored.record(shard).file)).open("rb", buffering=0) as file:
+            for rows, columns, values in amplitudes_in_file(file, stored, shard):
+                yield (rows[:, None] | columns)[values != 0], values[values != 0]
+
+
+def _deal_out(state: LocalState, batches: Iterator[tuple[Ints, Floats]]) -> None:
+    """Send each amplitude that a rank reads to its owner, until no rank has any left."""
+    mesh, ownership = state.mesh, state.ownership
+    while True:
+        batch = next(batches, None)
+        logical, values = batch or (np.zeros(0, np.int64), np.zeros(0))
+        indices = extract_bits(logical, state.layout)
+        owners = ownership.locate(ownership.format.shards_with(indices >> ownership.shard_bits))[0]
+        counts = np.bincount(owners, minlength=mesh.ranks)
+        announced = mesh.all_gather(counts.astype(np.int32).tobytes() if batch else b"")
+        if not any(announced):
+            return
+        pairs = np.column_stack([indices.view(float), values])[np.argsort(owners, kind="stable")]
+        parts = np.split(pairs.ravel(), 2 * counts.cumsum()[:-1])
+        sends = {rank: part for rank, part in enumerate(parts) if len(part)}
+        coming = {
+            rank: np.frombuffer(row, np.int32)[mesh.rank]
+            for rank, row in enumerate(announced)
+            if row
+        }
+        receives = {rank: np.empty(2 * count) for rank, count in coming.items() if count}
+        state.work.exchange_buffers(sends, receives)
+        for buffer in receives.values():
+            offsets = ownership.offsets_in(
+                mesh.rank, buffer[::2].copy().view(np.int64), state.layout
+            )
+            state.work.psi[offsets] = buffer[1::2]
+        state.note_file_progress()
