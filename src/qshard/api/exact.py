@@ -109,8 +109,8 @@ def exact(  # type: ignore[misc]
         electrons: For an operator, the numbers of up and down spins to search among.
         spin_order: Of the qubits. By default it is the warm start's, or interleaved.
         tolerance: The residual to reach. By default it makes the energies right to 1e-8.
-        vectors: How many the ranks hold. Two give Lanczos's method, which is the default for one
-            large state. `states` + 6 or more give Davidson's, which applies H less often.
+        vectors: How many the ranks hold. One state needs 2, for Lanczos's method, and in 4 it
+            applies H less than half as often. Davidson's method needs `states` + 6 or more.
         steps: The most applications of H, in all.
         save_state: When the vectors are written to files, besides every few minutes.
         on_step: Called with each committed application.

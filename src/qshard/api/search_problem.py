@@ -1,5 +1,6 @@
 """From a molecule, a lattice or an operator to the problem of finding its lowest eigenstates."""
 
+import math
 from itertools import combinations
 from typing import NamedTuple
 
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from qshard.api.inputs import load_operator, load_problem
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import with_orbitals
-from qshard.api.search_space import Span, chosen_space, require_conserved, within_counts
+from qshard.api.search_space import Span, space_holding, vector_count, require_conserved, within_counts
 from qshard.api.targets import reviewed_level
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
 from qshard.chemistry.axial import axial_momentum
@@ -23,7 +24,7 @@ from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.model.search import LANCZOS_VECTORS, Search, SparseGuess, basis_state_circuit
+from qshard.model.search import LANCZOS_VECTORS, EigenSearch, SparseGuess, basis_state_circuit
 from qshard.numerics.gf2 import Basis, null_space
 from qshard.state.layout import mask_of, members_of
 from qshard.state.sector import Storage
@@ -47,6 +48,8 @@ class Wanted(NamedTuple):
     storage: Storage = "auto"
     vectors: int | None = None
     tolerance: float | None = None
+    memory_bytes: float = math.inf
+    """The size of all machines together, whatever is free at the moment."""
 
 
 def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) -> Problem:
@@ -72,7 +75,9 @@ def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) 
         raise InputError(f"the warm start has {warm.qubits} qubits, and this problem {span.qubits}")
     problem = load_problem(basis_state_circuit(span.qubits, span.reference), system, order)
     problem = replace(problem, circuit=warm or problem.circuit)
-    space = chosen_space(problem, span, wanted.storage, wanted.states, wanted.vectors)
+    space = space_holding(problem, span, wanted.storage)
+    vectors = vector_count(space, span.qubits, search, wanted.vectors, wanted.memory_bytes)
+    space = replace(space, vectors=vectors)
     if space.vectors == LANCZOS_VECTORS and search.guesses:  # No step of it spoils a symmetry.
         search = replace(search, penalty_weight=0.0)
     problem = replace(problem, space=space, search=replace(search, is_warm=warm is not None))
@@ -91,13 +96,13 @@ def with_spin_target(system: System) -> System:
     return replace(system, target=replace(system.target, multiplicity=multiplicity))
 
 
-def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> Search:
+def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> EigenSearch:
     """Describe a search from random starts, in the unit of the largest coupling."""
     sizes, is_diagonal = np.abs(hamiltonian.coefficients), hamiltonian.x == 0
     unit = 4 * float(sizes[~is_diagonal].max(initial=0.0) or sizes.max(initial=0.0)) or 1.0
     terms = (part[is_diagonal] for part in (hamiltonian.x, hamiltonian.z, hamiltonian.coefficients))
     tolerance = _TOLERANCES[0] * min(unit, 1.0)
-    return Search(
+    return EigenSearch(
         count=wanted.states,
         conserved=span.conserved,
         tolerances=(tolerance, tolerance),
@@ -123,7 +128,9 @@ def _span_of_spins(orbitals: int, occupied: Occupation, order: SpinOrder) -> Spa
     return within_counts(2 * orbitals, mask_of(filled), [*map(mask_of, spins)])
 
 
-def _of_molecule(molecule: Molecule, hamiltonian: PauliSum, wanted: Wanted) -> tuple[Span, Search]:
+def _of_molecule(
+    molecule: Molecule, hamiltonian: PauliSum, wanted: Wanted
+) -> tuple[Span, EigenSearch]:
     order, target = wanted.spin_order, molecule.target
     is_surveyed = not molecule.spinors and (not molecule.on_sites or target.irrep is not None)
     occupied = reference_occupation(reviewed_level(molecule).molecule if is_surveyed else molecule)
@@ -169,8 +176,8 @@ def _keeping(span: Span, labels: list[int], order: SpinOrder) -> Span:
 
 
 def _with_guesses(
-    molecule: Molecule, symmetry: Span, search: Search, guesses: list[Guess]
-) -> tuple[Span, Search]:
+    molecule: Molecule, symmetry: Span, search: EigenSearch, guesses: list[Guess]
+) -> tuple[Span, EigenSearch]:
     """Keep the guesses that may be of wanted states, and span only their symmetries."""
     count, within = search.count, Basis(symmetry.flips)
     labels = [within.divide(int(guess.states[0]))[0] for guess in guesses]

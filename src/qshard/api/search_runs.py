@@ -13,9 +13,11 @@ from qshard.cluster.client import RunEvents
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options, SaveState
 from qshard.errors import InputError
-from qshard.model.search import LANCZOS_VECTORS
+from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS
 from qshard.procedures.exact import KIND
 from qshard.units import UNLIMITED_STEPS, counted
+
+_METHODS = {LANCZOS_VECTORS: "Lanczos's method", CONJUGATE_VECTORS: "conjugate gradients"}
 
 
 def start_search(
@@ -33,14 +35,15 @@ def start_search(
         raise InputError("a warm start is a trained run, and this one is itself exact")
     if warm and (order := ChemistryNotes.order_of(warm.problem)) not in (None, wanted.spin_order):
         raise InputError(f"the warm start has {order} spins, not {wanted.spin_order}")
+    wanted = wanted._replace(memory_bytes=connection.client.memory_size(options))
     problem = search_problem(system, wanted, warm.problem.circuit if warm else None)
     problem = replace(problem, notes=problem.notes | {KIND: recipe_of(system, wanted.electrons)})
     assert problem.space
     is_lanczos = problem.space.vectors == LANCZOS_VECTORS
     log.info(
-        "Seeking %s of %s by %s's method, in %d vectors.",
+        "Seeking %s of %s by %s, in %d vectors.",
         *(counted(wanted.states, "state"), counted(problem.circuit.qubits, "qubit")),
-        *("Lanczos" if is_lanczos else "Davidson", problem.space.vectors),
+        *(_METHODS.get(problem.space.vectors, "Davidson's method"), problem.space.vectors),
     )
     params = warm.params if warm else np.zeros(0)
     goal = steps or UNLIMITED_STEPS, save_state or ("never" if is_lanczos else "final")

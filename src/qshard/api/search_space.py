@@ -18,7 +18,7 @@ from qshard.compiler.storage import measured_flips, with_group
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.model.search import LANCZOS_VECTORS, Space
+from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS, EigenSearch, Space
 from qshard.numerics.gf2 import null_space, units
 from qshard.state.layout import MIN_SHARD_QUBITS, Shape
 from qshard.state.sector import Sector, Storage
@@ -27,6 +27,8 @@ _FEWEST_PAIRS, _USUAL_PAIRS = 3, 12
 """Of Davidson's basis vectors and their images."""
 _SPARE_BYTES = 1 << 30
 """A search takes more vectors than it must as long as all of them fit into this."""
+_MOST_OF_MEMORY = 0.5
+"""Beyond that, a molecule's state gets four if they take no more than this of the machines."""
 
 
 class Span(NamedTuple):
@@ -65,25 +67,26 @@ def require_conserved(operator: PauliSum, span: Span) -> None:
         )
 
 
-def chosen_space(
-    problem: Problem, span: Span, storage: Storage, count: int, vectors: int | None
-) -> Space:
-    """Choose the storage of a search for `count` states, and its number of vectors."""
-    space = space_holding(problem, span, storage)
+def vector_count(space: Space, qubits: int, search: EigenSearch, given: int | None, memory_bytes: float) -> int:
+    """Choose how many vectors a search keeps on machines of this total size, or check a choice.
+
+    journal/exact-methods.md has the reasons.
+    """
     planes = 1 if space.real else 2
-    fewest = planes * count + 2 * _FEWEST_PAIRS
-    if vectors is None:
-        spare = _SPARE_BYTES // (8 * planes * _stored_amplitudes(space, span.qubits)) - fewest
-        vectors = fewest + min(max(spare, 0), 2 * (_USUAL_PAIRS - _FEWEST_PAIRS))
-        vectors = LANCZOS_VECTORS if count == 1 and spare < 0 else vectors
-    if vectors == LANCZOS_VECTORS and count == 1:
-        return replace(space, vectors=vectors)
+    fewest, size = planes * search.count + 2 * _FEWEST_PAIRS, 8 * planes * _stored_amplitudes(space, qubits)
+    spare = _SPARE_BYTES // size - fewest
+    if given is None and search.count == 1 and spare < 0:
+        fits = CONJUGATE_VECTORS * size <= _MOST_OF_MEMORY * memory_bytes
+        return CONJUGATE_VECTORS if fits and search.guesses else LANCZOS_VECTORS
+    vectors = given or fewest + min(max(spare, 0), 2 * (_USUAL_PAIRS - _FEWEST_PAIRS))
+    if search.count == 1 and vectors in (LANCZOS_VECTORS, CONJUGATE_VECTORS):
+        return vectors
     if vectors < fewest:
         raise InputError(
             f"--vectors is {vectors}, but Davidson's method needs at least {fewest} here. "
-            f"Lanczos's method needs {LANCZOS_VECTORS}, and finds one state"
+            f"One state can also be found in {LANCZOS_VECTORS} or {CONJUGATE_VECTORS}"
         )
-    return replace(space, vectors=vectors - (vectors - fewest) % 2)
+    return vectors - (vectors - fewest) % 2
 
 
 def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
@@ -105,7 +108,7 @@ def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
         sector = with_group(sector, problem, circuit, storage)
         space = replace(space, row_axes=sector.row_axes, counts=sector.counts)
         space = replace(space, labels=sector.labels, irrep=sector.irrep)
-    if not {"half": False, "sector": space.counts, "irrep": space.labels}.get(storage, True):
+    if not space.suits(storage):
         raise InputError(f"these eigenstates cannot use {storage} storage. Use --storage auto")
     return space
 

@@ -37,6 +37,7 @@ def answer_between_stored(
     span = span._replace(flips=tuple(Basis(flips).vectors))
     space = space_holding(problem, span, options.storage or "auto")
     real = space.real and all(side.stored.state.shape.real for side in (bra, ket) if side.stored)
+    real &= bool(space.counts or not density_matrices)  # Real mixtures would show only half.
     problem = replace(problem, space=replace(space, real=real, vectors=2))
     first = Prepare(other.params, stored=bra.stored)
     request = Prepare(other.params, queries=(query,), bra=first, stored=ket.stored)

@@ -21,7 +21,7 @@ from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.model.expression import Angle
 from qshard.model.relaxation import Relaxation
-from qshard.model.search import Search, Space
+from qshard.model.search import EigenSearch, Space
 from qshard.model.starts import Starts
 from qshard.state.layout import Layout, Shape
 
@@ -141,7 +141,7 @@ class Plan(Struct, frozen=True):
     relaxation: Relaxation | UnsetType = field(name="relaxation", default=UNSET)
     """If each step moves the orbitals. The Hamiltonian's weights then only mark their places."""
     space: Space | None = field(name="space", default=None)
-    search: Search | None = field(name="search", default=None)
+    search: EigenSearch | None = field(name="search", default=None)
     """The problem's. A search's operators are the phases "hamiltonian", "penalty" and "spin"."""
 
     @property

@@ -42,7 +42,7 @@ def exact(
     vectors: Annotated[
         int | None,
         Option(
-            help="2 for Lanczos's method; states + 6 or more for Davidson's.",
+            help="In memory. 2 or 4 for one state, or else states + 6 or more.",
             show_default="by size",
         ),
     ] = None,
@@ -54,7 +54,7 @@ def exact(
         Option(
             metavar="final|never|K",
             help="When to write the vectors, besides every few minutes.",
-            show_default="final; never for Lanczos's method",
+            show_default="final; never with 2 vectors",
         ),
     ] = None,
     detach: Detach = False,

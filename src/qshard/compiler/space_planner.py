@@ -16,7 +16,7 @@ from qshard.compiler.splits import full_splits
 from qshard.compiler.storage import fewest_local_qubits, splits_of
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.model.search import Search, Space
+from qshard.model.search import EigenSearch, Space
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector, Storage
 
@@ -34,6 +34,8 @@ def planner_for(
 ) -> Planner:
     """Make the planner that suits a problem."""
     if problem.space:
+        if not problem.space.suits(storage):
+            raise InputError(f"these eigenstates do not have {storage} storage. Use --storage auto")
         return SpacePlanner(problem, problem.space, layout, strict)
     return Planner(problem, layout, gradient=gradient, storage=storage, strict=strict)
 
@@ -73,7 +75,7 @@ class SpacePlanner(Planner):
         plan = replace(plan, space=self._space)
         return self._with_search(plan, problem.search) if problem.search else plan
 
-    def _with_search(self, plan: Plan, search: Search) -> Plan:
+    def _with_search(self, plan: Plan, search: EigenSearch) -> Plan:
         operators = {
             "hamiltonian": self.problem.hamiltonian,
             "penalty": search.penalty,

@@ -11,7 +11,7 @@ from qshard.model.adaptation import Adaptation, Layers
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.relaxation import OrbitalSpace, Relaxation, RelaxedOrbitals
-from qshard.model.search import Search, Space
+from qshard.model.search import EigenSearch, Space
 from qshard.model.starts import Starts
 
 _LARGEST_WEIGHT = 1e10
@@ -51,7 +51,7 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
         return self.orbital_space.relaxation if self.orbital_space else None
 
     space: Space | None = field(name="space", default=None)
-    search: Search | None = field(name="search", default=None)
+    search: EigenSearch | None = field(name="search", default=None)
     """If the states are eigenvectors: their storage, and which of them are to be found."""
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":

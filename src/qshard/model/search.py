@@ -6,7 +6,8 @@ from qshard.arrays import Floats, Ints
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.pauli import PauliSum
 
-LANCZOS_VECTORS = 2
+LANCZOS_VECTORS, CONJUGATE_VECTORS = 2, 4
+"""For one state, by Lanczos's method and by conjugate gradients. More give Davidson's method."""
 
 
 class Space(Struct, frozen=True, kw_only=True):
@@ -23,6 +24,11 @@ class Space(Struct, frozen=True, kw_only=True):
     irrep: int = field(name="irrep", default=0)
     """Those of a sector. Without `counts` the full vector is stored."""
 
+    def suits(self, storage: str) -> bool:
+        """Tell whether it is what this value of `--storage` asks for."""
+        asked = {"full": not self.counts, "sector": self.counts, "irrep": self.labels, "half": ()}
+        return bool(asked.get(storage, True))
+
 
 class SparseGuess(Struct, frozen=True, eq=False):
     """An approximate eigenstate in a few basis states. A search's guesses are orthonormal."""
@@ -38,7 +44,7 @@ class SparseGuess(Struct, frozen=True, eq=False):
     """From the estimate to the nearest other one of the same symmetry."""
 
 
-class Search(Struct, frozen=True, eq=False, kw_only=True):
+class EigenSearch(Struct, frozen=True, eq=False, kw_only=True):
     """Which eigenstates are wanted, and what the solver knows of them beforehand."""
 
     count: int = field(name="count")

@@ -7,7 +7,7 @@ from msgspec import Struct, field
 
 from qshard import codec
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
-from qshard.rank.eigen.progress import Application, Root, SearchProgress, vector_name
+from qshard.rank.eigen.progress import Application, Eigenvalue, SearchProgress, vector_name
 from qshard.rank.requests import Operate, Outcome
 from qshard.storage.advance import Advance
 from qshard.storage.history import StoredEvent
@@ -66,7 +66,7 @@ class ExactSearch(Procedure):
         return take_step(state, codec.decode(data, Application)) if data else Outcome()
 
     @property
-    def roots(self) -> list[Root]:
+    def roots(self) -> list[Eigenvalue]:
         """The states that have been found, and then the estimate of the next that is wanted."""
         latest, count = (
             SearchRecord.of(self.entry).latest,

@@ -2,6 +2,9 @@
 
 After psi and lam, a rank's vectors hold the found states, each followed by i times itself if they
 are complex, and then pairs of a basis vector and the operator times it. All algebra is real.
+
+In four vectors the basis is the estimate alone, and each direction is made conjugate to the last.
+The one state then takes the estimate's place.
 """
 
 import math
@@ -10,11 +13,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from qshard.arrays import Floats, Numbers
-from qshard.model.search import Search
+from qshard.model.search import CONJUGATE_VECTORS, EigenSearch
 from qshard.numerics.eigen import eigh, product
 from qshard.rank.eigen.operators import Estimate, Operators, Staged
-from qshard.rank.eigen.progress import Root, Subspace
-from qshard.rank.eigen.trips import LAM, PSI, Register, Trip
+from qshard.rank.eigen.progress import DavidsonBasis, Eigenvalue
+from qshard.rank.eigen.trips import LAM, PSI, HeldVector, VectorTrip
 from qshard.rank.health import expect
 from qshard.rank.state import LocalState
 from qshard.rank.transition import multiply_by_i
@@ -31,10 +34,12 @@ _NEGLIGIBLE_COUPLING = 1e-10
 class Davidson:
     """One search's vectors, as Davidson's method uses them. It keeps `roots` current."""
 
-    def __init__(self, operators: Operators, search: Search, roots: list[Root]) -> None:
+    def __init__(self, operators: Operators, search: EigenSearch, roots: list[Eigenvalue]) -> None:
         self._operators, self._search, self._roots = operators, search, roots
         self._planes = 1 if operators.state.program.plan.shape.real else 2
         first_pair = 2 + self._planes * search.count
+        if len(operators.state.vectors) == CONJUGATE_VECTORS:
+            self._planes, first_pair = 1, 2
         self._pairs = range(first_pair, len(operators.state.vectors) - 1, 2)
 
     @property
@@ -45,10 +50,10 @@ class Davidson:
     def root_slots(self) -> range:
         return self.found_slots[:: self._planes]
 
-    def begin(self) -> Subspace:
-        return Subspace(np.zeros((0, 0)), np.zeros((0, len(self.found_slots))), np.zeros(0))
+    def begin(self) -> DavidsonBasis:
+        return DavidsonBasis(np.zeros((0, 0)), np.zeros((0, len(self.found_slots))), np.zeros(0))
 
-    def advance(self, subspace: Subspace) -> Estimate | None:
+    def advance(self, subspace: DavidsonBasis) -> Estimate | None:
         """Add the direction in psi to the basis, unless it is in its span, and find the next."""
         if not (staged := self._orthonormalise(subspace)):
             return None
@@ -61,18 +66,18 @@ class Davidson:
         subspace.matrix[-1] = subspace.matrix[:, -1] = column
         subspace.couplings = np.vstack([subspace.couplings, couplings])
         values, vectors = eigh(subspace.matrix)
-        residual = self._next_direction(subspace, float(values[0]), vectors.real.T)
+        residual = self._next_direction(subspace, values, vectors.real.T)
         gap = float(values[1] - values[0]) if size else math.inf
         return Estimate(float(values[0]) + self._operators.constant, residual, gap)
 
-    def gather(self, subspace: Subspace) -> None:
+    def gather(self, subspace: DavidsonBasis) -> None:
         """Make psi the subspace's lowest state."""
         trip = self._operators.trip()
         basis = map(trip.read, self._pairs[: len(subspace.state)])
         trip.write(PSI, trip.combine(zip(subspace.state, basis, strict=True)))
         trip.run()
 
-    def keep(self, subspace: Subspace, root: Root) -> None:
+    def keep(self, subspace: DavidsonBasis, root: Eigenvalue) -> None:
         """Diagonalise among the state in psi and those found, and keep as many as are wanted."""
         candidates = [*self._roots, root]
         couplings: Numbers = product(subspace.state[None], subspace.couplings)[0]
@@ -92,7 +97,7 @@ class Davidson:
         sources = [*map(trip.read, (*self.found_slots, *range(self._planes)))]
         residuals = np.repeat([other.residual for other in candidates], self._planes)
         self._roots[:] = (
-            Root(root.energy + float(energy), math.fsum(abs(row) * residuals) + left_out)
+            Eigenvalue(root.energy + float(energy), math.fsum(abs(row) * residuals) + left_out)
             for energy, row in zip(energies, rows, strict=False)
         )
         for slot, row in zip(self.root_slots, rows, strict=True):
@@ -113,10 +118,10 @@ class Davidson:
             trip.run()
             expect(operators.state.program.plan, "the square of 1 + i times it", square(), 2.0)
 
-    def _known(self, trip: Trip, size: int) -> list[Register]:
+    def _known(self, trip: VectorTrip, size: int) -> list[HeldVector]:
         return [*map(trip.read, (*self.found_slots, *self._pairs[:size]))]
 
-    def _orthonormalise(self, subspace: Subspace) -> Staged | None:
+    def _orthonormalise(self, subspace: DavidsonBasis) -> Staged | None:
         """Take the found states and the basis out of psi, as often as rounding makes necessary."""
         *overlaps, square = subspace.products or [1.0]
         share = 1.0
@@ -139,9 +144,10 @@ class Davidson:
             share *= square
         return None
 
-    def _next_direction(self, subspace: Subspace, energy: float, states: Floats) -> float:
+    def _next_direction(self, subspace: DavidsonBasis, energies: Floats, states: Floats) -> float:
         """Store the new basis, leave the preconditioned residual in psi, and return its length."""
         operators, trip, size = self._operators, self._operators.trip(), len(subspace.state)
+        energy, momentum = float(energies[0]), None
         found, slots = [*map(trip.read, self.found_slots)], [*self._pairs[:size], PSI]
         basis = [*map(trip.read, slots)]
         images = [trip.read(slot + 1, operators.bound) for slot in slots]
@@ -151,8 +157,12 @@ class Davidson:
         residual = trip.project(trip.combine(terms, operators.bound))
         square = trip.dot(residual, residual)
         previous, subspace.state, first_new = np.append(subspace.state, 0.0), states[0].copy(), size
+        if size == len(self._pairs) == 1:
+            (last,), (image,) = _rotated(trip, states[1:], basis), _rotated(trip, states[1:], images)
+            momentum = trip.combine([(-1.0, image), (energy, last)], operators.bound)
+            trip.write(LAM, last)
         if size == len(self._pairs):
-            kept, first_new = _restart_basis(states, previous, max(1, (size + 1) // 2 - 1)), 0
+            kept, first_new = _restart_basis(states, previous, max(1, (size - 1) // 2))[:size], 0
             basis, images = _rotated(trip, kept, basis), _rotated(trip, kept, images)
             subspace.matrix = product(kept, product(subspace.matrix, kept.T)).real
             subspace.couplings = product(kept, subspace.couplings).real
@@ -164,7 +174,14 @@ class Davidson:
         direction = trip.precondition(residual, energy + operators.constant, least)
         trip.write(PSI, direction)
         products = [trip.dot(direction, other) for other in (*found, *basis, direction)]
+        coupling = trip.dot(direction, momentum) if momentum else None
         trip.run()
+        if coupling and (gap := float(energies[1]) - energy):
+            trip, factor = operators.trip(), coupling() / gap
+            both = (1.0, trip.read(PSI)), (factor, trip.read(LAM))
+            trip.write(PSI, direction := trip.combine(both, direction.bound + abs(factor)))
+            products = [trip.dot(direction, other) for other in (*self._known(trip, 1), direction)]
+            trip.run()
         subspace.products = [value() for value in products]
         for slot in LAM, *range(self._pairs[0] + 2 * len(basis), len(operators.state.vectors)):
             operators.digests.pop(slot, None)
@@ -184,5 +201,5 @@ def _restart_basis(states: Floats, previous: Floats, count: int) -> Floats:
     return np.vstack([states[:count], product(outside / length, states[count:]).real])
 
 
-def _rotated(trip: Trip, rows: Floats, vectors: Sequence[Register]) -> list[Register]:
+def _rotated(trip: VectorTrip, rows: Floats, vectors: Sequence[HeldVector]) -> list[HeldVector]:
     return [trip.combine(zip(row, vectors, strict=True), vectors[0].bound) for row in rows]

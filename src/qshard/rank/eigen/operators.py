@@ -9,7 +9,7 @@ import numpy as np
 from qshard.errors import CorruptionError
 from qshard.numerics.exact import to_float
 from qshard.rank.eigen.grids import restore_row_order
-from qshard.rank.eigen.trips import LAM, PSI, Register, Trip
+from qshard.rank.eigen.trips import LAM, PSI, HeldVector, VectorTrip
 from qshard.rank.evaluation import total
 from qshard.rank.health import expect
 from qshard.rank.padding import check_padding
@@ -25,7 +25,7 @@ _ROUNDED_SHARE = 0.01
 class Staged(NamedTuple):
     """What a trip that wrote psi and lam knows of them, for the checks after an operator."""
 
-    trip: Trip
+    trip: VectorTrip
     projection: Callable[[], float]
     lam_sum: Callable[[], float]
 
@@ -54,16 +54,16 @@ class Operators:
             self.bound += penalty_weight * self._sizes["penalty"]
             self.constant += penalty_weight * float(program.constants["penalty"][0])
 
-    def trip(self) -> Trip:
-        return Trip(self.state, self.digests)
+    def trip(self) -> VectorTrip:
+        return VectorTrip(self.state, self.digests)
 
-    def stage(self, trip: Trip, psi: Register, lam: Register | None = None) -> Staged:
+    def stage(self, trip: VectorTrip, psi: HeldVector, lam: HeldVector | None = None) -> Staged:
         """Have a trip write the vectors for `apply`. Without `lam` that is zero."""
         if lam and self._weight:
             lam = trip.combine([(1 / self._weight, lam)], lam.bound / self._weight)
         return _staged(trip, psi, lam)
 
-    def apply(self, staged: Staged) -> Trip:
+    def apply(self, staged: Staged) -> VectorTrip:
         """Add the operator times psi to lam. Return the next trip, which checks the result."""
         if self._weight:
             trip = self._run("penalty", staged, self.bound / self._weight)
@@ -84,7 +84,7 @@ class Operators:
         trip.run()
         return self.state.program.mean_of(phase, mean(), 1.0)
 
-    def _run(self, phase: str, staged: Staged, bound: float) -> Trip:
+    def _run(self, phase: str, staged: Staged, bound: float) -> VectorTrip:
         state, plan, work = self.state, self.state.program.plan, self.state.work
         work.energy_sum[:] = work.lam_sum[:] = work.checksum[:] = 0
         state.run(phase, "hamiltonian")
@@ -116,14 +116,14 @@ class Operators:
         return trip
 
 
-def _staged(trip: Trip, psi: Register, lam: Register | None) -> Staged:
+def _staged(trip: VectorTrip, psi: HeldVector, lam: HeldVector | None) -> Staged:
     lam = lam or trip.constant(0.0)
     trip.write(PSI, psi)
     trip.write(LAM, lam)
     return _described(trip, psi, lam)
 
 
-def _described(trip: Trip, psi: Register, lam: Register) -> Staged:
+def _described(trip: VectorTrip, psi: HeldVector, lam: HeldVector) -> Staged:
     return Staged(
         trip, trip.dot(psi, trip.random(_PROJECTION_SEED)), trip.dot(lam, trip.constant(1.0))
     )

@@ -19,7 +19,7 @@ class Start(Struct, frozen=True):
     """If not 0, a random vector is added."""
 
 
-class Subspace(Struct, eq=False, tag="Subspace"):
+class DavidsonBasis(Struct, eq=False, tag="DavidsonBasis"):
     """Davidson's orthonormal basis, as its products show it. psi holds the next direction."""
 
     matrix: Floats = field(name="matrix")
@@ -54,14 +54,14 @@ class Attempt(Struct):
     """The search for one state, from one start."""
 
     start: Start = field(name="start")
-    method: Subspace | Recurrence = field(name="method")
+    method: DavidsonBasis | Recurrence = field(name="method")
     weights: list[float] = field(name="weights", default_factory=list)
     """The start's overlap with each guess."""
     penalty_weight: float = field(name="penalty_weight", default=0.0)
     applications: int = field(name="applications", default=0)
 
 
-class Root(Struct):
+class Eigenvalue(Struct):
     """An eigenstate, or the present estimate of one."""
 
     energy: float = field(name="energy")
@@ -75,10 +75,10 @@ class SearchProgress(Struct):
     applications: int = field(name="applications", default=0)
     digests: dict[int, int] = field(name="digests", default_factory=dict)
     """Of each of the ranks' vectors that is still needed, by its number."""
-    roots: list[Root] = field(name="roots", default_factory=list)
+    roots: list[Eigenvalue] = field(name="roots", default_factory=list)
     """The lowest that have been found, by rising energy."""
     attempt: Attempt | None = field(name="attempt", default=None)
-    estimate: Root | None = field(name="estimate", default=None)
+    estimate: Eigenvalue | None = field(name="estimate", default=None)
     """That of the attempt."""
     attempts: int = field(name="attempts", default=0)
     used: list[list[float]] = field(name="used", default_factory=list)
@@ -91,7 +91,7 @@ class SearchProgress(Struct):
     """The recurrence that found the root, from which its vector can be made."""
     is_finished: bool = field(name="is_finished", default=False)
     slots: list[int] = field(name="slots", default_factory=list)
-    """Once it is finished, the number of the vector that holds each root, if they were made."""
+    """The number of the vector that holds each root, if their states were made."""
 
 
 class Application(Struct, frozen=True, eq=False):

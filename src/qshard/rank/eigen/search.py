@@ -8,7 +8,7 @@ import math
 
 from qshard import codec
 from qshard.errors import CorruptionError, InputError
-from qshard.model.search import LANCZOS_VECTORS
+from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS
 from qshard.numerics.tridiagonal import weight_below
 from qshard.rank.eigen import lanczos
 from qshard.rank.eigen.davidson import Davidson
@@ -16,10 +16,10 @@ from qshard.rank.eigen.operators import Estimate, Operators
 from qshard.rank.eigen.progress import (
     Application,
     Attempt,
+    DavidsonBasis,
+    Eigenvalue,
     Recurrence,
-    Root,
     Start,
-    Subspace,
     Tridiagonal,
 )
 from qshard.rank.eigen.starts import SAME_ENERGY, guess_overlaps, make_start, next_start, rest
@@ -48,7 +48,7 @@ _MOST_APPLICATIONS = 5000
 def take_step(state: LocalState, request: Application) -> Outcome:
     """Apply H once, and return the search's progress as the outcome's data."""
     rest(state)
-    estimate, is_trial = _Step(state, request).run()
+    estimate, is_trial = _SearchStep(state, request).run()
     data = codec.encode(request.progress)
     if len(set(state.mesh.all_gather(codec.content_hash(data).encode()))) > 1:
         raise CorruptionError("the ranks disagree on the state of the eigensolver")
@@ -57,7 +57,7 @@ def take_step(state: LocalState, request: Application) -> Outcome:
     )
 
 
-class _Step:
+class _SearchStep:
     """Changes the request's progress in place."""
 
     def __init__(self, state: LocalState, request: Application) -> None:
@@ -65,7 +65,7 @@ class _Step:
         self._state, self._search = state, state.program.plan.search
         self._progress, self._params = request.progress, request.params
 
-    def run(self) -> tuple[Root, bool]:
+    def run(self) -> tuple[Eigenvalue, bool]:
         """Return the attempt's estimate, and whether it only tests for a lower state."""
         progress = self._progress
         if progress.is_finished:
@@ -77,7 +77,7 @@ class _Step:
         attempt.applications += 1
         is_trial = len(progress.roots) == self._search.count
         if estimate:
-            progress.estimate = Root(estimate.energy, estimate.residual)
+            progress.estimate = Eigenvalue(estimate.energy, estimate.residual)
             self._judge(attempt, estimate)
         if not progress.attempt and not next_start(self._search, progress):
             self._finish()
@@ -95,8 +95,9 @@ class _Step:
         return Davidson(self._operators, self._search, self._progress.roots)
 
     @property
-    def _has_two_vectors(self) -> bool:
-        return len(self._state.vectors) == LANCZOS_VECTORS
+    def _deflates(self) -> bool:
+        """Whether there is room for a basis beside the found states."""
+        return len(self._state.vectors) > CONJUGATE_VECTORS
 
     def _apply(self) -> tuple[Attempt, Estimate | None]:
         """Go on with the attempt, or else begin the next whose start has a part that is new."""
@@ -120,13 +121,13 @@ class _Step:
     def _begin(self, start: Start) -> None:
         progress = self._progress
         if make_start(self._operators, self._search, start, self._params):
-            method = (
-                Recurrence([Tridiagonal()]) if self._has_two_vectors else self._davidson.begin()
-            )
+            vectors = len(self._state.vectors)
+            is_lanczos = vectors == LANCZOS_VECTORS or (progress.roots and not self._deflates)
+            method = Recurrence([Tridiagonal()]) if is_lanczos else self._davidson.begin()
             weight = progress.penalty_weight or self._search.penalty_weight
             overlaps = guess_overlaps(self._state, self._search)
             progress.attempt = Attempt(start, method, overlaps, weight)
-        progress.slots = []
+        progress.slots = [slot for slot in progress.slots if slot != PSI]
 
     def _rebuild(self, attempt: Attempt) -> None:
         """Go along a recurrence again, for its state, from which a new cycle will start."""
@@ -142,7 +143,7 @@ class _Step:
         elif estimate.residual > self._tolerance(attempt, estimate):
             if attempt.applications >= _MOST_APPLICATIONS:
                 raise self._stalled()
-        elif isinstance(attempt.method, Subspace):
+        elif isinstance(attempt.method, DavidsonBasis):
             self._davidson.gather(attempt.method)
             self._keep_if_wanted(attempt, estimate)
         elif len((cycle := attempt.method.cycles[-1]).alphas) == 1:
@@ -193,7 +194,7 @@ class _Step:
 
     def _keep(self, attempt: Attempt, estimate: Estimate, *, is_in_psi: bool) -> None:
         progress, search, used = self._progress, self._search, attempt.weights
-        root = Root(estimate.energy, estimate.residual)
+        root = Eigenvalue(estimate.energy, estimate.residual)
         highest = progress.roots[-1].energy if len(progress.roots) == search.count else math.inf
         is_new = root.energy < highest - SAME_ENERGY * search.unit
         if is_new and is_in_psi:
@@ -201,8 +202,9 @@ class _Step:
         if is_new and used:
             lowering = search.guesses[_largest(used)].energy - root.energy
             progress.lowering = max(progress.lowering, lowering)
-        if isinstance(attempt.method, Subspace):
+        if isinstance(attempt.method, DavidsonBasis):
             self._davidson.keep(attempt.method, root)
+            progress.slots = [*self._davidson.root_slots]
         elif is_new:
             progress.roots, progress.recipe = [root], attempt
             progress.slots = [PSI] if is_in_psi else []
@@ -212,14 +214,12 @@ class _Step:
         """End the attempt, and forget its vectors."""
         progress = self._progress
         progress.used.append(used)
-        kept = progress.slots if self._has_two_vectors else self._davidson.found_slots
+        kept = self._davidson.found_slots if self._deflates else progress.slots
         progress.attempt, progress.digests = None, {slot: progress.digests[slot] for slot in kept}
 
     def _finish(self) -> None:
         """Measure the states' spins, and keep only their vectors."""
         progress = self._progress
-        if not self._has_two_vectors:
-            progress.slots = [*self._davidson.root_slots]
         for root, slot in zip(progress.roots, progress.slots, strict=False):
             root.spin_squared = self._operators.mean("spin", slot)
         progress.digests = {slot: progress.digests[slot] for slot in progress.slots}

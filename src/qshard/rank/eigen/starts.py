@@ -8,7 +8,7 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.state.sums import clear
-from qshard.model.search import Search
+from qshard.model.search import EigenSearch
 from qshard.numerics.bit_tables import extract_bits
 from qshard.numerics.eigen import eigh
 from qshard.numerics.exact import accumulate_all, to_float, zero_sums
@@ -28,7 +28,7 @@ _WARM_NOISE = 0.3
 """The length of the random part of a warm start that no guesses back up."""
 
 
-def next_start(search: Search, progress: SearchProgress) -> Start | None:
+def next_start(search: EigenSearch, progress: SearchProgress) -> Start | None:
     """Choose the lowest guess that is unlike all that were dealt with, or else a random vector.
 
     Once enough states are found, a guess is taken only if its state may lie below the highest.
@@ -54,7 +54,7 @@ def next_start(search: Search, progress: SearchProgress) -> Start | None:
     return None if is_full else Start(seed=progress.attempts + 1)
 
 
-def make_start(operators: Operators, search: Search, start: Start, params: Floats) -> bool:
+def make_start(operators: Operators, search: EigenSearch, start: Start, params: Floats) -> bool:
     """Make psi the start, as a unit vector. Return False if it has no part that is wanted."""
     state = operators.state
     if start.is_warm:
@@ -99,7 +99,7 @@ def rest(state: LocalState) -> None:
     state.point = np.zeros(0), np.zeros(1), True
 
 
-def guess_overlaps(state: LocalState, search: Search) -> list[float]:
+def guess_overlaps(state: LocalState, search: EigenSearch) -> list[float]:
     """Return the inner product of psi with each guess."""
 
     def sum_overlaps() -> Ints:
@@ -114,7 +114,7 @@ def guess_overlaps(state: LocalState, search: Search) -> list[float]:
     return [*map(to_float, total(state, state.replay.result_of(Ints, sum_overlaps)))]
 
 
-def _scatter(state: LocalState, search: Search, weights: Sequence[float]) -> None:
+def _scatter(state: LocalState, search: EigenSearch, weights: Sequence[float]) -> None:
     """Make psi a combination of the guesses."""
 
     def write_guesses() -> None:

@@ -21,7 +21,7 @@ _HEADROOM_BITS = 10
 _AMPLITUDES_PER_THREAD = 1 << 15
 
 
-class Register(NamedTuple):
+class HeldVector(NamedTuple):
     """A vector as a trip has it in hand."""
 
     number: int
@@ -29,7 +29,7 @@ class Register(NamedTuple):
     """About the most that an entry's size can be."""
 
 
-class Trip:
+class VectorTrip:
     """Collects operations on whole vectors, which `run` then carries out on all ranks together.
 
     `digests` has those of the vectors in memory. Each vector that is read must still have its own,
@@ -41,13 +41,13 @@ class Trip:
         self._instructions: list[tuple[int, int, int]] = []
         self._numbers: list[tuple[float, ...]] = []
         self._registers = kinds.OWN_REGISTERS
-        self._reads: dict[int, tuple[int, Register]] = {}
+        self._reads: dict[int, tuple[int, HeldVector]] = {}
         self._writes: dict[int, int] = {}
         self._sums: list[list[int]] = []
         self.check: Callable[[], None] = lambda: None
         """What `run` calls last."""
 
-    def read(self, slot: int, bound: float = 1.0) -> Register:
+    def read(self, slot: int, bound: float = 1.0) -> HeldVector:
         """Take a vector as it was before the trip."""
         if slot not in self._reads:
             assert slot not in self._writes
@@ -55,18 +55,18 @@ class Trip:
             self._reads[slot] = self._add(kinds.LOAD, register, address), register
         return self._reads[slot][1]
 
-    def write(self, slot: int, register: Register) -> None:
+    def write(self, slot: int, register: HeldVector) -> None:
         self._writes[slot] = self._add(kinds.STORE, register, self._state.vectors[slot].ctypes.data)
 
-    def constant(self, value: float) -> Register:
+    def constant(self, value: float) -> HeldVector:
         self._add(kinds.FILL, register := self._new(abs(value)), 0, value)
         return register
 
-    def random(self, seed: int) -> Register:
+    def random(self, seed: int) -> HeldVector:
         self._add(kinds.RANDOM, register := self._new(1.0), seed)
         return register
 
-    def combine(self, terms: Iterable[tuple[float, Register]], bound: float = 1.0) -> Register:
+    def combine(self, terms: Iterable[tuple[float, HeldVector]], bound: float = 1.0) -> HeldVector:
         """Add up multiples of vectors."""
         register = self.constant(0.0)._replace(bound=bound)
         for factor, other in terms:
@@ -74,12 +74,12 @@ class Trip:
                 self._add(kinds.ADD, register, other.number, factor)
         return register
 
-    def project(self, register: Register) -> Register:
+    def project(self, register: HeldVector) -> HeldVector:
         """Zero, in place, the amplitudes that are stored but that no wanted state has."""
         self._add(kinds.PROJECT, register)
         return register
 
-    def precondition(self, register: Register, energy: float, least: float) -> Register:
+    def precondition(self, register: HeldVector, energy: float, least: float) -> HeldVector:
         """Divide in place by the search's diagonal less `energy`, but by at least `least`."""
         search = self._state.program.plan.search
         assert search
@@ -87,7 +87,7 @@ class Trip:
         self._add(kinds.DIVIDE, register, 0, diagonal_unit(search.diagonal), shift, least)
         return register._replace(bound=register.bound / least)
 
-    def dot(self, left: Register, right: Register) -> Callable[[], float]:
+    def dot(self, left: HeldVector, right: HeldVector) -> Callable[[], float]:
         """Ask for a real inner product. The function gives it after `run`."""
         exponent = math.frexp(left.bound * right.bound)[1] + _HEADROOM_BITS
         at = self._add(kinds.DOT, left, right.number, math.ldexp(1.0, -exponent))
@@ -135,11 +135,11 @@ class Trip:
         vector = self._state.vectors[slot]
         return vector[: len(vector) - self._state.ownership.format.padded(0)]
 
-    def _new(self, bound: float) -> Register:
+    def _new(self, bound: float) -> HeldVector:
         self._registers += 1
-        return Register(self._registers - 1, bound)
+        return HeldVector(self._registers - 1, bound)
 
-    def _add(self, kind: int, register: Register, operand: int = 0, *numbers: float) -> int:
+    def _add(self, kind: int, register: HeldVector, operand: int = 0, *numbers: float) -> int:
         self._instructions.append((kind, register.number, operand))
         self._numbers.append((*numbers, 0.0, 0.0, 0.0)[:3])
         return len(self._instructions) - 1
