@@ -38,8 +38,8 @@ class Left(Exception):
 class Relay:
     """Answers requests, and passes each on to a new worker at every one of its pause points."""
 
-    def __init__(self, program, mesh, folder, operate=Recurrence.operate):
-        self._arguments = program, mesh, 1, folder, int, {"recurrence": operate}, self._leave
+    def __init__(self, program, mesh, folder, operate=Recurrence.operate, kind="recurrence"):
+        self._arguments = program, mesh, 1, folder, int, {kind: operate}, self._leave
         self.worker, self.handovers = Worker(*self._arguments), 0
 
     def handle(self, request):

@@ -1,6 +1,7 @@
 """From a molecule, a lattice or an operator to the problem of finding its lowest eigenstates."""
 
 import math
+from collections.abc import Callable
 from itertools import combinations
 from typing import NamedTuple
 
@@ -10,7 +11,13 @@ from msgspec.structs import replace
 from qshard.api.inputs import load_operator, load_problem
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import with_orbitals
-from qshard.api.search_space import Span, space_holding, vector_count, require_conserved, within_counts
+from qshard.api.search_space import (
+    Span,
+    require_conserved,
+    space_holding,
+    vector_count,
+    within_counts,
+)
 from qshard.api.targets import reviewed_level
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
 from qshard.chemistry.axial import axial_momentum
@@ -48,8 +55,8 @@ class Wanted(NamedTuple):
     storage: Storage = "auto"
     vectors: int | None = None
     tolerance: float | None = None
-    memory_bytes: float = math.inf
-    """The size of all machines together, whatever is free at the moment."""
+    memory_bytes: Callable[[], float] = lambda: math.inf
+    """Gives the size of all machines together, whatever is free at the moment."""
 
 
 def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) -> Problem:

@@ -1,5 +1,7 @@
 """Starts the run of a search for eigenstates."""
 
+from functools import partial
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -35,7 +37,7 @@ def start_search(
         raise InputError("a warm start is a trained run, and this one is itself exact")
     if warm and (order := ChemistryNotes.order_of(warm.problem)) not in (None, wanted.spin_order):
         raise InputError(f"the warm start has {order} spins, not {wanted.spin_order}")
-    wanted = wanted._replace(memory_bytes=connection.client.memory_size(options))
+    wanted = wanted._replace(memory_bytes=partial(_memory_size, connection))
     problem = search_problem(system, wanted, warm.problem.circuit if warm else None)
     problem = replace(problem, notes=problem.notes | {KIND: recipe_of(system, wanted.electrons)})
     assert problem.space
@@ -49,6 +51,11 @@ def start_search(
     goal = steps or UNLIMITED_STEPS, save_state or ("never" if is_lanczos else "final")
     settings = codec.encode(wanted.states)
     return connection.client.train(run, problem, params, None, *goal, options, KIND, settings)
+
+
+def _memory_size(connection: Connection) -> float:
+    nodes = connection.client.cluster_status(settled=True).nodes
+    return sum(node.memory_size_bytes for node in nodes if node.slots)
 
 
 def recipe_of(system: System, electrons: tuple[int, int] | None) -> str:

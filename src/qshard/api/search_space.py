@@ -1,7 +1,7 @@
 """Chooses the storage of eigenvectors, and how many vectors a search keeps."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -67,16 +67,25 @@ def require_conserved(operator: PauliSum, span: Span) -> None:
         )
 
 
-def vector_count(space: Space, qubits: int, search: EigenSearch, given: int | None, memory_bytes: float) -> int:
+def vector_count(
+    space: Space,
+    qubits: int,
+    search: EigenSearch,
+    given: int | None,
+    memory_bytes: Callable[[], float],
+) -> int:
     """Choose how many vectors a search keeps on machines of this total size, or check a choice.
 
     journal/exact-methods.md has the reasons.
     """
     planes = 1 if space.real else 2
-    fewest, size = planes * search.count + 2 * _FEWEST_PAIRS, 8 * planes * _stored_amplitudes(space, qubits)
+    fewest, size = (
+        planes * search.count + 2 * _FEWEST_PAIRS,
+        8 * planes * _stored_amplitudes(space, qubits),
+    )
     spare = _SPARE_BYTES // size - fewest
     if given is None and search.count == 1 and spare < 0:
-        fits = CONJUGATE_VECTORS * size <= _MOST_OF_MEMORY * memory_bytes
+        fits = CONJUGATE_VECTORS * size <= _MOST_OF_MEMORY * memory_bytes()
         return CONJUGATE_VECTORS if fits and search.guesses else LANCZOS_VECTORS
     vectors = given or fewest + min(max(spare, 0), 2 * (_USUAL_PAIRS - _FEWEST_PAIRS))
     if search.count == 1 and vectors in (LANCZOS_VECTORS, CONJUGATE_VECTORS):

@@ -272,6 +272,11 @@ class ComputeJob(Job):
     def home(self) -> tuple[str, ...]:
         return self._home
 
+    def failed(self, cause: orders.Cause, message: str) -> None:
+        if cause == "stored" and cause in self.causes:
+            raise QshardError(f"{message}. qshard verify --repair computes the run's states again")
+        super().failed(cause, message)
+
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         started = clock.now()
         reports = await group.ask(self._request)

@@ -158,7 +158,10 @@ class Davidson:
         square = trip.dot(residual, residual)
         previous, subspace.state, first_new = np.append(subspace.state, 0.0), states[0].copy(), size
         if size == len(self._pairs) == 1:
-            (last,), (image,) = _rotated(trip, states[1:], basis), _rotated(trip, states[1:], images)
+            (last,), (image,) = (
+                _rotated(trip, states[1:], basis),
+                _rotated(trip, states[1:], images),
+            )
             momentum = trip.combine([(-1.0, image), (energy, last)], operators.bound)
             trip.write(LAM, last)
         if size == len(self._pairs):

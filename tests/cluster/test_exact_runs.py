@@ -1,0 +1,44 @@
+"""A search for eigenstates ends with its twin's bits, whatever fails and wherever it goes on."""
+
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from qshard.procedures.exact import stored_states
+from tests.support.clusters import QUICK, said, steps_in
+
+PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600, refuse_s=600)
+LATTICE = qshard.hubbard(6)
+
+
+def bits_of(connection, run):
+    entry = connection.client.look_up(run)[1]
+    steps = [(step.step, step.energy) for step in steps_in(connection.client.history(run))]
+    return steps, entry.data, [state.digest for state in stored_states(entry)]
+
+
+@pytest.mark.parametrize(
+    "choices", [{"vectors": 2}, {"states": 2, "vectors": 8, "storage": "full"}]
+)
+def test_kills_damage_and_another_rank_count_change_no_bit(standing, arm, choices):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, 1, slots=2)
+    with qshard.Connection(cluster.path) as connection:
+        options = choices | {"tolerance": 1e-3, "threads": 1, "cluster": connection}
+        twin = qshard.exact(LATTICE, run="twin", ranks=4, save_state="final", **options)
+        faults = [
+            arm("rank.request", "kill", rank=1, step=3),
+            arm("memory.amplitude", "damage", rank=2, step=7, vector="kept-0"),
+            arm("commit.before", "kill", step=9),
+            arm("shard.writing", "kill", rank=0, step=15),
+            arm("rank.request", "kill", rank=2, step=twin.applications - 1),
+        ]
+        begun = qshard.exact(LATTICE, run="hit", ranks=4, save_state=5, steps=12, **options)
+        assert not begun.converged and begun.energies[0] > twin.energies[0]
+        qshard.exact(LATTICE, run="hit", ranks=3, steps=1000, **options)
+        assert all(fault.firings for fault in faults)
+        assert not said(connection.client.history("hit"), "damaged")  # Its files were loaded.
+        assert bits_of(connection, "hit") == bits_of(connection, "twin")
+        last = qshard.analyze(run="hit", state=len(twin.energies) - 1, cluster=connection)
+        assert last.energy == pytest.approx(twin.energies[-1], abs=1e-10, rel=0)
+        assert not qshard.verify("hit", cluster=connection).problems

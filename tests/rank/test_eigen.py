@@ -1,0 +1,227 @@
+"""The eigensolvers on real ranks: right values, the same bits anywhere, and no unseen damage."""
+
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from qshard import codec
+from qshard.api.search_problem import Wanted, search_problem
+from qshard.chemistry import jordan_wigner
+from qshard.chemistry.operators import spin_squared_operator
+from qshard.chemistry.states import guesses
+from qshard.compiler.sector.molecular import planner, rotated
+from qshard.compiler.space_planner import planner_for
+from qshard.errors import CorruptionError, InputError
+from qshard.placement.dealing import split
+from qshard.placement.placement import place
+from qshard.rank.eigen.progress import SearchProgress
+from qshard.rank.eigen.trips import VectorTrip
+from qshard.rank.program import Program
+from qshard.rank.worker import Worker
+from tests.rank.test_take_over import Relay
+from tests.support.meshes import run_on_mesh
+from tests.support.molecules import random_molecule
+from tests.support.operators import force_rotated_bases
+from tests.support.searches import (
+    OPERATIONS,
+    application,
+    dense_matrix,
+    random_operator,
+    run_search,
+    search_on,
+    search_plan,
+)
+
+
+@pytest.fixture(autouse=True)
+def poor_guesses(monkeypatch):
+    """Guesses of the usual size would be exact in these small spaces."""
+    monkeypatch.setattr(guesses, "SIZES", (12,))
+
+
+@cache
+def molecule(orbitals=6, electrons=(3, 3), irreps=1):
+    found = random_molecule(np.random.default_rng(3), orbitals, electrons)
+    pairs = np.bitwise_xor.outer(*[np.arange(orbitals) % irreps] * 2)
+    one, two = found.one_body * (pairs == 0) / 8, found.two_body * np.equal.outer(pairs, pairs)
+    return replace(found, one_body=one, two_body=two)
+
+
+def spectrum(system, spin=None):
+    """By LAPACK, with one total spin or with any."""
+    every, up = np.arange(1 << system.qubits), int("01" * system.orbitals, 2)
+    counts = np.bitwise_count(every[:, None] & [up, up << 1])
+    states = every[(counts == system.electrons).all(axis=1)]
+    matrix = dense_matrix(jordan_wigner(system), states)
+    if spin is not None:
+        excess = spin_squared_operator(system.orbitals) - spin * (spin + 1)
+        matrix += 100 * dense_matrix(excess, states)
+    return np.linalg.eigvalsh(matrix.real)
+
+
+def assert_energies(progress, wanted):
+    found = [root.energy for root in progress.roots]
+    np.testing.assert_allclose(found, wanted[: len(found)], rtol=0, atol=1e-8)
+
+
+def with_search(plan, **changes):
+    return replace(plan, search=replace(plan.search, **changes))
+
+
+@pytest.mark.parametrize(("states", "vectors"), [(1, 2), (1, 4), (3, 12), (2, None)])
+@pytest.mark.parametrize("letters", ["XZ", "XYZ", "Z"])
+def test_an_operator_has_the_eigenvalues_of_its_matrix(letters, states, vectors):
+    operator = random_operator(5, letters)
+    *_, last = run_search(search_plan(operator, 1, states=states, vectors=vectors), 1)
+    assert len(last.roots) == states
+    assert_energies(last, np.linalg.eigvalsh(dense_matrix(operator)))
+
+
+@pytest.mark.parametrize(("electrons", "spin"), [((3, 3), 0), ((3, 2), 0.5), ((4, 2), 1)])
+@pytest.mark.parametrize(("states", "vectors"), [(1, 2), (1, 4), (4, None)])
+def test_a_molecule_keeps_its_spin_in_all_its_irreps(electrons, spin, states, vectors):
+    system = molecule(6, electrons, 4)
+    *_, last = run_search(search_plan(system, 1, states=states, vectors=vectors), 1)
+    assert_energies(last, spectrum(system, spin))
+    squares = [root.spin_squared for root in last.roots]
+    np.testing.assert_allclose(squares, [spin * (spin + 1)] * states, rtol=0, atol=1e-6)
+
+
+def test_a_ring_has_each_degenerate_state_and_each_spin():
+    ring = qshard.hubbard(5, electrons=(2, 1), periodic=True)
+    wanted = spectrum(ring)
+    assert wanted[1] - wanted[0] < 1e-12
+    assert_energies(run_search(search_plan(ring, 1, states=5), 1)[-1], wanted)
+
+
+@pytest.mark.parametrize("vectors", [2, 4, 7])
+def test_a_lower_state_is_found_behind_a_guess_that_looks_higher(vectors):
+    system = molecule(6, (3, 3), 2)
+    plan = search_plan(system, 1, vectors=vectors)
+    lowest = plan.search.guesses[0].states
+    misjudged = [
+        replace(guess, estimate=guess.estimate + 0.9 * np.array_equal(guess.states, lowest))
+        for guess in plan.search.guesses
+    ]
+    steps, wanted = run_search(with_search(plan, guesses=tuple(misjudged)), 1), spectrum(system, 0)
+    assert next(step.roots[0].energy for step in steps if step.roots) > wanted[0] + 1e-3
+    assert_energies(steps[-1], wanted)
+
+
+@pytest.mark.parametrize("vectors", [2, 4, 7])
+def test_a_state_of_another_spin_raises_the_penalty(vectors):
+    ring = qshard.hubbard(3, t=-1.0, electrons=(1, 1), periodic=True).with_target(1)
+    assert spectrum(ring)[0] < spectrum(ring, 0)[0] - 0.1
+    *_, last = run_search(with_search(search_plan(ring, 1, vectors=vectors), penalty_weight=0.0), 1)
+    assert_energies(last, spectrum(ring, 0))
+
+
+def test_more_states_than_have_the_spin_are_refused():
+    with pytest.raises(InputError, match="the space has only 3 states"):
+        run_search(search_plan(qshard.hubbard(2).with_target(1), 1, states=4), 1)
+
+
+@cache
+def planned(name, vectors):
+    system = {
+        "complex": random_operator(9, "XYZ"),
+        "lattice": qshard.heisenberg(12),
+        "irrep": molecule(8, (4, 3), 2).with_occupation(range(4), range(3)),
+    }.get(name) or molecule(7)
+    storage = {"irrep": "irrep", "rotated vector": "full"}.get(name, "auto")
+    problem = search_problem(system, Wanted(storage=storage, vectors=vectors))
+    own = planner_for(problem, None, gradient=False, storage="auto")
+    with pytest.MonkeyPatch.context() as patch:
+        force_rotated_bases(patch)
+        if name == "rotated sector":
+            patch.setattr(rotated, "_FEWEST_STATES", 0)
+            patch.setattr(rotated, "_FEWEST_LOCAL_ORBITALS", 4)
+            patch.setattr(rotated.RotatedRowTour, "nanoseconds", lambda _: -np.inf)
+            patch.setattr(rotated.RotatedRowTour, "_saving", lambda *_: 1.0)
+            patch.setattr(planner, "_UNSEARCHED_NS", 0)
+        shape = own.shapes(4)[0]
+        plan = own._make_plan(split(shape, 2, 2 * (name == "irrep")) if shape.sector else shape)
+    assert plan.phases["hamiltonian"].turns_psi == name.startswith("rotated")
+    return with_search(plan, penalty_weight=0.5 * ("penalty" in plan.phases))
+
+
+STORAGES = "complex", "lattice", "irrep", "rotated sector", "rotated vector"
+
+
+@pytest.mark.parametrize("vectors", [2, 8])
+@pytest.mark.parametrize("name", STORAGES)
+def test_a_plan_has_the_same_bits_on_any_ranks_and_threads(name, vectors):
+    plan = planned(name, vectors)
+    wanted = codec.encode(run_search(plan, 1, steps=5, threads=3))
+    assert codec.encode(run_search(plan, 3, steps=5)) == wanted
+    assert codec.encode(run_search(plan, 4, steps=5, machines=[2, 2])) == wanted
+
+
+@pytest.mark.parametrize("name", ["rotated sector", "rotated vector"])
+def test_passes_that_turn_psi_add_to_what_lam_holds(name):
+    plain = with_search(search_plan(molecule(7), 1, vectors=2), penalty_weight=0.5)
+    found, wanted = (run_search(plan, 1, steps=6)[-1] for plan in (planned(name, 2), plain))
+    assert found.estimate.energy == pytest.approx(wanted.estimate.energy, abs=1e-10, rel=0)
+
+
+@pytest.mark.parametrize(
+    ("name", "vectors"), [("complex", 8), ("irrep", 4), ("rotated sector", 2), ("lattice", 2)]
+)
+def test_a_search_that_moves_at_every_pause_point_has_the_same_bits(name, vectors):
+    loose = 3.0 if name == "complex" else 0.3 if name == "lattice" else 0.1
+    plan = planned(name, vectors)
+    plan = with_search(plan, tolerances=(loose, loose), guesses=plan.search.guesses[:2])
+    program = Program(plan, place(plan, 2))
+
+    def compare(mesh):
+        wanted = search_on(Worker(program, mesh, 1, Path(), operations=OPERATIONS), mesh)
+        relay = Relay(program, mesh, Path(), OPERATIONS["exact"], "exact")
+        assert codec.encode(search_on(relay, mesh)) == codec.encode(wanted)
+        return relay.handovers > 2 * len(wanted) > 2
+
+    assert all(run_on_mesh(compare, [1, 1]))
+
+
+@pytest.mark.parametrize(("name", "vectors"), [("rotated sector", 2), ("irrep", 4), ("complex", 8)])
+def test_damage_to_any_vector_at_any_moment_is_detected_or_harmless(name, vectors, monkeypatch):
+    plan = planned(name, vectors)
+    program = Program(plan, place(plan, 1))
+
+    def strike_everywhere(mesh):
+        worker = Worker(program, mesh, 1, Path(), operations=OPERATIONS)
+        before = search_on(worker, mesh, 3)[-1]
+        kept, countdown = [vector.copy() for vector in worker.vectors], [-1, 0]
+
+        def struck(function):
+            def wrapped(*arguments):
+                countdown[0] -= 1
+                if countdown[0] == -1:
+                    vector = worker.vectors[countdown[1]]
+                    vector[np.argmax(abs(vector))] += 1e-8
+                return function(*arguments)
+
+            return wrapped
+
+        def next_progress(moment, slot):
+            countdown[:], worker._operands = (moment, slot), []
+            for vector, values in zip(worker.vectors, kept, strict=True):
+                vector[:] = values
+            data = worker.handle(application(before)).outcome.data
+            moments, countdown[0] = moment - countdown[0], -1
+            return moments, worker.handle(application(codec.decode(data, SearchProgress))).outcome
+
+        monkeypatch.setattr(VectorTrip, "run", struck(VectorTrip.run))
+        monkeypatch.setattr(worker._state, "_carry_out", struck(worker._state._carry_out))
+        (moments, clean), detected = next_progress(-1, 0), 0
+        for moment, slot in np.ndindex(moments, vectors):
+            try:
+                assert next_progress(moment, slot)[1].data == clean.data, (moment, slot)
+            except CorruptionError:
+                detected += 1
+        return detected > moments * vectors // 2
+
+    assert run_on_mesh(strike_everywhere, [1]) == [True]
