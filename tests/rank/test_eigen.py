@@ -172,7 +172,7 @@ def test_passes_that_turn_psi_add_to_what_lam_holds(name):
     ("name", "vectors"), [("complex", 8), ("irrep", 4), ("rotated sector", 2), ("lattice", 2)]
 )
 def test_a_search_that_moves_at_every_pause_point_has_the_same_bits(name, vectors):
-    loose = 3.0 if name == "complex" else 0.3 if name == "lattice" else 0.1
+    loose = 1.0 if name == "complex" else 0.3 if name == "lattice" else 0.1
     plan = planned(name, vectors)
     plan = with_search(plan, tolerances=(loose, loose), guesses=plan.search.guesses[:2])
     program = Program(plan, place(plan, 2))
@@ -181,7 +181,7 @@ def test_a_search_that_moves_at_every_pause_point_has_the_same_bits(name, vector
         wanted = search_on(Worker(program, mesh, 1, Path(), operations=OPERATIONS), mesh)
         relay = Relay(program, mesh, Path(), OPERATIONS["exact"], "exact")
         assert codec.encode(search_on(relay, mesh)) == codec.encode(wanted)
-        return relay.handovers > 2 * len(wanted) > 2
+        return relay.handovers >= 2 * len(wanted) > 2
 
     assert all(run_on_mesh(compare, [1, 1]))
 

@@ -65,7 +65,7 @@ class Phase(Struct, frozen=True):
     """Where the forward sweep starts, or the adjoint sweep ends, as a mask of axes."""
     leaving: Terms | None = field(name="leaving", default=None)
     """The terms that take a state out of the sector, or change its parities, for the variance."""
-    repeats: bool = field(name="repeats", default=False)
+    repeats: bool | UnsetType = field(name="repeats", default=UNSET)
     """Whether an operator adds to what lam holds, and ends in the layout that it starts from."""
 
     def vectors_before(self, index: int) -> int:
@@ -140,8 +140,8 @@ class Plan(Struct, frozen=True):
     """The problem's. An evaluation runs the phases once for each, and takes the mean."""
     relaxation: Relaxation | UnsetType = field(name="relaxation", default=UNSET)
     """If each step moves the orbitals. The Hamiltonian's weights then only mark their places."""
-    space: Space | None = field(name="space", default=None)
-    search: EigenSearch | None = field(name="search", default=None)
+    space: Space | UnsetType = field(name="space", default=UNSET)
+    search: EigenSearch | UnsetType = field(name="search", default=UNSET)
     """The problem's. A search's operators are the phases "hamiltonian", "penalty" and "spin"."""
 
     @property

@@ -14,6 +14,7 @@ from qshard.compiler.operators.planner import plan_hamiltonian
 from qshard.compiler.planner import Planner, plan_for
 from qshard.compiler.splits import full_splits
 from qshard.compiler.storage import fewest_local_qubits, splits_of
+from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.search import EigenSearch, Space
