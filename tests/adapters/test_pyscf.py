@@ -95,7 +95,7 @@ def test_natural_orbitals_keep_the_point_group(cluster):
 
 def test_what_the_solver_cannot_do_is_refused(cluster):
     field = mean_field("Li 0 0 0; H 0 0 1.6", symmetry="C2v")
-    for change, cause in ({"nroots": 2}, "one ground state"), ({"wfnsym": "Eg"}, "no symmetry"):
+    for change, cause in ({"nroots": 0}, "from 1 to 32 states"), ({"wfnsym": "Eg"}, "no symmetry"):
         cas = mcscf.CASCI(field, 4, 2)
         cas.fcisolver = FciSolver(cluster=cluster).set(**change)
         with pytest.raises(qshard.InputError, match=cause):

@@ -234,8 +234,8 @@ def test_the_keywords_of_kernel_are_used_or_refused():
             wanted = fci.direct_spin1_symm.FCI(cas.mol).kernel(*integrals, orbsym=orbsym, **wishes)
             found = solver.kernel(*integrals, orbsym=orbsym, **wishes)
             assert found[0] == pytest.approx(wanted[0], abs=2e-5)
-        for wishes in {"nroots": 3}, {"spin": 2}:
-            with pytest.raises(qshard.InputError, match=r"one ground state|keyword 'spin'"):
+        for wishes in {"nroots": 33}, {"spin": 2}:
+            with pytest.raises(qshard.InputError, match=r"from 1 to 32 states|keyword 'spin'"):
                 solver.kernel(*integrals, **wishes)
 
 

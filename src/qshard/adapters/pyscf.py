@@ -1,5 +1,6 @@
 """A solver for the active space of PySCF's CASCI and CASSCF, and so for their nuclear gradients."""
 
+import dataclasses
 import math
 from typing import Any, Self, Unpack, cast
 
@@ -15,7 +16,10 @@ from qshard.api.choices import Fields, completed
 from qshard.api.ci_matrix import ci_matrix
 from qshard.api.connection import Connection, Resources, log, options_of
 from qshard.api.lowest_state import StateSearch, TrainedState
+from qshard.api.lowest_states import followed_states, lowest_states
 from qshard.api.molecules import AnsatzSettings
+from qshard.api.several_states import MOST_STATES
+from qshard.api.transition import transition
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry import Ansatz, AnsatzName, Molecule, from_ladder_terms, qubit_map
 from qshard.chemistry.ansatz.builder import MolecularBuilder
@@ -36,7 +40,9 @@ _BYTES_FOR_AN_AMPLITUDE = 32
 class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
     """`mc.fcisolver = FciSolver()` makes a CASCI or CASSCF find its state with qshard.
 
-    That is the lowest which `wfnsym` and `mc.fix_spin_()` allow. `ansatz` is as for `solve`, and by
+    With `nroots`, `state_average_` or `state_specific_`, one circuit finds several states.
+
+    They are the lowest that `wfnsym` and `mc.fix_spin_()` allow. `ansatz` is as for `solve`, and by
     default ADAPT-VQE until the state has converged. Each solution starts from the last, and each
     of its runs may take `steps` steps. `spin_penalty` holds the lowest total spin, with at least
     that weight. Small active spaces are simulated in this process, unless a `cluster`, ranks or a
@@ -99,23 +105,33 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         wfnsym: Any = None,
         ecore: float = 0,
         **keywords: Any,
-    ) -> tuple[np.float64, CiVector | TrainedState]:
+    ) -> tuple[Any, Any]:
         """Return the energy with `ecore`, and the state, starting from `ci0` or the last one.
 
         The arguments are those of PySCF's solver. Those that tune its eigensolver have no effect.
+        With several roots it returns an array of energies, and a list of states.
         """
         wishes = Wishes.of(self, {**keywords, "nroots": nroots, "orbsym": orbsym, "wfnsym": wfnsym})
         self._call_memory = memory_limit(keywords, self.max_memory != self._usual_memory)
+        ci0 = ci0[0] if isinstance(ci0, list | tuple) else ci0
         given = state_of(ci0)
         molecule = self._molecule(h1e, eri, norb, nelec, ecore, wishes)
         molecule = with_target_of(self, wishes, molecule, given.molecule if given else ci0)
         earlier = given or self._last  # After a large step, PySCF passes no state.
-        self._last = self._search(molecule).lowest(molecule, earlier)
+        if wishes.nroots == 1:
+            states = [
+                self._search(molecule).lowest(
+                    molecule, earlier if earlier and earlier.count == 1 else None
+                )
+            ]
+        else:
+            states = lowest_states(self._search(molecule), molecule, wishes.nroots, earlier)
+        self._last = states[0]
         self.converged = self._last.doubt is None
         if self._last.doubt:
             log.warning("warning: the active space has not converged: %s.", self._last.doubt)
         self.norb, self.nelec = norb, molecule.electrons
-        self.eci, self.ci = np.float64(self._last.energy), self._vector(self._last, nelec)
+        self.eci, self.ci = self._answer(states, nelec)
         return self.eci, self.ci
 
     def approx_kernel(
@@ -127,16 +143,22 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         ci0: Any = None,
         ecore: float = 0,
         **keywords: Any,
-    ) -> tuple[np.float64, CiVector | TrainedState]:
+    ) -> tuple[Any, Any]:
         """For CASSCF's inner iterations: a few steps, on the circuit as it is."""
-        earlier = state_of(ci0) or self._last
-        if earlier is None or not len(earlier.params) or earlier.molecule.orbitals != norb:
-            return self.kernel(h1e, eri, norb, nelec, ci0, ecore=ecore, **keywords)
+        earlier = state_of(ci0[0] if isinstance(ci0, list | tuple) else ci0) or self._last
         wishes = Wishes.of(self, keywords)
+        is_alike = earlier and (earlier.molecule.orbitals, earlier.count) == (norb, wishes.nroots)
+        if not (earlier and is_alike and len(earlier.params)):
+            # PySCF's classes for several states override `kernel`, and expect this one's answer.
+            return FciSolver.kernel(self, h1e, eri, norb, nelec, ci0, ecore=ecore, **keywords)
         self._call_memory = memory_limit(keywords, self.max_memory != self._usual_memory)
         molecule = _like(earlier.molecule, self._molecule(h1e, eri, norb, nelec, ecore, wishes))
-        self._last = self._search(molecule).followed(molecule, earlier)
-        return np.float64(self._last.energy), self._vector(self._last, nelec)
+        if earlier.starts:
+            states = followed_states(self._search(molecule), molecule, earlier)
+        else:
+            states = [self._search(molecule).followed(molecule, earlier)]
+        self._last = states[0]
+        return self._answer(states, nelec)
 
     def make_rdm12(
         self,
@@ -152,8 +174,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
             return super().make_rdm12(fcivec, norb, nelec, link_index, reorder)  # type: ignore[no-any-return]
         one, two = state.analysis.one_rdm, state.analysis.two_rdm
         assert one is not None and two is not None
-        if not reorder:  # <p†q r†s> has one more term than <p†r† s q>.
-            two = two + np.einsum("qr,sp->pqrs", np.eye(len(one)), one)
+        one, two = _ordered(one, two, reorder)
         return one.real.copy(), two.real.copy()
 
     def make_rdm1(
@@ -162,7 +183,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         """Summed over spin."""
         if state_of(fcivec) is None:
             return super().make_rdm1(fcivec, norb, nelec, link_index)  # type: ignore[no-any-return]
-        return self.make_rdm12(fcivec)[0]
+        return FciSolver.make_rdm12(self, fcivec)[0]
 
     def make_rdm1s(self, fcivec: Any, norb: int, nelec: Any, link_index: Any = None) -> Any:
         """Of the alpha and of the beta electrons."""
@@ -182,11 +203,43 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
             spin_order=order,
             **self._resources,
         )
-        alpha, total = np.zeros((norb, norb)), self.make_rdm1(fcivec)
+        alpha, total = np.zeros((norb, norb)), FciSolver.make_rdm1(self, fcivec)
         alpha[pairs] = alpha[pairs[::-1]] = found.observables
         wanted, own = (a - b for a, b in (electrons_of(self, nelec), fcivec.molecule.electrons))
         excess = (2 * alpha - total) * (wanted / own if own else 1)  # It is proportional to Sz.
         return (total + excess) / 2, (total - excess) / 2
+
+    def trans_rdm12(
+        self,
+        cibra: Any,
+        ciket: Any,
+        norb: Any = None,
+        nelec: Any = None,
+        link_index: Any = None,
+        reorder: bool = True,
+    ) -> Any:
+        """Return the transition density matrices, summed over spin, in PySCF's order.
+
+        Ranks compute them if the states are too large to be arrays.
+        """
+        bra, ket = state_of(cibra), state_of(ciket)
+        if not (bra and ket) or (bra is not cibra and ket is not ciket):
+            return super().trans_rdm12(cibra, ciket, norb, nelec, link_index, reorder)
+        if bra.molecule.electrons != ket.molecule.electrons:
+            raise InputError("the two circuits differ in Sz. Solve for both states with nroots")
+        pair = (bra.circuit, bra.params), (ket.circuit, ket.params)
+        order = self.ansatz.spin_order
+        found = transition(*pair, density_matrices=True, spin_order=order, **self._resources)
+        assert found.one_rdm is not None and found.two_rdm is not None
+        return _ordered(found.one_rdm, found.two_rdm, reorder)
+
+    def trans_rdm1(
+        self, cibra: Any, ciket: Any, norb: Any = None, nelec: Any = None, link_index: Any = None
+    ) -> Any:
+        """Return the one-particle transition density matrix, summed over spin."""
+        if not (isinstance(cibra, TrainedState) or isinstance(ciket, TrainedState)):
+            return super().trans_rdm1(cibra, ciket, norb, nelec, link_index)
+        return FciSolver.trans_rdm12(self, cibra, ciket, norb, nelec)[0]
 
     def spin_square(self, fcivec: Any, norb: Any = None, nelec: Any = None) -> tuple[float, float]:
         """S^2, and the multiplicity 2S + 1."""
@@ -200,6 +253,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         self, fcivec: Any, norb: int, nelec: Any, u: Floats
     ) -> Any:
         """The same state over rotated orbitals, such as natural ones. PySCF calls this."""
+        if isinstance(fcivec, list | tuple):
+            return [self.transform_ci_for_orbital_rotation(ci, norb, nelec, u) for ci in fcivec]
         if (state := state_of(fcivec)) is None or np.shape(u) != (norb, norb):
             return super().transform_ci_for_orbital_rotation(fcivec, norb, nelec, u)
         old = state.molecule
@@ -213,7 +268,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
             rotate_real_orbitals(builder, f"rotation{block}", u.T[np.ix_(among, among)], among)
         turn = builder.finish()
         turned = Ansatz(state.circuit.compose(turn.circuit.bind(turn.params)), state.params)
-        return self._vector(self._search(molecule).analysed(molecule, turned, state.penalty), nelec)
+        search = dataclasses.replace(self._search(molecule), starts=state.starts)
+        return self._vector(search.analysed(molecule, turned, state.penalty), nelec)
 
     states_transform_ci_for_orbital_rotation = transform_ci_for_orbital_rotation
 
@@ -242,10 +298,17 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
     def _molecule(
         self, h1e: Any, eri: Any, norb: int, nelec: Any, ecore: float, wishes: Wishes
     ) -> Molecule:
-        if wishes.nroots != 1 or np.ndim(h1e) != 2:
-            raise InputError("qshard's solver finds one ground state, in restricted orbitals")
+        if not 1 <= wishes.nroots <= MOST_STATES or np.ndim(h1e) != 2:
+            raise InputError(
+                f"qshard's solver finds from 1 to {MOST_STATES} states, in restricted orbitals"
+            )
         one, two = np.asarray(h1e), ao2mo.restore(1, eri, norb)
         return without_noise(float(ecore), one[None], two[None], electrons_of(self, nelec))
+
+    def _answer(self, states: list[TrainedState], nelec: Any) -> tuple[Any, Any]:
+        energies = np.array([state.energy for state in states])
+        vectors = [self._vector(state, nelec) for state in states]
+        return (energies, vectors) if len(states) > 1 else (energies[0], vectors[0])
 
     def _vector(self, state: TrainedState, nelec: Any) -> CiVector | TrainedState:
         """Give the state as the real array that PySCF's routines need, if `max_memory` allows."""
@@ -264,6 +327,11 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         vector = cast(CiVector, matrix.view(CiVector))
         vector.state, vector.flags.writeable = state, False
         return vector
+
+
+def _ordered(one: Numbers, two: Numbers, reorder: bool) -> tuple[Any, Any]:
+    """Apply PySCF's `reorder`: <p†q r†s> has one more term than <p†r† s q>."""
+    return one, two if reorder else two + np.einsum("qr,sp->pqrs", np.eye(len(one)), one)
 
 
 def _lowered(matrix: Numbers, norb: int, alpha: int, beta: int) -> Numbers:

@@ -2,7 +2,7 @@
 
 import secrets
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -13,22 +13,22 @@ from msgspec import structs
 
 from qshard.api.analysis import Analysis, analyze
 from qshard.api.choices import Fields
-from qshard.api.connection import Connection, Resources, log
+from qshard.api.connection import Connection, Resources, log, options_of
 from qshard.api.evaluation import evaluate
-from qshard.api.in_process.analysis import analysed, mean_and_variance
-from qshard.api.in_process.sector import SmallSector
-from qshard.api.in_process.training import trained
+from qshard.api.in_process.analysis import analysed
+from qshard.api.in_process.sector import SmallSector, mean_of
+from qshard.api.in_process.training import trained as trained_here
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.pools import with_pool
-from qshard.api.runs import trained_circuit
-from qshard.api.training import train
+from qshard.api.runs import follow, trained_circuit
 from qshard.arrays import Floats
-from qshard.chemistry import Ansatz, Molecule, jordan_wigner
+from qshard.chemistry import Ansatz, Molecule, SpinOrder, jordan_wigner
 from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.fci import is_cheap
 from qshard.chemistry.operators import spin_weight, state_penalty
 from qshard.chemistry.point_groups import high_spin_electrons
 from qshard.chemistry.pools import build_pool
+from qshard.chemistry.states.configurations import StartVectors
 from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation, lower_state
 from qshard.chemistry.states.start import (
     START_WEIGHT,
@@ -55,9 +55,9 @@ TOLERANCE = 1e-5
 """In hartree, or in the `energy_unit` of a small model, as are the limits below."""
 _GRADIENT_TOLERANCE = 1e-6
 _LIMITS, _TIGHT_POOL_GRADIENT = {"pool_gain": 1e-7, "pool_gradient": 1e-5}, 1e-7
-_RESPONSE_STEPS = 12
+RESPONSE_STEPS = 12
 """Between two small orbital steps, the state need only follow roughly."""
-_REFIT_STEPS = 30
+REFIT_STEPS = 30
 """Before ADAPT-VQE goes on, so that it adds no gates for what the old ones can do."""
 _MOST_LEVELS = 6
 
@@ -78,6 +78,13 @@ class TrainedState:
     """Why the state is not shown to be the target, or None if it is."""
     matrix: Floats | None = None
     """The CI matrix, if the analysis gave it."""
+    starts: StartVectors | None = None
+    """If the circuit was trained for several states, between which its first parameters choose."""
+
+    @property
+    def count(self) -> int:
+        """How many states the circuit was trained for."""
+        return len(self.starts.amplitudes) if self.starts else 1
 
     @property
     def energy(self) -> float:
@@ -106,6 +113,12 @@ class StateSearch:
     """Whether a small sector is simulated in this process."""
     energy_unit: float
     """That of the molecule."""
+    starts: StartVectors | None = None
+    """Those of the circuits, if they are for several states."""
+
+    @property
+    def spin_order(self) -> SpinOrder:
+        return self.ansatz.spin_order
 
     @property
     def persists(self) -> bool:
@@ -135,20 +148,20 @@ class StateSearch:
     def followed(self, molecule: Molecule, earlier: TrainedState) -> TrainedState:
         """A few steps on the circuit as it is, for integrals that have changed a little."""
         start = Ansatz(earlier.circuit, earlier.params)
-        objective = jordan_wigner(molecule, self.ansatz.spin_order) + earlier.penalty
-        found = self._trained(objective, start, _RESPONSE_STEPS)
+        objective = jordan_wigner(molecule, self.spin_order) + earlier.penalty
+        found = self.trained(objective, start, RESPONSE_STEPS)
         return self.analysed(molecule, found, earlier.penalty)
 
     def analysed(
         self, molecule: Molecule, found: Ansatz, penalty: PauliSum, unit: PauliSum | None = None
     ) -> TrainedState:
         """With the mean of a `unit` penalty, the variance is measured too."""
-        order, own = self.ansatz.spin_order, [unit] if unit else []
+        order, own = self.spin_order, [unit] if unit else []
         operators = [jordan_wigner(molecule, order), *own]
         if sector := self._small_sector(found.circuit, operators):
             analysis, matrix = analysed(sector, found.params, molecule, operators, order)
             return TrainedState(
-                molecule, found.circuit, found.params, analysis, penalty, None, matrix
+                molecule, found.circuit, found.params, analysis, penalty, None, matrix, self.starts
             )
         analysis = analyze(
             *(found.circuit, molecule, found.params),
@@ -158,7 +171,9 @@ class StateSearch:
             spin_order=order,
             **self.resources,
         )
-        return TrainedState(molecule, found.circuit, found.params, analysis, penalty)
+        return TrainedState(
+            molecule, found.circuit, found.params, analysis, penalty, starts=self.starts
+        )
 
     def _reached(self, goal: _Goal, earlier: TrainedState | None) -> TrainedState:
         """An incomplete survey may not have seen how low an unwanted state lies."""
@@ -173,7 +188,7 @@ class StateSearch:
     def _best_attempt(
         self, goal: _Goal, earlier: TrainedState | None, shift: float
     ) -> TrainedState:
-        order, (level, expected, _) = self.ansatz.spin_order, goal
+        order, (level, expected, _) = self.spin_order, goal
         unit = state_penalty(level.molecule, axial_momentum(level.molecule), order)
         objective, ends = jordan_wigner(level.molecule, order) + shift * unit, []
         for molecule, found in self._attempts(level, objective, earlier):
@@ -200,19 +215,19 @@ class StateSearch:
         if earlier and len(earlier.params) and _has_symmetry_of(level, earlier):
             assert earlier.molecule.occupied
             molecule = level.molecule.with_occupation(*earlier.molecule.occupied)
-            start = self._trained(objective, Ansatz(earlier.circuit, earlier.params), _REFIT_STEPS)
-            cold = leading_ansatz(level, self.ansatz.spin_order, START_WEIGHT)[1]
+            start = self.trained(objective, Ansatz(earlier.circuit, earlier.params), REFIT_STEPS)
+            cold = leading_ansatz(level, self.spin_order, START_WEIGHT)[1]
             if self._energy(objective, start) < self._energy(objective, cold):
-                yield from self._grown(molecule, objective, start, is_paired=False)
+                yield from self.grown(molecule, objective, start, is_paired=False)
                 if not self.persists:
                     return
-        molecule, start = leading_ansatz(level, self.ansatz.spin_order, START_WEIGHT)
-        yield from self._grown(molecule, objective, start, is_paired=not len(start.params))
+        molecule, start = leading_ansatz(level, self.spin_order, START_WEIGHT)
+        yield from self.grown(molecule, objective, start, is_paired=not len(start.params))
         if self.persists:
-            molecule, start = perturbed_ansatz(level, self.ansatz.spin_order)
-            yield from self._grown(molecule, objective, start, is_paired=False)
+            molecule, start = perturbed_ansatz(level, self.spin_order)
+            yield from self.grown(molecule, objective, start, is_paired=False)
 
-    def _grown(
+    def grown(
         self, molecule: Molecule, objective: PauliSum, start: Ansatz, is_paired: bool
     ) -> Iterator[tuple[Molecule, Ansatz]]:
         """Later runs free the two spins from each other, and have tighter limits."""
@@ -220,9 +235,9 @@ class StateSearch:
         limits |= self.ansatz.limits
         for _ in range(3 if self.persists else 1):
             name = self.ansatz.pool or "fermionic"
-            pool = build_pool(name, molecule, self.ansatz.spin_order, is_paired)
+            pool = build_pool(name, molecule, self.spin_order, is_paired)
             if pool.parameters:
-                start = self._trained(objective, start, self.steps, pool, limits)
+                start = self.trained(objective, start, self.steps, pool, limits)
             yield molecule, start
             limits["pool_gain"] /= 30
             limits["pool_gradient"] = _TIGHT_POOL_GRADIENT * self.energy_unit
@@ -238,15 +253,24 @@ class StateSearch:
             warm = map(known.get, cold.circuit.parameters, cold.params.tolist())
             starts.append(Ansatz(cold.circuit, np.array([*warm], float)))
             starts.sort(key=lambda start: self._energy(objective, start))
-        return self._trained(objective, starts[0], self.steps)
+        return self.trained(objective, starts[0], self.steps)
 
     def _energy(self, objective: PauliSum, ansatz: Ansatz) -> float:
-        if sector := self._small_sector(ansatz.circuit, [objective]):
-            psi = sector.state(sector.circuit, ansatz.params)
-            return mean_and_variance(sector, psi, objective)[0]
-        return evaluate(ansatz.circuit, objective, ansatz.params, **self.resources).energy
+        return self.energy_function(objective, ansatz.circuit)(ansatz.params)
 
-    def _trained(
+    def energy_function(self, operator: PauliSum, circuit: Circuit) -> Callable[[Floats], float]:
+        """Return the operator's mean as a function of the circuit's parameters."""
+        if not (sector := self._small_sector(circuit, [operator])):
+            return lambda params: evaluate(circuit, operator, params, **self.resources).energy
+        matrix = sector.matrix(operator)
+
+        def mean_at(params: Floats) -> float:
+            psi = sector.state(sector.circuit, params)
+            return operator.constant + mean_of(psi, matrix.times(psi))
+
+        return mean_at
+
+    def trained(
         self,
         objective: PauliSum,
         start: Ansatz,
@@ -254,31 +278,29 @@ class StateSearch:
         pool: Circuit | None = None,
         limits: Fields | None = None,
     ) -> Ansatz:
+        """Train a circuit for at most so many steps, and with a `pool` let it grow."""
         if not (pool or len(start.params)):
             return start
         least = _GRADIENT_TOLERANCE * self.energy_unit
         optimizer = OptimizerSettings("lbfgs", gradient_tolerance=least)
+        problem = Problem(
+            start.circuit, objective, starts=self.starts.values if self.starts else ()
+        )
+        problem = with_pool(problem, pool, limits, optimizer) if pool else problem
         if sector := self._small_sector(start.circuit, [objective], pool):
-            problem = Problem(start.circuit, objective)
-            problem = with_pool(problem, pool, limits, optimizer) if pool else problem
-            return trained(sector, problem, start.params, optimizer, steps)
+            return trained_here(sector, problem, start.params, optimizer, steps)
+        client, options = self.connection.client, options_of(self.resources)
         with self._temporary_run() as run:
-            train(
-                *(start.circuit, objective, start.params),
-                run=run,
-                steps=steps,
-                optimizer=optimizer,
-                pool=pool,
-                limits=limits,
-                **self.resources,
-            )
+            events = client.train(run, problem, start.params, optimizer, steps, "never", options)
+            follow(self.connection, events, None)
             return Ansatz(*trained_circuit(run, cluster=self.connection))
 
     def _small_sector(
         self, circuit: Circuit, operators: list[PauliSum], pool: Circuit | None = None
     ) -> SmallSector | None:
-        order = self.ansatz.spin_order
-        return SmallSector.of(circuit, operators, pool, order) if self.stays_here else None
+        if not self.stays_here:
+            return None
+        return SmallSector.of(circuit, operators, pool, self.spin_order, self.starts)
 
     @contextmanager
     def _temporary_run(self) -> Iterator[str]:

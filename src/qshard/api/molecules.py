@@ -211,7 +211,7 @@ def solve(
         if earlier:
             aim = aim_of_run(system, stored.state)
         elif count > 1:
-            aim = aim_at_several(system, count, choice.spin_order)
+            aim = aim_at_several(system, count, choice.name, choice.spin_order)
         else:
             aim = aim_at(system, grows, choice.spin_order)
         weights = _weights(penalties, stored.penalties if earlier else aim.penalties)

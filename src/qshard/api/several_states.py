@@ -18,7 +18,6 @@ from qshard.chemistry.states.survey import state_name
 from qshard.cluster.protocol.options import whole_number
 from qshard.errors import InputError
 from qshard.model.problem import Problem
-from qshard.model.superposition import FreeSuperposition
 from qshard.paths import FilePath
 from qshard.units import counted
 
@@ -43,7 +42,9 @@ def state_count(
     return count
 
 
-def aim_at_several(system: Molecule | SpinLattice, count: int, spin_order: SpinOrder) -> Aim:
+def aim_at_several(
+    system: Molecule | SpinLattice, count: int, ansatz: str, spin_order: SpinOrder
+) -> Aim:
     """Aim at the `count` lowest states of the least spin that Sz allows, and of any given irrep."""
     if isinstance(system, SpinLattice) or system.spinors or system.is_complex:
         raise InputError(
@@ -55,15 +56,27 @@ def aim_at_several(system: Molecule | SpinLattice, count: int, spin_order: SpinO
     alpha, beta = system.electrons
     multiplicity = abs(alpha - beta) + 1 if system.restricted else None
     wanted = replace(system, roots=1, target=replace(system.target, multiplicity=multiplicity))
-    guesses = guesses_for(wanted, count, spin_order)
-    starts = leading_configurations(guesses[:count], system.orbitals, spin_order)
-    occupied = Determinants(starts.states, (), ()).occupation(system.orbitals, spin_order)
+    return aim_at_target(wanted, count, ansatz, spin_order)
+
+
+def aim_at_target(wanted: Molecule, count: int, ansatz: str, spin_order: SpinOrder) -> Aim:
+    """Aim at the `count` lowest states of the molecule's target, which may allow any spin."""
+    if ansatz == "hva":
+        raise InputError("hva prepares its own start, so it cannot take several. Use adapt")
+    guesses = _guesses_for(wanted, count, spin_order)
+    starts = leading_configurations(guesses[:count], wanted.orbitals, spin_order)
+    starts = replace(starts, has_phases=ansatz == "lucj")
+    occupied = Determinants(starts.states, (), ()).occupation(wanted.orbitals, spin_order)
     evidence = Expectation(guesses[0].energy, ()), group_of_irrep(wanted)
-    state = ChosenState(state_name(wanted), occupied, multiplicity, *evidence, starts=starts)
-    return Aim(replace(wanted, occupied=occupied), state, penalties_for(wanted, guesses[count - 1]))
+    state = ChosenState(
+        state_name(wanted), occupied, wanted.target.multiplicity, *evidence, starts=starts
+    )
+    return Aim(
+        replace(wanted, occupied=occupied), state, _penalties_for(wanted, guesses[count - 1])
+    )
 
 
-def guesses_for(molecule: Molecule, count: int, spin_order: SpinOrder) -> list[Guess]:
+def _guesses_for(molecule: Molecule, count: int, spin_order: SpinOrder) -> list[Guess]:
     """List guesses for at least `count` states of the target, or refuse if it has fewer."""
     guesses = lowest_guesses(molecule, count, spin_order)
     if len(guesses) < count:
@@ -74,7 +87,7 @@ def guesses_for(molecule: Molecule, count: int, spin_order: SpinOrder) -> list[G
     return guesses
 
 
-def penalties_for(molecule: Molecule, highest: Guess) -> Penalties:
+def _penalties_for(molecule: Molecule, highest: Guess) -> Penalties:
     """Choose weights that raise every other spin and momentum above the highest wanted state."""
     unit, target, (alpha, beta) = molecule.energy_unit, molecule.target, molecule.electrons
 
@@ -101,10 +114,6 @@ def penalties_for(molecule: Molecule, highest: Guess) -> Penalties:
 
 def with_starts(problem: Problem, params: Floats, starts: StartVectors) -> tuple[Problem, Floats]:
     """Put gates that can prepare any of the starts in place of the circuit's reference."""
-    from qshard.compiler.lowering.lower import lower_whole  # It needs Numba.
-
-    is_complex = not lower_whole(problem.circuit, searches=False).real
-    opening = FreeSuperposition(np.array(starts.states), is_complex)
-    values = tuple(opening.values(np.array(amplitudes)) for amplitudes in starts.amplitudes)
-    circuit = opening.circuit(problem.circuit.qubits).compose(without_reference(problem.circuit))
+    opening, values = starts.opening.circuit(problem.circuit.qubits), starts.values
+    circuit = opening.compose(without_reference(problem.circuit))
     return replace(problem, circuit=circuit, starts=values), np.append(values[0], params)

@@ -22,7 +22,6 @@ from qshard.cluster.client import Session
 from qshard.cluster.protocol.options import Options
 from qshard.model.problem import Problem
 from qshard.model.starts import at_start
-from qshard.model.superposition import FreeSuperposition
 from qshard.numerics.eigen import eigh, product
 from qshard.rank.queries import Expectations, Values
 from qshard.rank.requests import Prepare
@@ -74,18 +73,16 @@ def subspace_of(
 
     last = _last_measured.get(session)
     if last is None or last[0] != params.tobytes():
-        is_complex = len(problem.starts[0]) >= len(notes.state.starts.states)
-        found = diagonalised(means_at, params, notes.state.starts, is_complex)
+        found = diagonalised(means_at, params, notes.state.starts)
         _last_measured[session] = last = params.tobytes(), found
     return last[1]
 
 
 def diagonalised(
-    means_at: Callable[[Floats], Floats], params: Floats, starts: StartVectors, is_complex: bool
+    means_at: Callable[[Floats], Floats], params: Floats, starts: StartVectors
 ) -> Subspace:
     """Build the operators' matrices from their means at mixtures, and diagonalise the first."""
-    opening = FreeSuperposition(np.array(starts.states), is_complex)
-    vectors = np.array(starts.amplitudes)
+    opening, vectors, is_complex = starts.opening, np.array(starts.amplitudes), starts.has_phases
 
     def point_of(amplitudes: Numbers) -> Floats:
         return at_start(params, opening.values(amplitudes))

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Floats
-from qshard.model.circuit import Circuit
+from qshard.model.circuit import Circuit, Gate
 
 Starts: TypeAlias = tuple[tuple[float, ...], ...]
 """For each start, the values of the circuit's first parameters."""
@@ -29,14 +29,16 @@ def start_points(params: Floats, starts: Starts | Floats) -> list[Floats]:
     return [at_start(params, start) for start in starts] or [params]
 
 
-def without_starts(circuit: Circuit, starts: Starts) -> Circuit:
-    """Return the circuit as it would be for one state, from the first start's heaviest determinant.
+def opening_of(circuit: Circuit) -> list[Gate]:
+    """List the gates that choose a start: X gates for one determinant, and then controlled ones."""
+    return [*takewhile(lambda gate: gate.name == "x" or gate.controls, circuit.gates)]
 
-    Of the gates that choose a start, only the X gates that make this determinant have no controls.
-    """
+
+def without_starts(circuit: Circuit, starts: Starts) -> Circuit:
+    """Return the circuit as it would be for one state, from the opening's first determinant."""
     if not starts:
         return circuit
-    opening = [*takewhile(lambda gate: gate.name == "x" or gate.controls, circuit.gates)]
+    opening = opening_of(circuit)
     gates = [gate for gate in opening if not gate.controls] + circuit.gates[len(opening) :]
     return replace(circuit, gates=gates).bind(
         dict(zip(circuit.parameters, starts[0], strict=False))

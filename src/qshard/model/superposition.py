@@ -77,7 +77,7 @@ class FreeSuperposition:
         phases, sizes = _phases_and_sizes(ordered, self._parents)
         return *_turns(sizes, self._parents)[1:], *phases * self._is_complex
 
-    def real_amplitudes(self, values: Sequence[float]) -> Floats:
+    def real_amplitudes(self, values: Floats) -> Floats:
         """Work out the amplitudes that these angles give, to rounding and without the phases."""
         ordered = np.ones(len(self._states))
         for child, parent in enumerate(self._parents[1:], 1):

@@ -15,12 +15,15 @@ from qshard.arithmetic.terms import is_real
 from qshard.arrays import Floats, Ints
 from qshard.chemistry import SpinOrder, qubit_map
 from qshard.chemistry.fci import strings_of
+from qshard.chemistry.states.configurations import StartVectors
 from qshard.compiler.pool import excitation_table
 from qshard.kernels.determinants import pairs as kernels
 from qshard.kernels.determinants.pairs import Pairs
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import linear_form
 from qshard.model.pauli import PauliSum
+from qshard.model.starts import opening_of
+from qshard.model.superposition import FreeSuperposition
 from qshard.model.symmetry import kept_labels, label_of
 from qshard.numerics.bit_tables import bit_counts, deposit_bits, parities
 from qshard.rank.queries import States
@@ -76,26 +79,38 @@ class SmallSector:
     """The determinants that a circuit and a pool can reach, and the gates of both."""
 
     def __init__(
-        self, determinants: Ints, labels: Ints, alpha: int, start: int, moves: Sequence[_Moves]
+        self, determinants: Ints, labels: Ints, alpha: int, first: Ints, moves: Sequence[_Moves]
     ) -> None:
         self.determinants, self._labels, self._alpha = determinants, labels, alpha
         rows, numbers = np.unique(np.vstack([each.rows for each in moves]), False, True, axis=0)
         self._tables = kernels.list_pairs(determinants, *rows.T.copy())
         own, added = np.split(numbers.ravel(), [len(moves[0].rows)])
         self.circuit, self.pool = Rotations(own, *moves[0][1:4]), Rotations(added, *moves[1][1:4])
-        self._start = (determinants == start) * (-1.0) ** (start & moves[0].phase_flips).bit_count()
+        self._opening, self._places = (
+            FreeSuperposition(first, False),
+            determinants.searchsorted(first),
+        )
+        self._signs = 1.0 - 2 * parities(first & moves[0].phase_flips)
 
     @classmethod
     def of(
-        cls, circuit: Circuit, operators: Sequence[PauliSum], pool: Circuit | None, order: SpinOrder
+        cls,
+        circuit: Circuit,
+        operators: Sequence[PauliSum],
+        pool: Circuit | None,
+        order: SpinOrder,
+        starts: StartVectors | None = None,
     ) -> Self | None:
         """None unless it is small, and the circuit is X gates and then real excitations.
 
-        The operators must keep the count of each spin.
+        The opening of several `starts` may replace the X gates. The operators must keep the count
+        of each spin.
         """
         opening = [*takewhile(lambda gate: gate.name == "x" and not gate.controls, circuit.gates)]
         start = mask_of(gate.qubits[0] for gate in opening)
-        own, added = _moves(circuit.gates[len(opening) :]), _moves(pool.gates if pool else [])
+        first = np.array(starts.states if starts else [start])
+        rest = circuit.gates[len(opening_of(circuit) if starts else opening) :]
+        own, added = _moves(rest), _moves(pool.gates if pool else [])
         if not (
             own and added and start.bit_count() == len(opening) and all(map(is_real, operators))
         ):
@@ -105,11 +120,11 @@ class SmallSector:
         if (2 * bit_counts(sources & alpha) != bit_counts(flips & alpha)).any():
             return None
         terms = (each.x[abs(each.coefficients) > _NOISE] for each in operators)
-        labels = kept_labels(np.concatenate([flips, *terms]), circuit.qubits)
+        labels = kept_labels(np.concatenate([flips, first ^ start, *terms]), circuit.qubits)
         determinants = _determinants(spins, start, labels)
         if determinants is None:
             return None
-        return cls(determinants, labels, alpha, start, (own, added))
+        return cls(determinants, labels, alpha, first, (own, added))
 
     def matrix(self, operator: PauliSum) -> SparseOperator:
         """What leaves these determinants has no part in it."""
@@ -126,7 +141,8 @@ class SmallSector:
         return SparseOperator(diagonal, *kernels.by_rows(pairs, elements, len(diagonal)))
 
     def state(self, gates: Rotations, params: Floats) -> Floats:
-        psi: Floats = self._start.copy()
+        psi = np.zeros(len(self.determinants))
+        psi[self._places] = self._signs * self._opening.real_amplitudes(params)
         kernels.rotate(*self._tables, gates.moves, *gates.sines_and_cosines(params), psi)
         return psi
 

@@ -9,6 +9,7 @@ from qshard.api.in_process.sector import Rotations, SmallSector, mean_of
 from qshard.arrays import Floats
 from qshard.chemistry import Ansatz
 from qshard.model.problem import Problem
+from qshard.model.starts import mean_over_starts, start_points
 from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.method import alone, length_of
 from qshard.optimizers.settings import OptimizerSettings
@@ -44,19 +45,22 @@ def trained(
     while action := next_action(actions, answer):
         match action:
             case Ask(Step(step)):
-                psi = sector.state(gates, state.point)
-                lam = matrix.times(psi)
-                found = hamiltonian.constant + mean_of(psi, lam)
-                gradient = sector.gradient(gates, state.point, psi, lam)
+                psis = (sector.state(gates, at) for at in start_points(state.point, problem.starts))
+                pairs = [(psi, matrix.times(psi)) for psi in psis]
+                means = [hamiltonian.constant + mean_of(*pair) for pair in pairs]
+                gradients = [sector.gradient(gates, state.point, *pair) for pair in pairs]
+                found, gradient = mean_over_starts(means), mean_over_starts(gradients)
                 move = update(settings, state, step, found, gradient, 0, alone, weight)
                 if move.accepted or step == 1:
-                    energy, vectors = found, (psi, lam)
+                    energy, energies, vectors = found, means, pairs
                 outcome = Outcome(energy=found, gradient_norm=length_of(gradient, alone))
                 state = move.state
                 answer = JointAnswer(outcome.after(move), _UNDIGESTED, [state])
             case Ask(Grow() as request) if adaptation:
-                model = PoolModel(adaptation, sector.largest(vectors[0], LARGEST_AMPLITUDES))
-                grown = next_round(request, problem, model, energy, sector.pool_slopes(*vectors))
+                largest = [sector.largest(psi, LARGEST_AMPLITUDES) for psi, _ in vectors]
+                model = PoolModel.of_mean(adaptation, largest, energies)
+                slopes = mean_over_starts([sector.pool_slopes(*pair) for pair in vectors])
+                grown = next_round(request, problem, model, energy, slopes)
                 answer = JointAnswer(Outcome(grown=grown), _UNDIGESTED)
             case Commit(advance, is_step):
                 history = Series(recent=(None,) * (run.step + is_step))  # Only its length is read.

@@ -13,6 +13,8 @@ from msgspec import Struct, field
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import SpinOrder, qubit_map
 from qshard.chemistry.states.guesses import Guess
+from qshard.model.starts import Starts
+from qshard.model.superposition import FreeSuperposition
 from qshard.numerics.bit_tables import extract_bits
 from qshard.numerics.eigen import eigh, product
 
@@ -26,6 +28,18 @@ class StartVectors(Struct, frozen=True):
     """The first is the heaviest in the first start."""
     amplitudes: tuple[tuple[float, ...], ...] = field(name="amplitudes")
     """A row for each start."""
+    has_phases: bool = field(name="has_phases", default=False)
+    """Whether the circuit is complex, so that its eigenstates need complex mixtures of them."""
+
+    @property
+    def opening(self) -> FreeSuperposition:
+        """The gates that prepare any mixture of them."""
+        return FreeSuperposition(np.array(self.states), self.has_phases)
+
+    @property
+    def values(self) -> Starts:
+        """The parameters at which the opening prepares each start."""
+        return tuple(map(self.opening.values, np.array(self.amplitudes)))
 
 
 def leading_configurations(

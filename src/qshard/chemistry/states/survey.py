@@ -121,7 +121,7 @@ def _surveyed(molecule: Molecule) -> tuple[list[SelectedCi], float]:
         hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
         spaces, best, correlation, left_out = list[SelectedCi](), math.inf, 0.0, math.inf
         for each in _multiplicities(molecule):
-            own = spaces_of(_with_multiplicity(molecule, each), hamiltonian, SelectedCi)
+            own = spaces_of(with_multiplicity(molecule, each), hamiltonian, SelectedCi)
             for count, space in enumerate(own):
                 height = (space.lowest_determinant - 2 * correlation - best) / unit
                 is_usual = count < _USUAL_SYMMETRIES
@@ -223,7 +223,8 @@ def _multiplicities(molecule: Molecule) -> list[int | None]:
     return [*range(abs(alpha - beta) + 1, min(total, molecule.qubits - total) + 2, 2)]
 
 
-def _with_multiplicity(molecule: Molecule, multiplicity: int | None) -> Molecule:
+def with_multiplicity(molecule: Molecule, multiplicity: int | None) -> Molecule:
+    """Return the molecule with this spin as its target, and the electrons that have Sz = S."""
     molecule = replace(molecule, target=replace(molecule.target, multiplicity=multiplicity))
     alpha, beta = molecule.electrons
     if multiplicity in (None, abs(alpha - beta) + 1):

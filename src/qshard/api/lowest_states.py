@@ -1,0 +1,116 @@
+"""Trains one circuit until there is evidence that it prepares a molecule's lowest states."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+from msgspec import structs
+
+from qshard.api.lowest_state import REFIT_STEPS, RESPONSE_STEPS, StateSearch, TrainedState
+from qshard.api.several_states import aim_at_target, with_starts
+from qshard.api.spectrum import doubts_about
+from qshard.api.subspace import diagonalised
+from qshard.api.targets import Aim
+from qshard.arrays import Floats
+from qshard.chemistry import Ansatz, Molecule, jordan_wigner
+from qshard.chemistry.states.start import without_forbidden_gates
+from qshard.chemistry.states.survey import with_multiplicity
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+
+
+def lowest_states(
+    search: StateSearch, molecule: Molecule, count: int, earlier: TrainedState | None
+) -> list[TrainedState]:
+    """Find the target's `count` lowest states. They share one `doubt`, and go on from `earlier`."""
+    molecule, order = with_multiplicity(molecule, molecule.target.multiplicity), search.spin_order
+    aim = aim_at_target(molecule, count, search.ansatz.name, order)
+    spin_weight = max(aim.penalties.spin_squared, search.least_spin_penalty)
+    penalty = structs.replace(aim.penalties, spin_squared=spin_weight).operator(molecule, order)
+    exact = exact_roots(search, molecule, count)
+    ends = []
+    for own, found in _attempts(search, aim, jordan_wigner(molecule, order) + penalty, earlier):
+        states = _eigenstates(own, molecule, found, penalty)
+        doubt = _doubt(molecule, states, exact, search.tolerance)
+        ends.append([replace(state, doubt=doubt) for state in states])
+        if doubt is None:
+            return ends[-1]
+    return min(ends, key=lambda states: sum(state.energy for state in states))
+
+
+def followed_states(
+    search: StateSearch, molecule: Molecule, earlier: TrainedState
+) -> list[TrainedState]:
+    """Take a few steps on the circuit as it is, for integrals that have changed a little."""
+    search, start = replace(search, starts=earlier.starts), Ansatz(earlier.circuit, earlier.params)
+    objective = jordan_wigner(molecule, search.spin_order) + earlier.penalty
+    found = search.trained(objective, start, RESPONSE_STEPS)
+    return _eigenstates(search, molecule, found, earlier.penalty)
+
+
+def _attempts(
+    search: StateSearch, aim: Aim, objective: PauliSum, earlier: TrainedState | None
+) -> Iterator[tuple[StateSearch, Ansatz]]:
+    """Yield trained circuits, each with the search that has its starts."""
+    molecule, pooled = aim.system, aim.for_pool
+    assert isinstance(molecule, Molecule) and isinstance(pooled, Molecule)
+    assert aim.state and aim.state.starts
+    cold = search.ansatz.build(molecule)
+    problem, params = with_starts(Problem(cold.circuit), cold.params, aim.state.starts)
+    ways = [(replace(search, starts=aim.state.starts), Ansatz(problem.circuit, params))]
+    if earlier and _can_go_on(earlier, molecule, len(problem.starts)):
+        warm = replace(search, starts=earlier.starts)
+        refitted = warm.trained(objective, Ansatz(earlier.circuit, earlier.params), REFIT_STEPS)
+        ways.insert(0, (warm, refitted))
+    for own, start in ways:
+        if search.ansatz.name != "adapt":
+            yield own, own.trained(objective, start, search.steps)
+            continue
+        for _, found in own.grown(pooled, objective, start, is_paired=True):
+            yield own, found
+
+
+def _can_go_on(earlier: TrainedState, molecule: Molecule, count: int) -> bool:
+    """Tell whether its circuit is for such states, and keeps the symmetry of these orbitals."""
+    old, circuit = earlier.molecule, earlier.circuit
+    assert earlier.analysis.sector
+    return (
+        (earlier.count, old.orbitals, old.electrons)
+        == (count, molecule.orbitals, molecule.electrons)
+        and (old.point_group, old.target) == (molecule.point_group, molecule.target)
+        and without_forbidden_gates(circuit, molecule, earlier.analysis.sector.spin_order)
+        is circuit
+    )
+
+
+def _eigenstates(
+    search: StateSearch, molecule: Molecule, found: Ansatz, penalty: PauliSum
+) -> list[TrainedState]:
+    assert search.starts
+    energy_at = search.energy_function(jordan_wigner(molecule, search.spin_order), found.circuit)
+    subspace = diagonalised(lambda point: np.array([energy_at(point)]), found.params, search.starts)
+    return [
+        search.analysed(molecule, Ansatz(found.circuit, point), penalty, penalty)
+        for point in subspace.points
+    ]
+
+
+def _doubt(
+    molecule: Molecule, states: list[TrainedState], exact: Floats | None, tolerance: float
+) -> str | None:
+    analyses = [state.analysis for state in states]
+    energies, variances = np.array([(found.energy, found.variance) for found in analyses]).T
+    spins = np.array([found.sector and found.sector.spin_squared for found in analyses])
+    held = spins if molecule.target.multiplicity else None
+    return next(doubts_about(molecule, energies, held, variances, exact, tolerance), None)
+
+
+def exact_roots(search: StateSearch, molecule: Molecule, count: int) -> Floats | None:
+    from qshard.chemistry.states.guesses import lowest_guesses
+
+    guesses = lowest_guesses(molecule, count, "blocked")
+    return (
+        None
+        if any(g.doubt for g in guesses[:count])
+        else np.array([g.energy for g in guesses[:count]])
+    )
