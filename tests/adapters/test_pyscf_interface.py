@@ -67,7 +67,8 @@ def test_without_the_matrix_a_method_has_its_value_or_names_the_cause(name, cas)
         return getattr(solver, name)(**{key: values[key] for key in wanted})
 
     state = cas.fcisolver.kernel(one, two, 2, 2, max_memory=0)[1]
-    if name in ("make_rdm1", "make_rdm1s", "make_rdm12", "make_rdm2", "spin_square"):
+    own = "make_rdm1", "make_rdm1s", "make_rdm12", "make_rdm2", "trans_rdm1", "trans_rdm12"
+    if name in (*own, "spin_square"):
         expected = called(OWN(), cas.fcisolver.ci_matrix(state))
         for part, other in zip(called(cas.fcisolver, state), expected, strict=True):
             assert part == pytest.approx(other, abs=1e-9)

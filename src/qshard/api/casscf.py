@@ -27,16 +27,20 @@ def nuclear_gradient(
 
     The run must have optimised its orbitals and converged. Only its density matrices come to this
     process. If it began from a `mean_field` with density fitting, X2C or point charges, give that.
+    For several states it is the gradient of their mean energy, as in PySCF.
     """
     with started(resources) as (connection, _):
         resources["cluster"] = connection
         snapshot = connection.client.snapshot(run_ref(run))
-        cas = _without_vector(connection, snapshot, mean_field)
+        cas, count = _without_vector(connection, snapshot, mean_field)
         if not cas.converged:
             raise InputError("a nuclear gradient needs angles and orbitals that have converged")
-        found = analyze(run=snapshot, density_matrices=True, largest=0, **resources)
-    assert found.one_rdm is not None and found.two_rdm is not None
-    return nuclear_gradient_of(cas, np.array(found.one_rdm.real), np.array(found.two_rdm.real))
+        analyses = [
+            analyze(run=snapshot, state=state, density_matrices=True, largest=0, **resources)
+            for state in range(count)
+        ]
+    ones, twos = zip(*((found.one_rdm, found.two_rdm) for found in analyses), strict=True)
+    return nuclear_gradient_of(cas, *(np.real(matrices).mean(axis=0) for matrices in (ones, twos)))
 
 
 def to_casscf(
@@ -50,39 +54,40 @@ def to_casscf(
 
     The object has the run's orbitals, energy and whole CI vector, and PySCF's own solver. A vector
     that takes over a quarter of `max_memory` (in MB, by default PySCF's) is refused. If the run
-    began from a `mean_field` with density fitting, X2C or a field, give that.
+    began from a `mean_field` with density fitting, X2C or a field, give that. A run of several
+    states gives a state-averaged object, with a vector for each.
     """
     with started(resources) as (connection, _):
         resources["cluster"] = connection
         snapshot = connection.client.snapshot(run_ref(run))
-        cas = _without_vector(connection, snapshot, mean_field)
+        cas, count = _without_vector(connection, snapshot, mean_field)
         cas.max_memory = cas.fcisolver.max_memory = max_memory or cas.max_memory
-        needed = 8 * comb(cas.ncas, cas.nelecas[0]) * comb(cas.ncas, cas.nelecas[1])
+        needed = 8 * count * comb(cas.ncas, cas.nelecas[0]) * comb(cas.ncas, cas.nelecas[1])
         if 4 * needed > 1e6 * cas.max_memory:
             raise RefusedError(
                 f"refused: PySCF needs the whole CI vector, whose {size(needed)} are over a "
                 f"quarter of max_memory={cas.max_memory:g} MB. Raise that if this machine has the "
                 "room. qshard.analyze and qshard.nuclear_gradient need no vector"
             )
-        cas.ci = ci_matrix(run=snapshot, **resources)
-        if np.iscomplexobj(cas.ci):
+        vectors = [ci_matrix(run=snapshot, state=state, **resources) for state in range(count)]
+        if any(map(np.iscomplexobj, vectors)):
             raise InputError("PySCF's CASSCF needs a real state, as uccsd and adapt make")
-        cas.e_tot = analyze(run=snapshot, largest=0, **resources).energy
+        analyses = (analyze(run=snapshot, state=k, largest=0, **resources) for k in range(count))
+        energies = np.array([found.energy for found in analyses])
+    cas.ci, cas.e_tot = vectors if count > 1 else vectors[0], float(energies.mean())
+    if count > 1:
+        cas.state_average_([1 / count] * count).fcisolver.e_states = energies
     cas.e_cas = cas.e_tot - cas.get_h1eff()[1]
     return cas
 
 
-def _without_vector(connection: Connection, run: RunSnapshot, mean_field: Any) -> Any:
+def _without_vector(connection: Connection, run: RunSnapshot, mean_field: Any) -> tuple[Any, int]:
+    """Build the run's CASSCF object, and count its states."""
     problem, _ = connection.client.result(run)
     basis, electrons = orbitals_of(problem), ChemistryNotes.of(problem).electrons
     if not (problem.orbitals and basis and electrons):
         raise InputError(f"the run {run.name} has no step with --optimize-orbitals")
-    if problem.starts:
-        raise InputError(
-            f"the orbitals of {run.name} are optimised for the mean of several states, and this "
-            "needs those of one"
-        )
     cas = casscf_in(basis, problem.orbitals.integrals, electrons, mean_field)
     is_stationary = problem.orbitals.gradient_norm < STATIONARY_ORBITALS
     cas.converged = is_stationary and connection.client.status(run).converged
-    return cas
+    return cas, len(problem.starts) or 1

@@ -73,6 +73,8 @@ from qshard.units import UNLIMITED_STEPS, counted
 
 DEFAULT_STEPS = 200
 _GRADIENT_TOLERANCE = 1e-5
+_AVERAGED_ORBITALS_LIMITS = {"pool_gain": 4e-6}
+"""They bring the mean energy within 0.1 mHa of state-averaged CASSCF's."""
 _INTEGRAL_NOISE, _ACCURACY = 1e-7, 1e-10
 
 
@@ -275,7 +277,9 @@ def solve(
                 log.info("The pool has %s.", counted(len(pool.parameters), "generator"))
                 if pool.parameters:  # Otherwise the reference is exact.
                     ceiling = None if choice.limits else aim.ceiling
-                    problem = with_pool(problem, pool, choice.limits, optimizer, ceiling=ceiling)
+                    limits = _AVERAGED_ORBITALS_LIMITS if relaxes and count > 1 else {}
+                    limits = {**limits, **choice.limits}
+                    problem = with_pool(problem, pool, limits, optimizer, ceiling=ceiling)
             total = steps or default_steps
             problem = replace(problem, notes=notes.stored())
             problem = with_relaxation(problem, loaded, all_orbitals) if all_orbitals else problem
@@ -298,12 +302,12 @@ def solve(
         if relaxes or count > 1:  # The yardstick needs the final orbitals.
             outcome = follow(connection, events, on_step)
             question, notes = in_final_orbitals(events.run, question, notes)
-        basis = None if relaxes else basis
+        basis, resources["cluster"] = None if relaxes else basis, connection
         if count > 1:
-            return solution_of_several(connection, events.run, question, basis, exact, resources)
+            found = solution_of_several(connection, events.run, question, basis, exact, resources)
+            return with_nuclear_gradient(found, events.run, resources) if relaxes else found
         with closing(PendingYardstick(client, events.run, notes, question, exact)) as pending:
             outcome = outcome or follow(connection, events, on_step)
-            resources["cluster"] = connection
             analysis = analysis_of(events.run, resources)
             if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):
                 analysis = _in_orbitals(basis, analysis, events.run, notes, resources)

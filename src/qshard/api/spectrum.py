@@ -28,7 +28,7 @@ def solution_of_several(
     resources: Resources,
 ) -> Solution:
     """Diagonalise among the states of a run that has ended, and analyse and judge each."""
-    client, resources = connection.client, {**resources, "cluster": connection}
+    client = connection.client
     (problem, params), entry = client.result(run), client.look_up(run)[1]
     assert entry and isinstance(asked, Molecule)
     problem = with_orbitals(problem, basis)  # The run's may be of the molecule in another position.

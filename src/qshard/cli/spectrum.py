@@ -37,5 +37,9 @@ def print_spectrum(solution: "Solution", on_lattice: bool) -> None:
     reached = "converged" if solution.converged else "not converged"
     print(f"\nThe lowest {len(energies)} states, each a {solution.state}: {reached}\n")
     print_table(zip(*cells, strict=True))
+    if solution.nuclear_gradient is not None:
+        print("\nThe gradient of their mean energy, in Ha/bohr:")
+        rows = enumerate(solution.nuclear_gradient)
+        print_table([f"atom {atom}", *(f"{slope: z.6f}" for slope in row)] for atom, row in rows)
     if not (solution.status.converged or solution.status.stalled):
         print("\nThe energies may still fall: run the same command with more --steps.")

@@ -20,21 +20,21 @@ from qshard.storage.manifest import PSI, Manifest, Point, SavedState
 from qshard.storage.view import RunView
 
 
-class _SplitProblem(NamedTuple):
+class SplitProblem(NamedTuple):
     """A run's encoded problem, and apart from it the integrals over all orbitals, if it has any."""
 
     encoded: bytes
     integrals: PackedIntegrals | None = None
 
 
-def _split_problem(run: RunView) -> _SplitProblem:
+def _split_problem(run: RunView) -> SplitProblem:
     encoded = run.blob(run.spec.problem)
     if not run.spec.relaxes:
-        return _SplitProblem(encoded)
+        return SplitProblem(encoded)
     problem = codec.decode(encoded, Problem)
     assert problem.orbital_space
     rest = replace(problem, orbital_space=replace(problem.orbital_space, integrals=None))
-    return _SplitProblem(codec.encode(rest), problem.orbital_space.integrals)
+    return SplitProblem(codec.encode(rest), problem.orbital_space.integrals)
 
 
 class Training(Procedure):
@@ -42,7 +42,7 @@ class Training(Procedure):
 
     command = "train or solve"
     _ranks_hold_optimizer = False
-    _relaxing_problem: _SplitProblem | None = None
+    _relaxing_problem: SplitProblem | None = None
 
     @property
     def has_stalled(self) -> bool:
@@ -151,9 +151,9 @@ class Training(Procedure):
         self._ranks_hold_optimizer, retreat = True, answer.outcome.point
         yield self.commit_of(params if retreat is None else retreat, answer)
 
-    def _read_problem(self) -> Generator[Read, Any, _SplitProblem]:
+    def _read_problem(self) -> Generator[Read, Any, SplitProblem]:
         """Read the problem. One with an orbital space may be large, and is read only once."""
-        problem: _SplitProblem = self._relaxing_problem or (yield Read(_split_problem))
+        problem: SplitProblem = self._relaxing_problem or (yield Read(_split_problem))
         self._relaxing_problem = problem if problem.integrals else None
         return problem
 

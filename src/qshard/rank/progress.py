@@ -164,9 +164,12 @@ class ProgressEstimator:
             return ["hamiltonian"] if plan.search else []
         has_gradient = request.gradient if isinstance(request, Evaluate) else has_adjoint
         singles = ["singles"] if (has_gradient and plan.last_singles) or plan.relaxation else []
+        relaxing = []
+        if plan.relaxation and plan.starts:
+            relaxing, singles = ["forward", "basis", "singles"] * plan.state_count, []
         measuring = ["basis", *singles, "hamiltonian", *(["backward"] if has_adjoint else [])]
         last = [*measuring, *saves] if plan.whole else [*saves, *measuring]
-        return [*["forward", *measuring] * (plan.state_count - 1), "forward", *last]
+        return [*relaxing, *["forward", *measuring] * (plan.state_count - 1), "forward", *last]
 
     def _forward_span(self, request: Request) -> tuple[float, float]:
         """A simulation that saves its stages is many requests, which count as one."""

@@ -46,7 +46,9 @@ class OrbitalKeeper:
 
     def relax_to_psi(self, norm: float) -> float:
         """Relax the orbitals for psi alone. Return the expectation that H psi must confirm."""
-        measured = step_densities(self._state)
+        return self._relax_to(step_densities(self._state), norm)
+
+    def _relax_to(self, measured: SpinDensities, norm: float) -> float:
         seal = Seal("density matrices", measured)
         self.relax(spin_free(measured, norm))
         assert self._trial
@@ -54,16 +56,20 @@ class OrbitalKeeper:
         seal.check()
         return expectation
 
-    def relax_to_mean(self, params: Floats, prepare: Callable[[Floats], float]) -> None:
-        """Relax the orbitals for all starts. `prepare` makes a start's psi, and gives its norm."""
+    def relax_to_mean(self, params: Floats, prepare: Callable[[Floats], float]) -> float:
+        """Relax the orbitals for all starts. Return the mean energy that H psi must confirm.
 
-        def measure(point: Floats, _: bool) -> Densities:
+        `prepare` makes a start's psi, and gives its norm.
+        """
+
+        def measure(point: Floats, _: bool) -> list[Floats]:
             norm = prepare(point)
             self._state.run("basis", "hamiltonian")
-            return spin_free(step_densities(self._state), norm)
+            return [matrices / norm for matrices in step_densities(self._state)]
 
         ones, twos = zip(*for_each_start(self._state, params, measure), strict=True)
-        self.relax(Densities(mean_over_starts(ones), mean_over_starts(twos)))
+        mean = SpinDensities(mean_over_starts(ones), mean_over_starts(twos))
+        return self._state.program.mean_of("hamiltonian", self._relax_to(mean, 1.0), 1.0)
 
     def relax(self, densities: Densities) -> None:
         """Move the orbitals to suit these matrices, and let H psi use them in this request."""

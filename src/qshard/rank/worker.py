@@ -481,10 +481,15 @@ class Worker:
         def measure_start(point: Floats, is_first: bool) -> tuple[Outcome, CheckedEvaluation]:
             return self._measure_start(point, gradient, save_as if is_first else None, variance)
 
+        by_densities, checks = None, self._state.program.checks
         if self._plan.relaxation and self._plan.starts:
-            self._orbitals.relax_to_mean(params, lambda point: self._forward(point, False).norm)
+            by_densities = self._orbitals.relax_to_mean(
+                params, lambda point: self._forward(point, False).norm
+            )
         outcomes, parts = zip(*for_each_start(self._state, params, measure_start), strict=True)
         found, summed = mean_evaluation(self._state, parts), partial(total, self._state)
+        if by_densities is not None:
+            checks.densities(by_densities, found.energy, 1.0)
         length = None if found.gradient is None else length_of(found.gradient, summed)
         return replace(outcomes[0], energy=found.energy, gradient_norm=length), found
 

@@ -15,7 +15,8 @@ from qshard.optimizers.method import alone, length_of
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state, update
 from qshard.procedures.kinds import procedure_of
-from qshard.procedures.procedure import Ask, Commit, JointAnswer, next_action
+from qshard.procedures.procedure import Ask, Commit, JointAnswer, Read, next_action
+from qshard.procedures.training import SplitProblem
 from qshard.rank.growing import next_round
 from qshard.rank.pool_model import LARGEST_AMPLITUDES, PoolModel
 from qshard.rank.requests import Grow, Outcome, Step
@@ -41,7 +42,8 @@ def trained(
         problem="", plan="", arithmetic=0, initial_params=params, optimizer=settings, grows=grows
     )
     run = procedure_of(spec.kind)(first_entry(spec), steps)
-    actions, answer = run.actions(()), None
+    actions = run.actions(())
+    answer: object = None
     while action := next_action(actions, answer):
         match action:
             case Ask(Step(step)):
@@ -62,6 +64,8 @@ def trained(
                 slopes = mean_over_starts([sector.pool_slopes(*pair) for pair in vectors])
                 grown = next_round(request, problem, model, energy, slopes)
                 answer = JointAnswer(Outcome(grown=grown), _UNDIGESTED)
+            case Read():
+                answer = SplitProblem(b"", None)  # Only ranks need the problem sent to them.
             case Commit(advance, is_step):
                 history = Series(recent=(None,) * (run.step + is_step))  # Only its length is read.
                 run.entry = replace(run.entry, steps=history, **advance.fields_for(run.entry))
