@@ -36,3 +36,25 @@ def in_other_orbitals(molecule, orbitals):
     one = orbitals.T @ molecule.one_body[0] @ orbitals
     two = np.einsum("abcd,ap,bq,cr,ds->pqrs", molecule.two_body[0], *[orbitals] * 4, optimize=True)
     return Molecule.from_integrals(molecule.constant, one, two, molecule.electrons)
+
+
+def dense_spectrum(molecule, count, spin_squared=None):
+    """Return the lowest energies and CI matrices with this S^2, from PySCF's whole matrix."""
+    from pyscf import fci
+
+    shape = molecule.orbitals, molecule.electrons
+    rows, columns = (fci.cistring.num_strings(shape[0], electrons) for electrons in shape[1])
+    integrals = molecule.one_body[0], molecule.two_body[0]
+    places, matrix = fci.direct_spin1.pspace(*integrals, *shape, np=rows * columns)
+    energies, vectors = np.linalg.eigh(matrix)
+    vectors = vectors[np.argsort(places)].T.reshape(-1, rows, columns).copy()
+
+    def is_wanted(vector):
+        if (irrep := molecule.target.irrep) is not None:
+            labels = np.array(molecule.point_group.orbitals)
+            if fci.addons.guess_wfnsym(vector, *shape, labels) != irrep:
+                return False
+        return spin_squared is None or abs(fci.spin_square(vector, *shape)[0] - spin_squared) < 0.1
+
+    kept = np.flatnonzero([*map(is_wanted, vectors)])[:count]
+    return energies[kept] + molecule.constant, vectors[kept]

@@ -13,7 +13,7 @@ from qshard.api.subspace import diagonalised
 from qshard.api.targets import Aim
 from qshard.arrays import Floats
 from qshard.chemistry import Ansatz, Molecule, jordan_wigner
-from qshard.chemistry.states.start import without_forbidden_gates
+from qshard.chemistry.states.start import with_random_gates, without_forbidden_gates
 from qshard.chemistry.states.survey import with_multiplicity
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
@@ -62,12 +62,15 @@ def _attempts(
         warm = replace(search, starts=earlier.starts)
         refitted = warm.trained(objective, Ansatz(earlier.circuit, earlier.params), REFIT_STEPS)
         ways.insert(0, (warm, refitted))
+    if search.ansatz.name != "adapt":
+        yield from ((own, own.trained(objective, start, search.steps)) for own, start in ways)
+        return
     for own, start in ways:
-        if search.ansatz.name != "adapt":
-            yield own, own.trained(objective, start, search.steps)
-            continue
         for _, found in own.grown(pooled, objective, start, is_paired=True):
             yield own, found
+        if search.persists:
+            shaken = with_random_gates(found, molecule, search.spin_order)
+            yield own, next(own.grown(pooled, objective, shaken, is_paired=False))[1]
 
 
 def _can_go_on(earlier: TrainedState, molecule: Molecule, count: int) -> bool:

@@ -60,7 +60,7 @@ class ChosenState(Struct, frozen=True, omit_defaults=True):
     unmet: str | None = field(name="unmet", default=None)
     """A wish of the source that release 0.3.0 passed over. New runs are refused instead."""
     starts: StartVectors | None = field(name="starts", default=None)
-    """If it is the lowest of several, which have one start each."""
+    """If it is the lowest of several, which have one start each. The ceiling is their mean's."""
 
 
 class ChemistryNotes(Struct, frozen=True, omit_defaults=True):

@@ -18,6 +18,7 @@ from qshard.chemistry.states.survey import state_name
 from qshard.cluster.protocol.options import whole_number
 from qshard.errors import InputError
 from qshard.model.problem import Problem
+from qshard.model.starts import mean_over_starts
 from qshard.paths import FilePath
 from qshard.units import counted
 
@@ -67,7 +68,8 @@ def aim_at_target(wanted: Molecule, count: int, ansatz: str, spin_order: SpinOrd
     starts = leading_configurations(guesses[:count], wanted.orbitals, spin_order)
     starts = replace(starts, has_phases=ansatz == "lucj")
     occupied = Determinants(starts.states, (), ()).occupation(wanted.orbitals, spin_order)
-    evidence = Expectation(guesses[0].energy, ()), group_of_irrep(wanted)
+    ceiling = mean_over_starts([guess.energy for guess in guesses[:count]])
+    evidence = Expectation(ceiling, ()), group_of_irrep(wanted)
     state = ChosenState(
         state_name(wanted), occupied, wanted.target.multiplicity, *evidence, starts=starts
     )

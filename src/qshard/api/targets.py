@@ -63,7 +63,7 @@ class Aim(NamedTuple):
     @property
     def ceiling(self) -> float | None:
         """An energy above which a state surely lacks chemical accuracy, or nearly so."""
-        if self.state is None or self.state.starts or isinstance(self.system, SpinLattice):
+        if self.state is None or isinstance(self.system, SpinLattice):
             return None
         return self.state.expectation.ceiling + CHEMICAL_ACCURACY * self.system.energy_unit / 2
 

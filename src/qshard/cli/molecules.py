@@ -208,7 +208,8 @@ def solve(
         connection.client.warm_up()
         keywords["cluster"] = connection
         entry = connection.client.look_up(run_name(run))[1]
-        default = UNLIMITED_STEPS if circuit.ansatz == "adapt" else DEFAULT_STEPS
+        grows = circuit.ansatz == "adapt" or (circuit.ansatz is None and (states or 1) > 1)
+        default = UNLIMITED_STEPS if grows else DEFAULT_STEPS
         total = steps or (entry and entry.activity.total_steps) or default
         with following(run, total, resources.cluster, json) as display:
             solution = qshard.solve(

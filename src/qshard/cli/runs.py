@@ -114,6 +114,9 @@ def report(
 def export(
     run: RunArgument,
     output: Annotated[Path, Option("--output", "-o", help="The folder to write to.")],
+    state: Annotated[
+        int | None, Option(metavar="K", help="Which of several states.", show_default="0")
+    ] = None,
     force: Annotated[bool, Option("--force", help="Overwrite files that differ.")] = False,
     json: Json = False,
     cluster: ClusterOption = None,
@@ -122,9 +125,15 @@ def export(
     """Write a run's circuit as far as it has grown, its parameters and its Hamiltonian."""
     from qshard import formats
     from qshard.api.notes import ChemistryNotes
+    from qshard.api.run_states import state_of
+    from qshard.cluster.protocol.options import Options
 
     with _found(run, cluster, offline) as (connection, found):
         problem, params = connection.client.result(found)
+        if state is not None or (problem.starts and not offline):
+            params = state_of(connection, Options(), found, state or 0).params
+        elif problem.starts:
+            say("Without ranks, params.txt is that of the first start, and not of an eigenstate.")
     files = {
         output / "circuit.qasm": formats.write_qasm(problem.circuit).encode(),
         output / "params.txt": formats.write_params(params).encode(),

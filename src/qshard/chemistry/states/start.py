@@ -42,18 +42,23 @@ def leading_ansatz(level: Level, spin_order: SpinOrder, weight: float) -> tuple[
 
 
 def perturbed_ansatz(level: Level, spin_order: SpinOrder) -> tuple[Molecule, Ansatz]:
-    """For a second try: a closer start, and then random excitations by small random angles.
+    """Build a start for a second try: a closer one, with random gates."""
+    molecule, start = leading_ansatz(level, spin_order, _CLOSER_WEIGHT)
+    return molecule, with_random_gates(start, molecule, spin_order)
+
+
+def with_random_gates(start: Ansatz, molecule: Molecule, spin_order: SpinOrder) -> Ansatz:
+    """Append random excitations by small random angles.
 
     ADAPT-VQE can end in a local minimum where only excitations of more than two electrons would
     help. Products of these gates are such excitations.
     """
-    molecule, start = leading_ansatz(level, spin_order, _CLOSER_WEIGHT)
     pool, random = build_pool("fermionic", molecule, spin_order, False), np.random.default_rng(0)
     count = len(pool.parameters)
     chosen = random.integers(count, size=_RANDOM_GATES if count else 0).tolist()
     circuit = Adaptation(pool, AdaptLimits()).grown(start.circuit, chosen)
     angles = random.normal(0, _RANDOM_ANGLE, len(chosen))
-    return molecule, Ansatz(circuit, np.append(start.params, angles))
+    return Ansatz(circuit, np.append(start.params, angles))
 
 
 def has_symmetry(circuit: Circuit, molecule: Molecule, order: SpinOrder, throughout: bool) -> bool:
