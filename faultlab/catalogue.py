@@ -19,6 +19,7 @@ from faultlab.trials import (
     guards,
     handovers,
     long_steps,
+    positions,
     restarts,
     scripts,
     sector_exchanges,
@@ -193,7 +194,8 @@ LONG: dict[str, Trial] = {
         for is_even in (False, True)
     },
     **{
-        f"handover/{party}/{blow}": partial(handovers.strike_each_stage, party=party, blow=blow)
+        f"{name}/{party}/{blow}": partial(trials.strike_each_stage, party=party, blow=blow)
+        for name, trials in (("handover", handovers), ("position", positions))
         for party in get_args(handovers.Party)
         for blow in handovers.BLOWS
     },

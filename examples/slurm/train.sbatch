@@ -59,7 +59,7 @@ requeue_if_lost() {
 run_node() {
     local cluster=$1 slots=$2 script_node=$3
     requeue_if_lost "$script_node" </dev/null &>/dev/null &
-    exec qshard node --cluster "$cluster" --name "$SLURMD_NODENAME" --slots "$slots"
+    exec qshard node --cluster "$cluster" --name "$SLURMD_NODENAME" --slots "$slots" --notice 90
 }
 
 # --wait=0 and --kill-on-bad-exit=0 keep the other nodes alive when one ends.
@@ -70,19 +70,25 @@ srun --ntasks-per-node=1 --nodes="$SLURM_JOB_NUM_NODES" --whole --cpu-bind=none 
 nodes=$!
 
 end_cluster() {
+    local notice=${1:-0}
     # The client, if it still runs, only watches.
     kill "${client:-}" 2>/dev/null || true
     scancel --signal=TERM "$SLURM_JOB_ID" || true
+    # The coordinators stay until the ranks have finished their step, or saved a position in it.
+    local deadline=$((SECONDS + notice))
+    while ((SECONDS < deadline)) && timeout 10 qshard cluster status "$cluster" &>/dev/null; do
+        sleep 1
+    done
     # After a second signal, a node does not wait for its step.
     scancel --signal=INT "$SLURM_JOB_ID" 2>/dev/null || true
     # A dead or hung node never reports its end. SLURM kills what is left when the job ends.
-    local deadline=$((SECONDS + 30))
+    deadline=$((SECONDS + 20))
     while ((SECONDS < deadline)) && kill -0 "$nodes" 2>/dev/null; do sleep 0.2; done
 }
 requeue() {
     echo "The time limit is near. Saved steps are kept, and the job is queued again."
     trap - EXIT
-    end_cluster
+    end_cluster 85
     scontrol requeue "$SLURM_JOB_ID"
     exit
 }

@@ -15,7 +15,7 @@ from faultlab.rig.cluster import QUICK, Cluster, Setup
 from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Lab
 from faultlab.rig.sandbox import send
-from qshard.faults import Fault, arm
+from qshard.faults import Fault, Firing, arm
 
 Party: TypeAlias = Literal["sender", "receiver", "bystander", "leader"]
 
@@ -23,11 +23,11 @@ STAGES = (
     *("Open", "Launch", "Rehearse", "StandBy", "Hold", "PauseAt"),
     *("TakeState", "transfer", "Relink", "GoOn", "vouching"),
 )
-_RANKS = 3
-_TIMEOUTS = replace(QUICK, heartbeat_s=0.5, settle_s=0.05, set_aside_s=0.01)
+RANKS = 3
+TIMEOUTS = replace(QUICK, heartbeat_s=0.5, settle_s=0.05, set_aside_s=0.01)
 """Even short steps are handed over, and a machine that is struck often can still be the spare."""
-_SETUP = Setup(nodes=3 + _RANKS + 1, slots=1, timeouts=_TIMEOUTS, coordinators_work=False)
-_MBIT_S = 3
+_SETUP = Setup(nodes=3 + RANKS + 1, slots=1, timeouts=TIMEOUTS, coordinators_work=False)
+MBIT_S = 3
 
 
 @contextmanager
@@ -52,12 +52,22 @@ BLOWS: dict[str, Callable[[Cluster, str], AbstractContextManager[None]]] = {
 """Each lasts until the run has gone on."""
 
 
+@contextmanager
+def strike_at(firing: Firing, cluster: Cluster, victim: str, blow: str) -> Iterator[None]:
+    """Strike a machine while a process has stopped itself at a stage, and then let that go on."""
+    waiting = cluster.lab.sandbox.process(firing.pid)
+    with BLOWS[blow](cluster, victim):
+        if blow == "cut" or firing.where["node"] != victim:
+            send(signal.SIGCONT, [waiting])
+        yield
+
+
 def strike_each_stage(lab: Lab, party: Party, blow: str) -> None:
     compile_kernels(lab)
     cluster = Cluster(lab, _SETUP)
     for name in filter(cluster.slots_of, cluster.names):
-        shape(cluster, name, _MBIT_S)
-    job = Job("run", ranks=_RANKS, save_state="final", cluster=cluster.file)
+        shape(cluster, name, MBIT_S)
+    job = Job("run", ranks=RANKS, save_state="final", cluster=cluster.file)
     trainer = job.train(lab, demand=STOPPED)
     for stage in STAGES:
         lab.wait_until(f"a handover reaches {stage}", partial(_strike, cluster, party, blow, stage))
@@ -79,10 +89,7 @@ def _strike(cluster: Cluster, party: Party, blow: str, stage: str) -> bool:
         lab.wait_until("a step ends", lambda: point.firings or len(lab.commits) > seen)
     point.disarm()
     for firing in point.firings:
-        waiting = lab.sandbox.process(firing.pid)
-        with BLOWS[blow](cluster, parties[party]):
-            if blow == "cut" or firing.where["node"] != parties[party]:
-                send(signal.SIGCONT, [waiting])
+        with strike_at(firing, cluster, parties[party], blow):
             draining.wait()
             lab.await_steps(2)
         lab.recorder.add(Fired(f"{blow}-{party}-at-{stage}", began))
@@ -96,13 +103,13 @@ def _parties(cluster: Cluster) -> dict[Party, str] | None:
         return None
     working = [node["name"] for node in survey["nodes"] if node["rank_pids"]]
     idle = [node["name"] for node in survey["nodes"] if node["slots"] and not node["rank_pids"]]
-    if len(working) < _RANKS:
+    if len(working) < RANKS:
         return None
     turn = len(cluster.lab.commits)
     return {
-        "sender": working[turn % _RANKS],
+        "sender": working[turn % RANKS],
         "receiver": idle[0],
-        "bystander": working[(turn + 1) % _RANKS],
+        "bystander": working[(turn + 1) % RANKS],
         "leader": survey["coordinator"]["host"],
     }
 

@@ -4,6 +4,11 @@ from qshard import codec
 from qshard.cluster.protocol import orders
 
 
+def rehearsal_result(node):
+    rng = node.cluster.world.rng
+    return b"alike" if rng.random() < 0.85 else rng.randbytes(8)
+
+
 class HandoverStages:
     """Belongs to one launch of one stand-in job server."""
 
@@ -32,9 +37,7 @@ class HandoverStages:
                 self.wants_pause = True
                 server.go_on()
             case orders.Rehearse():
-                result = self.rehearsed[self.is_paused] = (
-                    b"alike" if rng.random() < 0.85 else rng.randbytes(8)
-                )
+                result = self.rehearsed[self.is_paused] = rehearsal_result(server.node)
                 self._comply_after(0.5 * rng.random(), result)
             case orders.GiveState() | orders.TakeState():
                 self._meet(order)

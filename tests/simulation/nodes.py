@@ -1,12 +1,14 @@
 """A simulated cluster. Each node runs qshard's own agent, and some its own coordinator."""
 
 from collections import defaultdict
+from contextlib import suppress
 from types import SimpleNamespace
 
 from qshard.cluster.coordinator.main import CoordinatorProcess
 from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
 from qshard.storage.etcd.ledger import EtcdLedger
+from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SiteEtcd
 from tests.simulation.etcd import Line, Store
 from tests.simulation.network import COORDINATOR_PORT, Host, HostProcess
@@ -50,6 +52,11 @@ class Cluster:
         host = Host(self.world, name, f"192.0.2.{len(self.hosts) + 1}")
         self.hosts[host.address] = host
         return host
+
+    def manifest_of(self, run):
+        with suppress(NoSuchRunError):
+            return RunView(EtcdLedger(self.store, PREFIX).run_log(run)).entry.manifest
+        return None
 
     @property
     def leader(self):

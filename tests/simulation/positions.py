@@ -54,4 +54,8 @@ class StandInDisks:
             world.counts["removed position"] += 1  # A leader that was replaced may ask for one.
             return None
         self._files[server.node] |= {(saved.folder, rank) for rank in server.own_ranks}
-        return self._snapshots[saved.folder]
+        snapshot, last = self._snapshots[saved.folder], self._cluster.manifest_of(server.launch.run)
+        is_known = isinstance(snapshot.request, Step) and last and last.epoch <= server.launch.epoch
+        if is_known and last.step >= snapshot.request.step:
+            world.complain("ranks go on from a position of another step")
+        return snapshot

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import qshard
-from tests.simulation.scenario import FIRST_SPOT_SEED, FIRST_STEERED_SEED
+from tests.simulation.scenario import FIRST_POSITION_SEED, FIRST_SPOT_SEED, FIRST_STEERED_SEED
 
 _ALL_RUNS_OF_A_NAME_SHARE_ITS_STORAGE = {
     "storage/etcd/ledger.py": {"checked_name(NESTED + identity)": "NESTED"},
@@ -84,6 +84,27 @@ def test_a_request_that_does_not_hold_is_found(tmp_path, edits, problem):
 def test_a_successor_that_is_trusted_untested_is_found(tmp_path):
     edits = {"cluster/coordinator/durable_job.py": {"while group.newcomers:": "while False:"}}
     assert_is_found(tmp_path, edits, "an untested machine computed", FIRST_SPOT_SEED)
+
+
+_POSITIONS_OUTLIVE_THEIR_STEP = {
+    "storage/advance.py": {'fields["saved_position"] = None': "pass"},
+    "cluster/coordinator/positions.py": {" or saved.inputs != inputs()": ""},
+}
+_EVERY_MACHINE_IS_TRUSTED = {
+    "cluster/coordinator/rank_group.py": {"verdicts = self.newcomers.values()": "verdicts = ()"}
+}
+
+
+@pytest.mark.parametrize(
+    ("edits", "problem"),
+    [
+        (_POSITIONS_OUTLIVE_THEIR_STEP, "a position of another step"),
+        pytest.param(_EVERY_MACHINE_IS_TRUSTED, "work of an untested", marks=pytest.mark.slow),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_position_that_must_not_be_used_is_found(tmp_path, edits, problem):
+    assert_is_found(tmp_path, edits, problem, FIRST_POSITION_SEED)
 
 
 def assert_is_found(tmp_path, edits, problem, first_seed):

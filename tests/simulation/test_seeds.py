@@ -9,7 +9,12 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.scenario import FIRST_SPOT_SEED, FIRST_STEERED_SEED, simulate
+from tests.simulation.scenario import (
+    FIRST_POSITION_SEED,
+    FIRST_SPOT_SEED,
+    FIRST_STEERED_SEED,
+    simulate,
+)
 
 SEEDS_PER_TEST = 25
 CHECKOUT = Path(__file__).parents[2]
@@ -44,6 +49,14 @@ def test_machines_that_are_withdrawn_break_no_promise():
     assert counts["handover"] >= 20 and counts["expired notice"] and counts["fault at PauseAt"]
 
 
+def test_saved_positions_and_ready_spares_break_no_promise():
+    seeds = range(FIRST_POSITION_SEED, FIRST_POSITION_SEED + SEEDS_PER_TEST)
+    outcomes = {seed: simulate(seed) for seed in seeds}
+    assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
+    counts = sum((found.counts for found in outcomes.values()), Counter())
+    assert counts["restored position"] >= 10 and counts["lost position"] and counts["ready spare"]
+
+
 def test_the_seeds_reach_what_they_are_meant_to():
     wanted = {
         *("adoption", "loan", "displacement", "quarantine", "refusal", "growth", "deletion"),
@@ -70,6 +83,6 @@ def test_a_seed_repeats_exactly_in_another_process(seed):
     assert len(lines) > 50 and without_random_names(printed) == lines
 
 
-@pytest.mark.parametrize("seed", [9126, 18479, 19353, 100117, 100936])
+@pytest.mark.parametrize("seed", [9126, 18479, 19353, 100117, 100936, 200033])
 def test_seeds_that_once_broke_a_promise(seed):
     assert not simulate(seed).problems

@@ -18,7 +18,7 @@ from qshard.storage.saved_position import PositionFile
 PIECE_BYTES = 4 << 20
 _PIECES_PER_SYNC = 32
 """Bounds the page cache that one writer fills, and the length of its last sync."""
-_FREE_BYTES = 256 << 20
+_FREE_SHARE, _MOST_FREE_BYTES = 0.05, 1 << 30
 """No position takes the last of a disk, which the ledger may need."""
 _WORD_BYTES = 8
 
@@ -119,7 +119,8 @@ class PositionWriter(_HashedFile):
     def _make_room(self) -> None:
         make_folder(self.path.parent)
         self.path.unlink(missing_ok=True)
-        if shutil.disk_usage(self.path.parent).free < self._size_bytes + _FREE_BYTES:
+        disk = shutil.disk_usage(self.path.parent)
+        if disk.free < self._size_bytes + min(_FREE_SHARE * disk.total, _MOST_FREE_BYTES):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
 

@@ -1,0 +1,110 @@
+"""Kills, pauses or cuts off one party of a saved position, at each stage of its save and its use."""
+
+import shutil
+import signal
+import time
+from functools import partial
+
+from faultlab.faults.slowness import shape
+from faultlab.record import Fired
+from faultlab.rig.cluster import Cluster, Setup
+from faultlab.rig.jobs import STOPPED, Job, compile_kernels
+from faultlab.rig.lab import Lab
+from faultlab.rig.sandbox import send
+from faultlab.trials.handovers import MBIT_S, RANKS, TIMEOUTS, Party, strike_at
+from qshard.faults import Fault, arm
+
+_SAVING = {
+    "Hold": ("handover.order", {"order": "Hold"}),
+    "PauseAt": ("handover.order", {"order": "PauseAt"}),
+    "SavePosition": ("handover.order", {"order": "SavePosition"}),
+    "writing": ("position.writing", {}),
+    "copy": ("handover.rank", {"stage": "copy"}),
+    "GoOn": ("handover.order", {"order": "GoOn"}),
+    "naming": ("position.before", {}),
+    "named": ("position.after", {}),
+}
+_RESTORING = {
+    "RestorePosition": ("handover.order", {"order": "RestorePosition"}),
+    "fetch": ("handover.rank", {"stage": "fetch"}),
+    "load": ("handover.rank", {"stage": "load"}),
+}
+_SETUP = Setup(
+    nodes=3 + RANKS + 1,
+    slots=1,
+    timeouts=TIMEOUTS,
+    small_disk=None,
+    coordinators_work=False,
+)
+
+
+def strike_each_stage(lab: Lab, party: Party, blow: str) -> None:
+    compile_kernels(lab)
+    cluster = Cluster(lab, _SETUP)
+    for name in filter(cluster.slots_of, cluster.names):
+        shape(cluster, name, MBIT_S)
+    job = Job("run", ranks=RANKS, min_ranks=RANKS, save_state="final", cluster=cluster.file)
+    trainer = job.train(lab, demand=STOPPED)
+    for stage in *_SAVING, *_RESTORING:
+        striking = partial(_strike, cluster, job, party, blow, stage)
+        lab.wait_until(f"a position reaches {stage}", striking)
+    lab.run("stop", *job.locator)
+    trainer.wait()
+    job.finish(lab)
+    notices = [notice["message"] for notice in job.outcome(lab).notices]
+    was_used = any("goes on from a saved position" in message for message in notices)
+    lab.observe(7, "some step went on from a position", was_used)
+    lab.wait_until("no position is left", lambda: not any(lab.folder.glob("nodes/**/position-*")))
+    cluster.shut_down()
+
+
+def _strike(cluster: Cluster, job: Job, party: Party, blow: str, stage: str) -> bool:
+    """Have a position saved, and perhaps used. Return False if the step ended before the pause."""
+    lab, began = cluster.lab, time.time()
+    cluster.await_health()
+    for name in filter(cluster.slots_of, cluster.names):  # No earlier blow is to move the ranks.
+        lab.run("cluster", "lift", name, "--cluster", cluster.file)
+    lab.await_steps(1)
+    hosts = [rank["host"] for rank in lab.ask("status", *job.locator)[0]["ranks"]]
+    if len(hosts) < RANKS:
+        return False
+    owner, partner, bystander = hosts
+    sender, receiver = (partner, owner) if stage in _RESTORING else (owner, partner)
+    parties = {"sender": sender, "receiver": receiver, "bystander": bystander}
+    victim = parties.get(party) or cluster.leader()
+    name, where = (_SAVING | _RESTORING)[stage]
+    point = arm(lab.points, name, "pause", 1, **where)
+    if stage in _RESTORING:
+        _save_and_lose(cluster, owner)
+    else:
+        arm(lab.points, "position.due", "damage")
+    _await_firing(lab, point)
+    for firing in point.firings:
+        with strike_at(firing, cluster, victim, blow):
+            if blow == "kill":
+                _remove_positions(cluster, victim)
+            lab.await_steps(2)
+        lab.recorder.add(Fired(f"{blow}-{party}-at-{stage}", began))
+    return bool(point.firings)
+
+
+def _save_and_lose(cluster: Cluster, name: str) -> None:
+    """End a machine's rank as soon as it has saved a position, and remove that machine's files."""
+    lab = cluster.lab
+    saved = arm(lab.points, "handover.rank", "hang", stage="GoOn", node=name)
+    arm(lab.points, "position.due", "damage")
+    _await_firing(lab, saved)
+    for firing in saved.firings:
+        _remove_positions(cluster, name)
+        send(signal.SIGKILL, [lab.sandbox.process(firing.pid)])
+
+
+def _remove_positions(cluster: Cluster, name: str) -> None:
+    for folder in list(cluster.folder_of(name).glob("shards/*/position-*")):
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+def _await_firing(lab: Lab, point: Fault) -> None:
+    seen = len(lab.commits)
+    lab.wait_until("the stage or a step ends", lambda: point.firings or len(lab.commits) > seen + 3)
+    point.disarm()

@@ -1,0 +1,134 @@
+"""What machines that leave or vanish cost a run with long steps, on the virtual clock."""
+
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+
+from qshard.cluster.protocol.options import Options
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.storage.etcd.ledger import EtcdLedger
+from qshard.storage.view import RunView
+from tests.simulation import handovers, nodes
+from tests.simulation.scenario import _isolated
+from tests.simulation.test_cut_off_leader import NO_FAULTS, let_pass, said
+from tests.simulation.users import User, _problem
+from tests.simulation.world import World
+
+
+class Scene:
+    """Two coordinators with no ranks, and four workers. A step takes 300 to 900 s."""
+
+    def __init__(self, world, folder):
+        self.world, self.cluster = (
+            world,
+            nodes.Cluster(world, str(folder), 2, [0, 0, 1, 1, 1, 1], 600),
+        )
+        self.nodes = self.cluster.nodes
+        for node in self.nodes:
+            node.boot()
+
+    def as_user(self, act):
+        user = User(self.cluster, NO_FAULTS, None, [], 0)
+        user._process.spawn(lambda: act(user.client))
+
+    def train(self, run, problem, **options):
+        settings = OptimizerSettings(), 10**6, "never", Options(ranks=2, min_ranks=2, **options)
+        self.as_user(lambda client: client.train(run, _problem(problem), np.zeros(1), *settings))
+        self.until(f"{run}: 2 ranks started")
+
+    def until(self, words, within_s=2000):
+        self.world.lines.clear()
+        assert self.world.run_until(lambda: said(self.world, words), self.world.now + within_s)
+
+    @property
+    def run(self):
+        return RunView(EtcdLedger(self.cluster.store, nodes.PREFIX).run_log("a"))
+
+
+@contextmanager
+def training(folder, **options):
+    with _isolated(world := World(0)):
+        scene = Scene(world, folder)
+        let_pass(world, 5)
+        scene.train("a", 1, **options)
+        let_pass(world, 20)
+        yield scene
+    assert not world.problems
+
+
+def test_a_new_leader_does_not_start_a_drain_s_notice_again(tmp_path):
+    with training(tmp_path) as scene:
+        for spare in scene.nodes[4:]:
+            spare.halt()
+        scene.as_user(lambda client: client.drain("n2"))
+        let_pass(scene.world, 20)
+        scene.cluster.leader.restart_coordinator()
+        scene.until("the notice of n2 is over", within_s=11)
+        assert said(scene.world, "the last one's ranks")
+
+
+def test_a_handover_stays_in_the_history_when_the_leader_changes(tmp_path):
+    with training(tmp_path) as scene:
+        scene.nodes[2].give_notice(30)
+        scene.until("ranks moved")
+        (successor,) = [server for node in scene.nodes[4:] for server in node.servers]
+        scene.world.run_until(lambda: not successor.stages.is_paused, scene.world.now + 5)
+        scene.cluster.leader.restart_coordinator()
+        scene.until("the last one's ranks")
+        assert [event.kind for event in scene.run.events()].count("handed_over") == 1
+
+
+def test_positions_are_saved_only_once_machines_are_lost_and_do_not_pile_up(tmp_path):
+    with training(tmp_path) as scene:
+        let_pass(scene.world, 100)
+        assert not scene.world.counts["saved position"]
+        scene.nodes[2].halt()
+        for _ in range(5):
+            scene.until("s of a step, in")
+        let_pass(scene.world, 1)
+        assert len(list(tmp_path.glob("shards/a/position-*"))) == 1
+        scene.cluster.disks.wipe(scene.nodes[3])
+        scene.nodes[3].halt()
+        for node in scene.nodes[2:4]:  # By name alone, the next leader would take these two.
+            node.boot()
+        scene.cluster.leader.restart_coordinator()
+        scene.until("goes on from a saved position", within_s=30)
+        scene.until("s of a step, in", within_s=60)
+
+
+def test_idle_coordinators_stay_until_the_ranks_of_an_ending_allocation_have_saved(tmp_path):
+    with training(tmp_path) as scene:
+        for node in scene.nodes:
+            node.on_agent_end = lambda node=node: node.agent.call_soon(node.halt)
+            node.give_notice(90)
+        let_pass(scene.world, 8)
+        assert not any(node.processes for node in scene.nodes)
+        assert scene.run.entry.saved_position.work_seconds > 19
+        for node in scene.nodes:
+            node.boot()
+        scene.until("goes on from a saved position", within_s=30)
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_a_spare_that_was_tested_while_idle_needs_no_forward_pass(tmp_path, monkeypatch, is_faulty):
+    def result_on(node):
+        return b"other" if is_faulty and node.host.name > "n3" else b"alike"
+
+    monkeypatch.setattr(handovers, "rehearsal_result", result_on)
+    with training(tmp_path, spares=1) as scene:
+        scene.until("stays untested" if is_faulty else ", and tested")
+        scene.nodes[2].halt()
+        scene.until("2 ranks started")
+        let_pass(scene.world, 2)
+        (survivor,) = scene.nodes[3].servers
+        assert type(survivor._work[0].request).__name__ == ("Prepare" if is_faulty else "Step")
+
+
+def test_a_ready_spare_gives_way_to_another_job(tmp_path):
+    with training(tmp_path, spares=2) as scene:
+        assert all(node.servers for node in scene.nodes[2:])
+        scene.train("b", 2, priority=1)
+        assert said(scene.world, "b: 2 ranks started on n4, n5")
+        let_pass(scene.world, 10)
+        assert [len(node.servers) for node in scene.nodes[2:]] == [1] * 4
