@@ -1,4 +1,4 @@
-"""Kills, pauses or cuts off one party of a saved position, at each stage of its save and its use."""
+"""Kills, pauses or cuts off one party of a saved position, at each stage of its save and use."""
 
 import shutil
 import signal

@@ -3,14 +3,14 @@
 import errno
 import os
 import shutil
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 import xxhash
 
-from qshard.arrays import Floats
+from qshard.arrays import Bytes, Floats
 from qshard.faults import fault_point
 from qshard.storage.disk import make_folder, sync_folder
 from qshard.storage.saved_position import PositionFile
@@ -21,11 +21,6 @@ _PIECES_PER_SYNC = 32
 _FREE_SHARE, _MOST_FREE_BYTES = 0.05, 1 << 30
 """No position takes the last of a disk, which the ledger may need."""
 _WORD_BYTES = 8
-
-
-def pieces_of(array: Floats) -> Iterator[memoryview]:
-    data = array.data.cast("B")
-    return (data[at : at + PIECE_BYTES] for at in range(0, len(data), PIECE_BYTES))
 
 
 class _HashedFile:
@@ -58,10 +53,10 @@ class _HashedFile:
                 self._offset += count
         self._on_progress()
 
-    def move_all(self, arrays: Sequence[Floats]) -> None:
-        for array in arrays:
-            for piece in pieces_of(array):
-                self.move(piece)
+    def move_all(self, arrays: Sequence[Floats | Bytes]) -> None:
+        for data in (array.view(np.uint8).data for array in arrays):
+            for at in range(0, len(data), PIECE_BYTES):
+                self.move(data[at : at + PIECE_BYTES])
 
     def _access(self, piece: memoryview) -> int:
         raise NotImplementedError
@@ -70,13 +65,13 @@ class _HashedFile:
 class PositionReader(_HashedFile):
     """Fills buffers from a file."""
 
-    def read_header(self) -> bytes:
+    def read_header(self) -> memoryview:
         length = bytearray(_WORD_BYTES)
         self.move(memoryview(length))
         size_bytes = int.from_bytes(length, "little")
-        padded = bytearray(size_bytes + -size_bytes % _WORD_BYTES)
-        self.move(memoryview(padded))
-        return bytes(padded[:size_bytes])
+        padded = memoryview(bytearray(size_bytes + -size_bytes % _WORD_BYTES))
+        self.move(padded)
+        return padded[:size_bytes]
 
     def check(self, expected: PositionFile) -> str:
         """Read all of the file, and return what is wrong with it."""
@@ -127,8 +122,8 @@ class PositionWriter(_HashedFile):
 def write_position(
     path: Path, header: bytes, vectors: Sequence[Floats], on_progress: Callable[[], None]
 ) -> PositionWriter:
-    opening = len(header).to_bytes(_WORD_BYTES, "little") + header
-    arrays = [np.frombuffer(opening + bytes(-len(header) % _WORD_BYTES)), *vectors]
+    opening = len(header).to_bytes(_WORD_BYTES, "little"), header, bytes(-len(header) % _WORD_BYTES)
+    arrays: list[Floats | Bytes] = [*(np.frombuffer(part, np.uint8) for part in opening), *vectors]
     writer = PositionWriter(path, sum(array.nbytes for array in arrays), on_progress)
     writer.move_all(arrays)
     return writer

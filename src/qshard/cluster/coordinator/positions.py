@@ -141,8 +141,8 @@ class Positions:
     def is_due(self, group: RankGroup) -> bool:
         if not (unsaved_s := self.unsaved_s(group)):
             return False
-        left_s = progress.left_s if (progress := group.progress) else None
-        pays = is_save_due(unsaved_s, left_s, self.save_s(group), self.losses.per_s)
+        left_s, rate = progress.left_s if (progress := group.progress) else None, self.losses.per_s
+        pays = rate > 0 and is_save_due(unsaved_s, left_s, self.save_s(group), rate)
         return fault_point("position.due") or (pays and group.is_worth_saving(unsaved_s))
 
     async def save(self, group: RankGroup, handover: Handover) -> asyncio.Future[None] | None:
