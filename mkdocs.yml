@@ -76,4 +76,5 @@ nav:
       - internals/protocol.md
       - internals/jobs.md
       - internals/handover.md
+      - internals/positions.md
       - internals/fault-testing.md

@@ -126,9 +126,7 @@ def measure(kind, mib, folder):
 
 if __name__ == "__main__":
     ParityStore.group = int(sys.argv[2])
-    print(
-        "the most of any rank: save s, CPU s, files sent, files stored; rebuild s, CPU s, files sent"
-    )
+    print("most of any rank: save s, CPU s, files sent, files stored; rebuild s, CPU s, files sent")
     for kind in 3 * [PartnerStore, ParityStore]:
         with tempfile.TemporaryDirectory() as scratch:
             print(kind.__name__, measure(kind, int(sys.argv[1]), Path(scratch)).round(2))

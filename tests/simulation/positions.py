@@ -3,7 +3,7 @@
 from collections import defaultdict
 from typing import NamedTuple
 
-from qshard.rank.requests import PositionReport, Step
+from qshard.rank.requests import PositionReply, Step
 from qshard.storage.saved_position import PositionFile
 
 
@@ -42,7 +42,7 @@ class StandInDisks:
         newcomers = server.newcomers_in(request) if isinstance(request, Step) else []
         if not all(stages.is_tested or request.step == 1 for stages in newcomers):
             world.complain("a position holds the work of an untested machine")
-        return PositionReport(file=PositionFile(0, b""))
+        return PositionReply(file=PositionFile(0, b""))
 
     def restore(self, server, saved):
         """Return the snapshot, or None if some rank's file is on none of the machines."""

@@ -20,7 +20,7 @@ from qshard.forecast.measured import RankProbe
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import OptimizerState, arrays_of
 from qshard.rank.queries import Values
-from qshard.rank.requests import Grow, Grown, Outcome, PositionReport, Prepare, Probe, Report, Step
+from qshard.rank.requests import Grow, Grown, Outcome, PositionReply, Prepare, Probe, Report, Step
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord, file_name
@@ -151,14 +151,14 @@ class StandInJobServer(JobServerMonitor):
     def restore_position(self, saved):
         assert not self._work
         if not (snapshot := self.node.cluster.disks.restore(self, saved)):
-            return PositionReport("a file is lost")
+            return PositionReply("a file is lost")
         self._point, self._mesh.left_s, self._mesh.keeps_work = (
             snapshot.point,
             snapshot.left_s,
             True,
         )
         self._mesh.is_damaged = snapshot.is_damaged
-        return PositionReport(request=snapshot.request)
+        return PositionReply(request=snapshot.request)
 
     def take_activity(self):
         return orders.JobActivity(advanced=bool(getattr(self, "_timer", None)))

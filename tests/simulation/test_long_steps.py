@@ -7,9 +7,11 @@ import pytest
 
 from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
+from qshard.rank.requests import Evaluate
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.view import RunView
 from tests.simulation import handovers, nodes
+from tests.simulation.ranks import StandInJobServer
 from tests.simulation.scenario import _isolated
 from tests.simulation.test_cut_off_leader import NO_FAULTS, let_pass, said
 from tests.simulation.users import User, _problem
@@ -108,6 +110,27 @@ def test_idle_coordinators_stay_until_the_ranks_of_an_ending_allocation_have_sav
         for node in scene.nodes:
             node.boot()
         scene.until("goes on from a saved position", within_s=30)
+
+
+def test_a_run_with_a_position_is_placed_by_the_speeds_that_it_had(tmp_path, monkeypatch):
+    place, speeds = StandInJobServer._placed, []
+    monkeypatch.setattr(
+        StandInJobServer, "_placed", lambda *given: speeds.append(given[1].speeds) or place(*given)
+    )
+    with training(tmp_path) as scene:
+        scene.nodes[2].restart_agent()
+        scene.until("s of a step, in")
+        scene.as_user(
+            lambda client: client.session(_problem(3), Options()).request(Evaluate(np.zeros(1)))
+        )
+        scene.until("request: measured")
+        let_pass(scene.world, 5)
+        assert speeds[-1] != speeds[0]
+        scene.nodes[3].restart_agent()
+        scene.cluster.leader.restart_coordinator()
+        first, speeds[:] = speeds[0], []
+        scene.until("goes on from a saved position")
+        assert first in speeds
 
 
 @pytest.mark.parametrize("is_faulty", [False, True])

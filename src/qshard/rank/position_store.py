@@ -16,7 +16,7 @@ from qshard.errors import AttemptError, CorruptionError
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_point, memory_fault_point
 from qshard.rank.position import RankPosition
-from qshard.rank.requests import PositionReport, Request
+from qshard.rank.requests import PositionReply, Request
 from qshard.rank.worker import Worker
 from qshard.storage.position_files import (
     PIECE_BYTES,
@@ -50,14 +50,14 @@ class PositionStore:
     def __init__(self, worker: Worker, mesh: Mesh, folder: Path) -> None:
         self._worker, self._mesh, self._folder, self._rank = worker, mesh, folder, mesh.rank
 
-    def save(self, request: Request, partners: Sequence[int]) -> PositionReport:
+    def save(self, request: Request, partners: Sequence[int]) -> PositionReply:
         """Write the paused rank's file, and have each rank's partner keep a copy."""
         worker = self._worker
         try:
             position = worker.position()
         except AttemptError as error:
             self._mesh.all_gather(b"")
-            return PositionReport(str(error))
+            return PositionReply(str(error))
         memory_fault_point("position.saving", worker.vectors[0])
         fingerprint = worker.fingerprint(position.vectors)
         header = codec.encode(_Header(position, fingerprint, None if self._rank else request))
@@ -65,13 +65,13 @@ class PositionStore:
         own = write_position(self._path_of(self._rank), header, vectors, worker.note_file_progress)
         written = self._mesh.all_gather(b"" if own.problem else codec.encode(own.so_far))
         if not all(written):
-            return PositionReport(own.problem)
+            return PositionReply(own.problem)
         files = [codec.decode(encoded, PositionFile) for encoded in written]
         copies = [_Copy(rank, rank, partner) for rank, partner in enumerate(partners)]
         problem = self._copy_all(copies, files, "copy")
-        return PositionReport(problem, own.so_far, worker.arrangement, worker.written_attempts)
+        return PositionReply(problem, own.so_far, worker.arrangement, worker.written_attempts)
 
-    def restore(self, saved: SavedPosition, neighbours: range) -> PositionReport:
+    def restore(self, saved: SavedPosition, neighbours: range) -> PositionReply:
         """Make the next request skip to the position, if every rank can have its file intact.
 
         `neighbours` are the ranks of this machine.
@@ -81,7 +81,7 @@ class PositionStore:
         fits = saved.arrangement == self._worker.arrangement
         problem = self._first_of_all("" if fits else "another release or placement saved it")
         if problem := problem or self._fetch_missing(saved.files, neighbours):
-            return PositionReport(problem)
+            return PositionReply(problem)
         worker, reader = self._worker, self._reader_of(self._rank)
         header = codec.decode(reader.read_header(), _Header)
 
@@ -98,7 +98,7 @@ class PositionStore:
 
         worker.stand_by()
         worker.take_over(header.position, arrive)
-        return PositionReport(request=header.request)
+        return PositionReply(request=header.request)
 
     def _fetch_missing(self, files: Sequence[PositionFile], neighbours: range) -> str:
         """Give each rank that lacks its file a copy from another machine. Return any problem."""

@@ -217,7 +217,7 @@ class Report(Struct, frozen=True):
     """The node that wrote the files. The rank may have moved since."""
 
 
-class PositionReport(Struct, frozen=True):
+class PositionReply(Struct, frozen=True):
     """One rank's word that it has saved a position, or is ready to go on from one."""
 
     problem: str = ""

@@ -20,6 +20,8 @@ class SavedPosition(Struct, frozen=True, kw_only=True):
     """A hash of the release, the placement and the order of work, without which no record fits."""
     machines: dict[str, int] = field(name="machines")
     """Each machine's ranks, in rank order."""
+    speeds: bytes = field(name="speeds", default=b"")
+    """Those that steered the placement, as MessagePack. Newer ones might give another."""
     files: tuple[PositionFile, ...] = field(name="files")
     attempts: tuple[str, ...] = field(name="attempts")
     """Those under which the request had written shard files by then."""

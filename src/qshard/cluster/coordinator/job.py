@@ -19,6 +19,7 @@ from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, RequestSeries
+from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 
@@ -134,6 +135,10 @@ class Job:
     @property
     def chooses_ranks(self) -> bool:
         return self.options.chooses_ranks
+
+    @property
+    def saved_position(self) -> SavedPosition | None:
+        return None
 
     @property
     def home_state(self) -> StoredState | None:

@@ -20,7 +20,7 @@ from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
 from qshard.forecast.positions import is_save_due, save_seconds
 from qshard.procedures.procedure import Ask
-from qshard.rank.requests import Operate, PositionReport, Prepare, Request, Step, without_saves
+from qshard.rank.requests import Operate, PositionReply, Prepare, Request, Step, without_saves
 from qshard.storage.manifest import PSI, RunEntry, progress_of
 from qshard.storage.retention import attempt_order
 from qshard.storage.saved_position import SavedPosition
@@ -80,13 +80,9 @@ class Positions:
         self.losses = LossRate(job.entry)
         self._job = job
         self._awaited: _Awaited | None = None
-        self._save_s = saved.save_seconds if (saved := job.entry.saved_position) else None
+        self._save_s = saved.save_seconds if (saved := job.saved_position) else None
         self._uses = 0
         self._failed_saves, self._next_save_at = 0, -math.inf
-
-    @property
-    def holders(self) -> set[str]:
-        return set(saved.machines if (saved := self._job.entry.saved_position) else ())
 
     def note_failure(self, cause: orders.Cause) -> None:
         if cause in _LOSSES:
@@ -98,7 +94,7 @@ class Positions:
 
     def seated(self, counts: dict[Machine, int]) -> dict[Machine, int]:
         """Swap like machines in a roster, so that those which saved a rank get it again."""
-        saved, machines = self._job.entry.saved_position, list(counts)
+        saved, machines = self._job.saved_position, list(counts)
         if not saved or len(saved.machines) != len(counts):
             return counts
         if sorted(saved.machines.values()) == sorted(counts.values()):
@@ -116,7 +112,7 @@ class Positions:
     def awaiting(
         self, round_: Round, inputs: Callable[[], str] | None, is_restored: bool
     ) -> Iterator[None]:
-        saved = self._job.entry.saved_position
+        saved = self._job.saved_position
         saved_s = saved.work_seconds if saved and is_restored else 0.0
         self._awaited = _Awaited(round_, inputs, saved_s, round_.began_at) if inputs else None
         try:
@@ -159,7 +155,7 @@ class Positions:
             self._next_save_at = now + (now - awaited.unsaved_since) * self._failed_saves
             if self._failed_saves == 1:
                 job.announce("position", f"no position inside the step can be saved: {problem}")
-            return job.keep_position(job.entry.saved_position, group.work_s)
+            return job.keep_position(job.saved_position, group.work_s)
         awaited.saved_s += began_at - awaited.unsaved_since
         awaited.unsaved_since, self._save_s = now, now - began_at
         self._uses = self._failed_saves = 0
@@ -168,6 +164,7 @@ class Positions:
             inputs=awaited.inputs(),
             arrangement=reports[0].arrangement,
             machines={machine.name: count for machine, count in group.counts.items()},
+            speeds=codec.encode(job.speeds) if job.speeds else b"",
             files=tuple(report.file for report in reports if report.file),
             attempts=reports[0].attempts,
             work_seconds=awaited.saved_s,
@@ -178,7 +175,7 @@ class Positions:
 
     async def restore(self, group: RankGroup, inputs: Callable[[], str]) -> Request | None:
         """Have idle ranks load the position of this work. Return the request that it needs."""
-        job, saved = self._job, self._job.entry.saved_position
+        job, saved = self._job, self._job.saved_position
         if not saved or saved.inputs != inputs():
             return None
         if self._uses >= _MOST_USES:
@@ -198,7 +195,7 @@ class Positions:
         job.announce("position", f"the step starts again without its saved position: {problem}")
         return None
 
-    def _problem_in(self, reports: Sequence[PositionReport], group: RankGroup) -> str:
+    def _problem_in(self, reports: Sequence[PositionReply], group: RankGroup) -> str:
         for rank, report in enumerate(reports):
             if report.problem:
                 return f"{group.name_of(rank)}: {report.problem}"
@@ -249,5 +246,5 @@ def partners_of(counts: Iterable[int]) -> tuple[int, ...]:
     return tuple(partners) if len(counts) > 1 else ()
 
 
-def _reports_in(answers: Iterable[orders.Complied]) -> list[PositionReport]:
-    return [codec.decode(own, PositionReport) for answer in answers for own in answer.by_rank]
+def _reports_in(answers: Iterable[orders.Complied]) -> list[PositionReply]:
+    return [codec.decode(own, PositionReply) for answer in answers for own in answer.by_rank]

@@ -14,7 +14,6 @@ from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.protocol import orders
-from qshard.faults import fault_point
 
 log = logging.getLogger(__name__)
 
@@ -125,4 +124,3 @@ class ReadySpares:
         log.info(
             "%s is ready as a spare of %s%s", spare.name, job.run, ", and tested" * bool(known)
         )
-        fault_point("spare.ready", spare=spare.name, tested=int(bool(known)))

@@ -48,7 +48,7 @@ class Reservation:
         """Returns when the job holds room for its ranks, with their number on each machine."""
         claim = self.claim
         claim.home = Counter(job.home)
-        claim.position_holders = job.positions.holders if job.positions else set()
+        claim.position_holders = set(job.saved_position.machines if job.saved_position else ())
         while True:
             try:
                 whole = await self._sizer.for_cluster(job)

@@ -99,6 +99,10 @@ class RunJob(Job):
         return self.has_started or self.has_waited
 
     @property
+    def saved_position(self) -> SavedPosition | None:
+        return self.entry.saved_position
+
+    @property
     def home_state(self) -> StoredState | None:
         is_loaded = self.procedure.loads_vectors and not self.procedure.files_are_damaged
         if self.context.store.is_shared or not is_loaded:

@@ -6,6 +6,7 @@ from statistics import median
 
 from msgspec.structs import replace
 
+from qshard import codec
 from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.rank_group import RankGroup
@@ -30,6 +31,8 @@ class ClusterSpeeds:
 
     def for_sizing(self, job: Job) -> Speeds | None:
         """Until they are known, a job starts on all machines that could help, to measure them."""
+        if saved := job.saved_position:
+            return codec.decode(saved.speeds, Speeds) if saved.speeds else None
         if job.chooses_ranks and self._are_unknown(job):
             return FAVOURING_RANKS
         return self._election.lease.speeds
@@ -38,7 +41,7 @@ class ClusterSpeeds:
         """Whether these ranks are only to `measure`, after which the job is sized again."""
         is_large = group.placed.state_bytes >= LARGE_STATE_BYTES
         is_guess = job.speeds == FAVOURING_RANKS or (is_large and self._are_unknown(job))
-        return is_guess and len(group.counts) > 1
+        return is_guess and len(group.counts) > 1 and not job.saved_position
 
     def _are_unknown(self, job: Job) -> bool:
         """A job that recovers from a failure takes old figures rather than wait for new ones."""

@@ -37,7 +37,7 @@ from qshard.rank.due_work import DueWork
 from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
-from qshard.rank.requests import Operate, PositionReport, Step
+from qshard.rank.requests import Operate, PositionReply, Step
 from qshard.rank.worker import Worker
 from qshard.storage.directory import require_same_run
 from qshard.storage.ledger import checked_name
@@ -125,7 +125,7 @@ class Rank:
     def _comply(self, value: object = None) -> None:
         self._server.send(orders.Complied(0, (codec.encode(value),)))
 
-    def _do_stage(self, order: orders.RankStage) -> int | Address | PositionReport | None:
+    def _do_stage(self, order: orders.RankStage) -> int | Address | PositionReply | None:
         settings = self._setup.settings
         fault_point("handover.rank", stage=type(order).__name__)
         match order:
