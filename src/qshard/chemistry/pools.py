@@ -70,8 +70,10 @@ def build_pool(
 def _spin_complements(moves: list[Modes], count: int) -> Iterator[list[Modes]]:
     """Each move with its mirror image in spin, unless that is the same move."""
 
-    def unordered(modes: Modes) -> frozenset[frozenset[int]]:
-        return frozenset(map(frozenset, (modes[: len(modes) // 2], modes[len(modes) // 2 :])))
+    def unordered(modes: Modes) -> tuple[int, int]:
+        middle = len(modes) // 2
+        new, old = 1 << modes[0] | 1 << modes[middle - 1], 1 << modes[middle] | 1 << modes[-1]
+        return min(new, old), max(new, old)
 
     mirrored = set()
     for modes in moves:

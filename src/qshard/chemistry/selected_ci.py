@@ -184,12 +184,13 @@ class SelectedCi:
     def _with_spin_partners(self, wanted: Ints, size: int) -> Ints:
         """The first of `wanted`, each with the other spins on its open shells unless too many."""
         chosen = set[int]()
+        is_restricted = self.molecule.restricted
         for determinant in wanted.tolist():
             if determinant in chosen:
                 continue
             if len(chosen) >= size:
                 break
-            if not self.molecule.restricted or self._arrangement_count(determinant) > size // 2:
+            if not is_restricted or self._arrangement_count(determinant) > size // 2:
                 chosen.add(determinant)
             else:
                 chosen.update(self._spin_partners(determinant).tolist())

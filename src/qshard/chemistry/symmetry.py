@@ -31,9 +31,14 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     modes = 1 << np.arange(2 * count, dtype=np.int64)
     one, two = molecule.spinors or (molecule.one_body, molecule.two_body)
     hops = [bits[:, None] ^ bits for bits in modes.reshape(1 if molecule.spinors else 2, -1)]
-    pairs = combinations_with_replacement(hops, 2)
+    # Exchanging p and q gives the same flip, so only the largest of those integrals is kept.
+    p, q = np.triu_indices(len(hops[0]))
+    largest = np.abs(two)
+    for _ in range(2):
+        largest = np.moveaxis(np.maximum(largest[..., p, q], largest[..., q, p]), -1, two.ndim - 4)
+    pairs = combinations_with_replacement([hop[p, q] for hop in hops], 2)
     flips = np.concatenate([*hops, *(np.bitwise_xor.outer(*pair) for pair in pairs)], None)
-    sizes = np.abs(np.concatenate([one, two], None)) * (flips != 0)
+    sizes = np.concatenate([np.abs(one), largest], None) * (flips != 0)
     flips = np.unique(flips[sizes > NEGLIGIBLE * sizes.max()])
     if molecule.restricted:
         flips = np.union1d(flips, hops[0] ^ hops[1])

@@ -11,10 +11,10 @@ from qshard.arrays import Floats, Ints
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.tapering.circuits import tapered_in_order
 from qshard.kernels.state.pool_estimates import EVERYWHERE
+from qshard.model.adaptation import EXCITATIONS
 from qshard.model.circuit import Circuit, Gate
-from qshard.model.gates import GATES
+from qshard.model.gates import GATES, IMAGINARY
 from qshard.model.pauli import string_masks
-from qshard.state.layout import mask_of
 from qshard.state.tapering import Tapering
 
 
@@ -24,13 +24,16 @@ def pool_rotations(pool: Circuit) -> list[Rotation]:
 
 
 def rotation_sign(gate: Gate) -> float:
-    sign = _unit_rotation(gate.name, gate.qubits, gate.paulis)[1]
+    """Return the sign of the gate's rotation, which only the order of its qubits can change."""
+    places = tuple(map(sorted(gate.qubits).index, gate.qubits))
+    (sign,) = _middle_rotation(gate.name, places, gate.paulis).angles
+    assert isinstance(sign, float)
     return -sign if gate.inverse else sign
 
 
 def excitation_table(gates: Sequence[Gate]) -> tuple[Ints, Floats]:
     """For each gate of a pool, its rotation's x and z and the qubits that it empties; its sign."""
-    rows = [_unit_rotation(gate.name, gate.qubits, gate.paulis)[2] for gate in gates]
+    rows = list(map(_masks, gates))
     return np.array(rows, np.int64).reshape(-1, 3), np.array([*map(rotation_sign, gates)], float)
 
 
@@ -74,28 +77,38 @@ def tapered_pool(
 
 
 def _rotation(number: int, gate: Gate) -> Rotation:
-    return replace(_unit_rotation(gate.name, gate.qubits, gate.paulis)[0], angle=number)
+    x, z, source = _masks(gate)
+    if source == EVERYWHERE:
+        return Rotation(x, z, (), number)
+    # An excitation acts where the first half of its qubits are alike, and the others differ.
+    first, *others = gate.qubits
+    conditions = [(1 << first | 1 << qubit, source >> qubit & 1) for qubit in others]
+    return Rotation(x, z, tuple(conditions), number)
+
+
+def _masks(gate: Gate) -> tuple[int, int, int]:
+    """Return the x and z of the rotation in a gate's definition, and the qubits that it empties."""
+    name, qubits = gate.name, gate.qubits
+    if name not in EXCITATIONS:
+        return *_pauli_masks(name, qubits, gate.paulis), EVERYWHERE
+    x = below = source = 0
+    for place, qubit in enumerate(qubits):
+        x, below = x | 1 << qubit, below ^ (1 << qubit) - 1
+        source |= (2 * place >= len(qubits)) << qubit
+    string = below & ~x if GATES[name].fermionic else 0
+    return x, string if name.endswith(IMAGINARY) else string | 1 << qubits[0], source
 
 
 @lru_cache(1 << 16)
-def _unit_rotation(
-    name: str, qubits: tuple[int, ...], paulis: str
-) -> tuple[Rotation, float, tuple[int, int, int]]:
-    """The rotation in the middle of a gate's definition, its sign, and its row of the table."""
+def _pauli_masks(name: str, qubits: tuple[int, ...], paulis: str) -> tuple[int, int]:
+    turn = _middle_rotation(name, qubits, paulis)
+    letters = zip(turn.paulis, turn.qubits, strict=True)
+    return string_masks(" ".join(f"{axis}{qubit}" for axis, qubit in letters if axis != "I"))
+
+
+@lru_cache(1024)
+def _middle_rotation(name: str, qubits: tuple[int, ...], paulis: str) -> Gate:
+    """Return the Pauli rotation in the middle of a gate's definition, for the angle 1."""
     definition = GATES[name].definition
     parts = definition(1.0, *qubits) if definition else [Gate(name, qubits, (1.0,), paulis=paulis)]
-    turn = parts[len(parts) // 2]
-    (sign,) = turn.angles
-    assert isinstance(sign, float)
-    if not turn.controls:
-        letters = zip(turn.paulis, turn.qubits, strict=True)
-        x, z = string_masks(" ".join(f"{each}{qubit}" for each, qubit in letters if each != "I"))
-        return Rotation(x, z, (), 0), sign, (x, z, EVERYWHERE)
-    # An excitation acts where the first half of its qubits are alike, and the others differ.
-    first, *others = qubits
-    conditions = tuple(
-        (1 << first | 1 << qubit, int(2 * place >= len(qubits)))
-        for place, qubit in enumerate(others, 1)
-    )
-    x, z = mask_of(qubits), mask_of(turn.qubits[turn.paulis[0] == "X" :])
-    return Rotation(x, z, conditions, 0), sign, (x, z, mask_of(qubits[len(qubits) // 2 :]))
+    return parts[len(parts) // 2]

@@ -6,8 +6,8 @@ from typing import Any, ParamSpec, TypeVar
 
 from qshard import codec
 
-_MOST_ARGUMENT_BYTES = 1 << 20
-"""About 40,000 terms. Results are as large as their arguments, so this bounds the memory."""
+_MOST_SMALL_BYTES, _MOST_LARGE_BYTES = 1 << 20, 1 << 24
+"""Of the arguments, at 24 a term. Results are about as large, so these bound the memory."""
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -19,9 +19,10 @@ def remembered(function: Callable[P, R]) -> Callable[P, R]:
     @wraps(function)
     def recalled(*args: P.args, **kwargs: P.kwargs) -> R:
         encoded = codec.encode((args, kwargs))
-        if len(encoded) > _MOST_ARGUMENT_BYTES:
+        if len(encoded) > _MOST_LARGE_BYTES:
             return function(*args, **kwargs)
-        found: list[R] = recent_results(function, codec.content_hash(encoded))
+        results = recent_results if len(encoded) <= _MOST_SMALL_BYTES else _large_results
+        found: list[R] = results(function, codec.content_hash(encoded))
         if not found:
             found.append(function(*args, **kwargs))
         return found[0]
@@ -33,3 +34,6 @@ def remembered(function: Callable[P, R]) -> Callable[P, R]:
 def recent_results(function: object, arguments_hash: str) -> list[Any]:
     """Empty until the call has been made."""
     return []
+
+
+_large_results = lru_cache(maxsize=2)(recent_results.__wrapped__)

@@ -12,7 +12,7 @@ from msgspec.structs import force_setattr, replace
 from qshard.arrays import Ints
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit, Gate
-from qshard.model.expression import linear_form, parameter
+from qshard.model.expression import Expression, linear_form, parameter
 from qshard.model.numbers import whole_number
 
 EXCITATIONS = (
@@ -106,6 +106,9 @@ def _term(place: int, gate: Gate) -> tuple[int, float]:
             f"gate {place} of the pool is a {'controlled ' * bool(gate.controls)}{gate.name}, "
             f"and a pool can have {', '.join(EXCITATIONS + ROTATIONS)}"
         )
+    match gate.angles[0]:  # A large pool has over 100,000 angles, nearly always of this form.
+        case Expression("multiply", (float(factor), Expression("parameter", _, index))) if factor:
+            return index, factor
     constant, atoms = linear_form(gate.angles[0])
     if constant or [atom.operator for atom in atoms] != ["parameter"]:
         raise InputError(

@@ -8,7 +8,7 @@ from qshard.arrays import Complexes
 from qshard.model.expression import Angle
 
 
-class Gate(Struct, frozen=True, array_like=True, omit_defaults=True):
+class Gate(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """One gate of the table, with its qubits, angles and modifiers."""
 
     name: str

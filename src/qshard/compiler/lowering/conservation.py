@@ -1,21 +1,24 @@
 """Finds sets of qubits whose number of ones never changes, such as the orbitals of one spin."""
 
 from collections.abc import Iterator, Sequence
-from itertools import product
+from itertools import compress, product
 from typing import TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arithmetic.operations import Condition, Flip, Operation, Rotation, Unitary
+from qshard.arrays import Ints
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation
 from qshard.numerics.gf2 import Basis, combine, units
-from qshard.state.layout import mask_of, members_of
+from qshard.state.layout import mask_of
 
 _Transition: TypeAlias = tuple[int, int]
 """The qubits that an operation can raise while it lowers the others."""
 
 _PRIME = (1 << 31) - 1
 _MOST_CHOICES = 4096
+_TRANSITIONS_AT_ONCE = 256
 
 
 def conserved_sets(
@@ -28,11 +31,13 @@ def conserved_sets(
     routing the order is another, and a spin is searched for.
     """
     transitions = list(dict.fromkeys(each for op in operations for each in _transitions(op)))
-    classes = _alike_qubits(transitions, qubits)
+    table = np.array(transitions, np.int64).reshape(-1, 2)
+    classes = _alike_qubits(table, qubits)
     # A qubit in no class is an ancilla, or else a spin orbital that keeps its place in the order.
     counted, every = sum(classes), (1 << qubits) - 1
     spins = *spin_up_masks(counted), *(counted & up for up in spin_up_masks(every))
-    up = next((up for up in spins if not any(_changes(up, *t) for t in transitions)), 0)
+    up = next((up for up in spins if not _changing(table, [up]).any()), 0)
+    transitions = list(compress(transitions, _changing(table, classes)))
     up = up or _conserved_half(classes, transitions)
     for (raised, lowered), side in product(transitions, (up, ~up)):
         unbalanced = [mask for mask in classes if mask & side and _changes(mask, raised, lowered)]
@@ -80,6 +85,15 @@ def _changes(mask: int, raised: int, lowered: int) -> bool:
     return (mask & raised).bit_count() != (mask & lowered).bit_count()
 
 
+def _changing(transitions: Ints, masks: Sequence[int]) -> NDArray[np.bool_]:
+    """Tell for each transition whether it changes the number of ones in any of the masks."""
+    changes = np.zeros(len(transitions), bool)
+    for mask in masks:
+        raised, lowered = np.bitwise_count(transitions & mask).T
+        changes |= raised != lowered
+    return changes
+
+
 def _transitions(op: SymbolicOperation | Operation) -> Iterator[_Transition]:
     if isinstance(op, Flip):
         yield 1 << op.target, 0
@@ -102,18 +116,20 @@ def tied_flips(x: int, conditions: tuple[Condition, ...]) -> list[_Transition]:
     return [(raised, lowered) for raised, lowered in tied.values()]
 
 
-def _alike_qubits(transitions: list[_Transition], qubits: int) -> list[int]:
+def _alike_qubits(transitions: Ints, qubits: int) -> list[int]:
     """Classes of qubits that have the same weight in every conserved weighted count.
 
     The columns of `weights` span those counts, modulo a prime. The caller checks the result.
     """
     weights = np.eye(qubits, dtype=np.int64)
-    for raised, lowered in transitions:
-        up, down = (weights[list(members_of(mask))].sum(0) for mask in (raised, lowered))
-        change = (up - down) % _PRIME
-        if change.any():
-            pivot = int(change.argmax())
-            weights = (weights * change[pivot] - np.outer(weights[:, pivot], change)) % _PRIME
+    for first in range(0, len(transitions), _TRANSITIONS_AT_ONCE):
+        bits = transitions[first : first + _TRANSITIONS_AT_ONCE, :, None] >> np.arange(qubits) & 1
+        steps = bits[:, 0] - bits[:, 1]
+        for step in steps[(steps @ weights % _PRIME).any(axis=1)]:
+            if (change := step @ weights % _PRIME).any():
+                pivot = int(change.argmax())
+                weights = (weights * change[pivot] - np.outer(weights[:, pivot], change)) % _PRIME
+                weights = np.delete(weights, pivot, axis=1)
     classes: dict[bytes, list[int]] = {}
     for qubit, row in enumerate(weights):
         if row.any():
