@@ -19,6 +19,7 @@ def rotated_plan(problem, row_bits, gradient=True, in_pieces=False):
         patch.setattr(rotated.RotatedRowTour, "nanoseconds", lambda _: -math.inf)
         patch.setattr(rotated.RotatedRowTour, "_saving", lambda *_: 1.0)
         patch.setattr(planner, "_UNSEARCHED_NS", 0)
+        patch.setattr(planner, "_WIDE_UNSEARCHED_NS", 0)
         recent_results.cache_clear()
         try:
             own = Planner(problem, gradient=gradient, storage="sector")

@@ -95,7 +95,8 @@ def solution_from(
     if sector and sector.spin_squared is not None:
         spin = abs(sector.electrons[0] - sector.electrons[1]) / 2
         contamination = sector.spin_squared - spin * (spin + 1)
-        if contamination > TOLERATED_SPIN_EXCESS and not sector.has_left:
+        is_any_spin_wanted = notes.on_sites and notes.state is None
+        if contamination > TOLERATED_SPIN_EXCESS and not (sector.has_left or is_any_spin_wanted):
             log.warning(
                 "warning: spin contamination: S^2 is %.4g, and a pure state of spin %g has %g. "
                 "Use a larger --spin-penalty, or --multiplicity for a state of higher spin.",
@@ -150,11 +151,12 @@ def _doubt(
     other = "exact one" if is_exact else "estimate of CCSD(T)"
     if state and state.expectation.gaps is None and not is_exact:
         error, other = energy - state.expectation.ceiling, "exact one of its symmetry"
+    gap = f"{abs(error or 0):.3g}" if notes.on_sites else f"{1000 * abs(error or 0):.3g} mHa"
     if error is not None and error > tolerance:
-        return f"its energy is {1000 * error:.3g} mHa above the {other}"
+        return f"its energy is {gap} above the {other}"
     if state is None or notes.electrons is None:
         if error is not None and is_exact and error < -tolerance:
-            return f"its energy is {-1000 * error:.3g} mHa below the exact one"
+            return f"its energy is {gap} below the exact one"
         return None if error is not None else "there is no energy to compare it with"
     if state.unmet:
         return state.unmet

@@ -20,6 +20,7 @@ from qshard.units import size
 
 _NETWORKS = tuple(map(speeds_at, (1, 10, 100)))
 _MARGIN = 1 << 30
+_BEYOND_ANY_CLUSTER_BYTES = 1 << 52
 
 
 def plan_for_job(
@@ -50,10 +51,15 @@ def _far_too_large(planner: Planner, machines: Machines) -> str | None:
     qubits = shape.qubits + len(shape.tapering)
     half = planner.halved
     least = f" ({size(half.state_bytes(1))} with half storage)" if half else ""
+    advice = "Use --cluster with more machines; qshard plan says how many"
+    if needed > _BEYOND_ANY_CLUSTER_BYTES:
+        advice = "No cluster holds that. Use fewer qubits, as in a smaller active space"
+        if not shape.sector:
+            advice += ", or --storage auto with a circuit that conserves its electrons"
     return (
         f"refused: not enough memory. With {shape.storage_option} storage the state vectors of "
         f"{qubits} qubits take {size(needed)}{least}, and this machine has {size(free)} free. "
-        "Use --cluster with more machines; qshard plan says how many"
+        f"{advice}"
     )
 
 

@@ -39,6 +39,8 @@ _EXTRA_CALLS_NS = 30_000
 """For three calls of a kernel in place of one."""
 _UNSEARCHED_NS = 300_000
 """If a pair pass takes less, no blocks are sought. The search takes a hundred times as long."""
+_WIDEST_QUICK_SEARCH, _WIDE_UNSEARCHED_NS = 50, 1e9
+"""With more qubits the search takes up to minutes, so this bound holds instead, on any ranks."""
 
 
 class MolecularPlan(NamedTuple):
@@ -124,7 +126,10 @@ def _by_spin(
     pairs = opposite_spin_pairs(integrals, shape)
     pairs_time, pairs = (math.inf, pairs) if shape.sector.labels else priced(pairs)
     by_pairs = plan._replace(passes=(*own_passes, pairs))
-    if not shape.global_bits and pairs_time < _UNSEARCHED_NS / shape.stored_doubles:
+    unsearched = 0.0 if shape.global_bits else _UNSEARCHED_NS
+    if shape.qubits > _WIDEST_QUICK_SEARCH:
+        unsearched = _WIDE_UNSEARCHED_NS
+    if pairs_time < unsearched / shape.stored_doubles:
         return by_pairs
     by_blocks = cache(partial(tour_passes, terms, spins, shape, entry_global_mask, vectors))
     if rounding_unit and can_rotate(integrals, shape):
