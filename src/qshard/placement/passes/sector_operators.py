@@ -46,6 +46,7 @@ from qshard.placement.streaming import (
 )
 from qshard.state.layout import bits_of, mask_of
 from qshard.state.sector import Sector
+from qshard.state.sector_format import SectorFormat
 from qshard.state.strings import BINOMIALS, order_of
 
 _LANE_BITS = 9
@@ -133,13 +134,16 @@ def _local_spin_work(each: LocalSpinPass, site: Site) -> WorkCounts:
 def _local_spin_scratch(each: LocalSpinPass, setting: PassSetting) -> int:
     stored = setting.ownership.sector
     assert stored
-    bits = stored.row_bits if each.on_rows else stored.column_bits
-    panel = (
-        PANEL_ROW
-        * comb(bits, min(bits // 2, stored.counts[0][not each.on_rows]))
-        // order_of(stored.labels)
-    )
+    panel = PANEL_ROW * _most_local_strings(stored, each.on_rows) // order_of(stored.labels)
     return 2 * panel * local_panels(setting.threads, panel)
+
+
+def _most_local_strings(stored: SectorFormat, on_rows: bool) -> int:
+    """Count a side's strings in the matrix that has most. A nearly full side has few."""
+    bits = stored.row_bits if on_rows else stored.column_bits
+    global_bits = stored.global_row_bits if on_rows else stored.global_column_bits
+    counts = {pair[not on_rows] for pair in stored.counts}
+    return max(comb(bits, min(max(bits // 2, ones - global_bits), ones)) for ones in counts)
 
 
 def _pair_work(each: PairPass, site: Site) -> WorkCounts:
@@ -224,8 +228,7 @@ def _density_scratch(measuring: SectorDensityPass, setting: PassSetting) -> int:
     """Count each thread's panels, which with excitations hold every string of the other side."""
     stored = setting.ownership.sector
     assert stored
-    bits = stored.column_bits if measuring.on_rows else stored.row_bits
-    lines = comb(bits, min(bits // 2, max(pair[measuring.on_rows] for pair in stored.counts)))
+    lines = _most_local_strings(stored, not measuring.on_rows)
     panels = 2 * LANES * lines * stored.planes * setting.phase.vectors * setting.threads
     return max(usual_scratch(measuring, setting), panels * bool(len(measuring.excitations)))
 
