@@ -151,6 +151,20 @@ def test_correlations(text, storage, ranks, cluster):
         assert_allclose(found.two_rdm, plain.two_rdm, rtol=0, atol=1e-12)
 
 
+def test_correlations_of_more_spins_than_one_distribution_holds(cluster):
+    lattice = qshard.heisenberg(19, down=1, periodic=True)
+    circuit, sites = qshard.build_ansatz("hva", lattice).circuit, np.arange(19)
+    params = np.random.default_rng(0).normal(size=len(circuit.parameters))
+    found = qshard.analyze(
+        circuit, None, params, correlations=True, amplitudes=1 << sites, cluster=cluster
+    )
+    psi, spins = np.array([found.amplitudes[1 << site] for site in sites]), 0.5 - np.eye(19)
+    transverse = np.outer(psi.conj(), psi).real
+    np.fill_diagonal(transverse, 0.5)
+    wanted = spins * abs(psi) ** 2 @ spins + transverse
+    assert_allclose(found.correlations.spin_spin, wanted, rtol=0, atol=1e-10)
+
+
 def test_the_command_line_solves_a_file_of_bonds_and_gives_correlations(tmp_path):
     (tmp_path / "ring.csv").write_text("i,j\n0,2\n2,1\n1,3\n3,0\n")
     *_, solved = qshard_json("solve", "heisenberg bonds=ring.csv", "--run", "r", cwd=tmp_path)

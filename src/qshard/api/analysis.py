@@ -10,9 +10,8 @@ from msgspec.structs import replace
 from qshard.api.connection import Connection, Resources, RunLike, log, started
 from qshard.api.correlations import (
     Correlations,
+    SpinMeasurements,
     orbital_correlations,
-    spin_correlations,
-    spin_operators,
     summed_over_spin,
 )
 from qshard.api.evaluation import Simulation, cost_fields
@@ -32,7 +31,7 @@ from qshard.api.run_states import StateSource, state_of
 from qshard.api.sector import SectorAnalysis, sector_from, sector_operators
 from qshard.arrays import Complexes, Floats
 from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder, qubit_map
-from qshard.chemistry.molecule import electron_counts
+from qshard.chemistry.molecule import MAX_ORBITALS, electron_counts
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -119,7 +118,12 @@ def analyze(
                 "correlations need orbitals that both spins share; use restricted orbitals, or "
                 "ask for the density matrices"
             )
-        pairs = spin_operators(qubits) if correlations and not has_orbitals else []
+        pairs = SpinMeasurements(qubits if correlations and not has_orbitals else 0)
+        if density_matrices and notes.spinors and qubits > MAX_ORBITALS:
+            raise InputError(
+                f"density matrices are measured for up to {MAX_ORBITALS} spinors, not {qubits}; "
+                "choose a smaller active space"
+            )
         if source.stored and density_matrices and notes.spinors:
             raise InputError("the density matrices of an exact state need orbitals, not spinors")
         spread = source.stored.residual**2 if source.stored and variance else None
@@ -131,13 +135,14 @@ def analyze(
             hamiltonian.orbital_basis if isinstance(hamiltonian, Molecule) else orbitals_of(subject)
         )
         dipole = dipole_operators(basis, notes)
-        measured = *own, *spins, *dipole, *pairs, *([operator] if operator and not variance else [])
+        energy = [operator] if operator and not variance else []
+        measured = *own, *spins, *dipole, *pairs.operators, *energy
         over_orbitals = of_orbitals or (density_matrices and not notes.spinors)
         fermions = order if over_orbitals else None
         problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
         problem = replace(problem, space=subject.space and replace(subject.space, vectors=1))
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
-        queries: tuple[Query, ...] = *questions.queries, Expectations()
+        queries: tuple[Query, ...] = *questions.queries, Expectations(), *pairs.queries
         if over_orbitals:
             by_spin = of_orbitals or not shares_orbitals(operator, notes)
             queries = *queries, DensityMatrices(by_spin)
@@ -152,8 +157,9 @@ def analyze(
         if density_matrices and notes.spinors:
             matrices = _spinor_matrices(connection, options, subject.circuit, values, order)
         correlated = None
-        if pairs:
-            correlated = spin_correlations(qubits, found[len(own + spins + dipole) :][: len(pairs)])
+        if pairs.queries:
+            transverse = found[len(own + spins + dipole) :][: len(pairs.operators)]
+            correlated = pairs.correlations(transverse, rest)
         elif of_orbitals and matrices:
             correlated = orbital_correlations(matrices)
             matrices = summed_over_spin(matrices) if density_matrices else None

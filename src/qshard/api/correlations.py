@@ -8,7 +8,9 @@ from msgspec import Struct
 
 from qshard.arrays import Floats
 from qshard.model.pauli import PauliSum
-from qshard.rank.queries import Matrices
+from qshard.rank.queries import Answer, Marginals, Matrices, Values
+
+_GROUP_QUBITS = 8
 
 
 class Correlations(Struct, frozen=True, eq=False):
@@ -50,21 +52,30 @@ def orbital_correlations(by_spin: Matrices) -> Correlations:
     )
 
 
-def spin_operators(sites: int) -> list[PauliSum]:
-    """List Sz of each qubit, then SzSz of each pair, and then SxSx + SySy of each pair."""
-    pairs = list(combinations(range(sites), 2))
-    operators = [PauliSum.from_terms([(0.5, f"Z{site}")]) for site in range(sites)]
-    for axes in "Z", "XY":
-        operators += [
-            PauliSum.from_terms((0.25, f"{axis}{p} {axis}{q}") for axis in axes) for p, q in pairs
+class SpinMeasurements:
+    """What the ranks measure for the correlations of qubits that are spins.
+
+    One joint distribution of two groups of qubits gives SzSz for all their pairs, in one scan.
+    """
+
+    def __init__(self, sites: int) -> None:
+        self._sites = sites
+        self.operators = [
+            PauliSum.from_terms([(0.25, f"X{p} X{q}"), (0.25, f"Y{p} Y{q}")])
+            for p, q in combinations(range(sites), 2)
         ]
-    return operators
+        groups = [range(sites)[first:][:_GROUP_QUBITS] for first in range(0, sites, _GROUP_QUBITS)]
+        joined = [(*one, *other) for one, other in combinations(groups, 2)]
+        self.queries = [Marginals(qubits) for qubits in joined or map(tuple, groups)]
 
-
-def spin_correlations(sites: int, means: Sequence[float]) -> Correlations:
-    """Arrange the means of `spin_operators` as matrices."""
-    matrices = np.zeros((2, sites, sites))
-    matrices[:, *np.triu_indices(sites, 1)] = np.reshape(means[sites:], (2, -1))
-    along, transverse = matrices + matrices.transpose(0, 2, 1)
-    sz_sz = along + np.eye(sites) / 4
-    return Correlations(np.array(means[:sites]), sz_sz, sz_sz + transverse + np.eye(sites) / 2)
+    def correlations(self, means: Sequence[float], answers: Sequence[Answer]) -> Correlations:
+        """Combine the means of the `operators` with the answers to the `queries`."""
+        sz, (sz_sz, transverse) = np.zeros(self._sites), np.zeros((2, self._sites, self._sites))
+        for query, answer in zip(self.queries, answers, strict=True):
+            assert isinstance(answer, Values)
+            sites, outcomes = list(query.qubits), np.arange(len(answer.values))
+            spins = 0.5 - (outcomes >> np.arange(len(sites))[:, None] & 1)
+            sz[sites] = spins @ answer.values
+            sz_sz[np.ix_(sites, sites)] = spins * answer.values @ spins.T
+        transverse[np.triu_indices(self._sites, 1)] = means
+        return Correlations(sz, sz_sz, sz_sz + transverse + transverse.T + np.eye(self._sites) / 2)

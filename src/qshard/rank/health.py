@@ -28,6 +28,8 @@ _LONGEST_CHAIN = 1 << 15
 """Of floating-point additions in one lane, before a kernel hands its sum to an exact one."""
 _EXACT_SUM_RESOLUTION = 2.0**-144
 _DENSITY_GRID = 2.0**-49
+_MOST_UNSTORED_BITS = 8
+"""A sum's tolerance grows with the qubits, but not far beyond what a dilute sector stores."""
 
 
 class Discrepancy(NamedTuple):
@@ -83,8 +85,9 @@ class HamiltonianChecks:
         """The sizes of H's terms together, without its constant."""
         tables = [table[table != 0] for table in _weights_in(passes)]
         shape = plan.shape
-        self._plan, self._spread = plan, max(1, (1 << (shape.axes // 2)) >> 16)
         self._entries = 2 * shape.sector.size if shape.sector else 1 << shape.axes
+        bits = min(shape.axes, self._entries.bit_length() + _MOST_UNSTORED_BITS)
+        self._plan, self._spread = plan, max(1, (1 << (bits // 2)) >> 16)
         # Each of n additions is off by at most the roundoff times the sum of all addends' sizes.
         # Both sides of a check round, and a stored weight may stand for a term and its adjoint.
         additions = sum(map(len, tables)) + min(self._entries, _LONGEST_CHAIN)

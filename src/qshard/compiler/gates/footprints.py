@@ -32,8 +32,7 @@ def footprints(operations: Sequence[Operation], widest: int = 64) -> Ints:
 
 def flipped_qubits(operation: Operation) -> int:
     """The mask of the qubits on which the operation is not diagonal."""
-    x, _, flips, _ = _factors(operation)
-    return x | flips
+    return operation.x if isinstance(operation, Rotation) else _factors(operation)[2]
 
 
 def _factors(operation: Operation) -> tuple[int, int, int, int]:
