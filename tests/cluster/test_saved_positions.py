@@ -2,17 +2,26 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from shutil import rmtree
 
 import pytest
 from msgspec.structs import replace
 
 import qshard
+from qshard.cluster.protocol.options import Options
 from tests.cluster.test_durable_jobs import bits_of, new_kind, recur  # noqa: F401
 from tests.cluster.test_handovers import GROWING
 from tests.cluster.test_replacing import EAGER, Spot
 from tests.cluster.test_saved_stages import simulate
-from tests.support.clusters import assert_matches_reference_run, descendant, said, train
+from tests.support.clusters import (
+    ADAM,
+    assert_matches_reference_run,
+    descendant,
+    said,
+    small_problem,
+    train,
+)
 from tests.support.etcd import eventually
 
 COPY = {"rank": 1, "file": "000000.position"}
@@ -109,8 +118,16 @@ def test_every_kind_of_run_goes_on_from_a_position(standing, arm):
     def grow(run):
         return qshard.solve("h2o", run=run, ansatz=GROWING, steps=3, **options).energy
 
+    def relax(run, **more):
+        water = qshard.load_molecule("h2o", active_space=(6, 5))
+        return qshard.solve(
+            water, run=run, steps=3, optimize_orbitals=True, **options, **more
+        ).energy
+
     for number, (work, where) in enumerate(
         [
+            (relax, {"step": 2, "phase": "hamiltonian"}),
+            (partial(relax, states=2), {"step": 2, "phase": "backward"}),
             (grow, {"request": "grow", "phase": "hamiltonian"}),
             (grow, {"step": 2, "phase": "hamiltonian"}),
             (lambda run: simulate(spot.cluster, run)[0], {}),
@@ -125,6 +142,57 @@ def test_every_kind_of_run_goes_on_from_a_position(standing, arm):
             descendant(save.make().pid).kill()
             assert (working.result(), bits_of(spot.client, struck)) == wanted
         assert went_on(spot.client, struck) == [True], where
+
+
+def test_an_exact_search_goes_on_without_repeating_its_earlier_steps(standing, arm):
+    spot = Spot(standing)
+    terms = [(1.0, f"Z{qubit} Z{qubit + 1}") for qubit in range(9)]
+    terms += [(2 + qubit / 3, f"X{qubit}") for qubit in range(10)] + [(0.3, "Z0")]
+
+    def search(run):
+        qshard.exact(
+            qshard.PauliSum.from_terms(terms),
+            run=run,
+            states=2,
+            tolerance=1e-2,
+            ranks=2,
+            min_ranks=2,
+            threads=1,
+            cluster=spot.cluster.path,
+        )
+        return bits_of(spot.client, run)
+
+    wanted = search("twin")
+    save = ForcedSave(arm, step=len(wanted[0]) - 3)
+    with ThreadPoolExecutor(1) as pool:
+        searching = pool.submit(search, "a")
+        host = save.make().where["node"]
+        repeated = arm("rank.request", "damage", step=1)
+        lose_with_its_disk(spot.cluster, host)
+        assert searching.result() == wanted
+    assert went_on(spot.client) == [True] and not repeated.firings
+    assert not spot.client.verify("a").problems
+
+
+@pytest.mark.slow
+def test_saving_and_fetching_take_no_copy_of_a_vector(standing, arm):
+    spot, options = Spot(standing), Options(ranks=2, min_ranks=2, threads=1, storage="full")
+    save = ForcedSave(arm, step=2, phase="backward")
+    plain, restored = (arm("rank.report", "pause", step=step, rank=0) for step in (1, 2))
+    events = spot.client.train("a", *small_problem(25, 120), ADAM, 2, "never", options)
+
+    def peak_mib(firing):
+        status = Path(f"/proc/{firing.pid}/status").read_text()
+        descendant(firing.pid).resume()
+        return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+
+    usual = peak_mib(eventually(lambda: plain.firings)[0])
+    saving = peak_mib(saver := save.make())
+    lose_with_its_disk(spot.cluster, saver.where["node"])
+    restoring = peak_mib(eventually(lambda: restored.firings)[0])
+    print(f"peaks of {usual}, {saving} and {restoring} MiB")
+    assert list(events) and went_on(spot.client) == [True]
+    assert usual > 2 * 128 and max(saving, restoring) < usual + 24
 
 
 def test_a_fault_at_any_stage_of_a_position_costs_at_most_the_step(standing, arm):

@@ -88,7 +88,7 @@ def test_a_successor_that_is_trusted_untested_is_found(tmp_path):
 
 _POSITIONS_OUTLIVE_THEIR_STEP = {
     "storage/advance.py": {'fields["saved_position"] = None': "pass"},
-    "cluster/coordinator/positions.py": {" or saved.inputs != inputs()": ""},
+    "cluster/coordinator/positions.py": {"if saved.inputs != inputs_of(": "if not inputs_of("},
 }
 _EVERY_MACHINE_IS_TRUSTED = {
     "cluster/coordinator/rank_group.py": {"verdicts = self.newcomers.values()": "verdicts = ()"}

@@ -1,5 +1,6 @@
 """The search for exact eigenstates. Each step is one application of H."""
 
+import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
@@ -91,13 +92,20 @@ class ExactSearch(Procedure):
     def needs_ranks(self) -> bool:
         return super().needs_ranks or self._has_unsaved_states
 
+    def next_ask(self) -> Ask | None:
+        latest = SearchRecord.of(self.entry).latest
+        return self._ask_step(latest, self.step + 1) if self.has_steps_left else None
+
     def actions(self, stops: Sequence[int]) -> Actions:
         record, unsaved_s = SearchRecord.of(self.entry), 0.0
         latest, saved = record.latest, record.saved
         if is_lost := self.files_are_damaged or len(self.entry.vectors) < len(saved.digests):
             saved = SearchProgress()
-        yield from self._catch_up(saved, latest)
-        if is_lost or self._has_unsaved_states:
+        if not self.is_inside_next_ask:
+            yield from self._catch_up(saved, latest)
+        if self.is_inside_next_ask:
+            unsaved_s = math.inf  # The stored vectors may have gone with a machine.
+        elif is_lost or self._has_unsaved_states:
             message = f"the vectors of step {self.step} were computed and saved again"
             yield from self._save(
                 saved := latest, (StoredEvent("repaired", message),) if is_lost else ()

@@ -99,6 +99,8 @@ class Procedure:
     files_are_damaged: bool = False
     can_afford_a_save: bool = True
     """Whether enough has been computed since the last save to be worth another."""
+    is_inside_next_ask: bool = False
+    """Whether the new ranks have loaded a position of `next_ask`, which must then come first."""
 
     @classmethod
     def needs_lam(cls, optimizer: OptimizerSettings | None) -> bool:
@@ -151,6 +153,13 @@ class Procedure:
 
     def proof(self, plan: bytes) -> Ask | None:
         """Choose committed work that a machine must reproduce before it is trusted with more."""
+        return None
+
+    def next_ask(self) -> Ask | None:
+        """Name the ask that follows `entry`, if new ranks must first do other work to reach it.
+
+        With a saved position of it they need not. Its request must tell which vectors it is about.
+        """
         return None
 
     def actions(self, stops: Sequence[int]) -> Actions:

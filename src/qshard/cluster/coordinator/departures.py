@@ -120,9 +120,10 @@ class Departures:
         return sorted(leavers, key=deadline_of)
 
     def _stranded(self) -> list[Machine]:
-        """List the machines that have notice, and for which no spare was found."""
+        """List the machines that have notice and wait for a spare, if there are too few."""
         deadline_of, waiting = self._membership.deadline_of, self._announced - {*self._successions}
-        return [m for m in waiting if m in self._group.counts and deadline_of(m) < math.inf]
+        stranded = [m for m in waiting if m in self._group.counts and deadline_of(m) < math.inf]
+        return [] if stranded and self.can_replace_all() else stranded
 
     @property
     def _ready(self) -> list[Succession]:

@@ -3,7 +3,6 @@
 import math
 from collections import deque
 from collections.abc import Iterable
-from functools import cache, partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -13,7 +12,7 @@ from msgspec.structs import replace
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
-from qshard.cluster.coordinator.positions import Positions, has_files_from_before_a_loss, inputs_of
+from qshard.cluster.coordinator.positions import Positions, has_files_from_before_a_loss
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
@@ -117,6 +116,7 @@ class DurableJob(RunJob):
         started = self._next_save_at = clock.now()
         if not await self._prove(group):
             return Reason.NEW_PLAN
+        await self._skip_to_position(group)
         actions, reports, reason = self.procedure.actions(group.placed.stops), Reports([]), None
         reply: object = None
         is_timed = is_training = False
@@ -156,25 +156,32 @@ class DurableJob(RunJob):
                     await self._drain(group)
                     return Reason.DONE
 
+    async def _skip_to_position(self, group: RankGroup) -> None:
+        """Spare new ranks the work of getting their vectors back, if a position has them."""
+        ask = self.procedure.next_ask() if self.saved_position else None
+        restored = await self.positions.restore(group, ask, {}) if ask else None
+        self.procedure.is_inside_next_ask = bool(restored)
+        if ask and restored:
+            self._begin(group, ask, restored)
+
     async def _ask(self, group: RankGroup, ask: Ask, held: dict[str, int] | None = None) -> Reports:
         """Get the ranks' answer, from its saved position if it has one.
 
         `held` has the digests of their vectors. A proof has none, and so never has a position.
         """
-        inputs = None if held is None else cache(partial(inputs_of, ask, self.entry, held))
         restored = None
         if self._begun:
             sent, _ = self._begun[0]
             if (sent.request, sent.saves) != (ask.request, ask.saves):
                 await self._drain(group)
         if not self._begun:
-            if inputs and group.is_idle:
-                restored = await self.positions.restore(group, inputs)
+            if held is not None:
+                restored = await self.positions.restore(group, ask, held)
             self._begin(group, ask, restored)
         if not ask.is_interlude:
             self.last_commit_at = self.last_commit_at or clock.now()
         _, round_ = self._begun.popleft()
-        with self.positions.awaiting(round_, inputs, bool(restored)):
+        with self.positions.awaiting(round_, ask, held):
             return await group.finish(round_)
 
     def _begin(self, group: RankGroup, ask: Ask, restored: Request | None = None) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
@@ -19,7 +19,7 @@ from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
 from qshard.forecast.positions import is_save_due, save_seconds
-from qshard.procedures.procedure import Ask
+from qshard.procedures.procedure import Ask, Procedure
 from qshard.rank.requests import Operate, PositionReply, Prepare, Request, Step, without_saves
 from qshard.storage.manifest import PSI, RunEntry, progress_of
 from qshard.storage.retention import attempt_order
@@ -67,7 +67,8 @@ class _Awaited:
     """The request whose answer the job is waiting for. Only its positions are saved."""
 
     round_: Round
-    inputs: Callable[[], str]
+    ask: Ask
+    held: Mapping[str, int]
     saved_s: float
     """The work that its last position holds."""
     unsaved_since: float
@@ -81,7 +82,9 @@ class Positions:
         self._job = job
         self._awaited: _Awaited | None = None
         self._save_s = saved.save_seconds if (saved := job.saved_position) else None
-        self._uses = 0
+        self._uses, self._restored_s = 0, 0.0
+        self._reached_in = -1
+        """The last epoch whose ranks have come to the saved position's request."""
         self._failed_saves, self._next_save_at = 0, -math.inf
 
     def note_failure(self, cause: orders.Cause) -> None:
@@ -109,16 +112,15 @@ class Positions:
         return {machine: counts[machine] for machine in machines}
 
     @contextmanager
-    def awaiting(
-        self, round_: Round, inputs: Callable[[], str] | None, is_restored: bool
-    ) -> Iterator[None]:
-        saved = self._job.saved_position
-        saved_s = saved.work_seconds if saved and is_restored else 0.0
-        self._awaited = _Awaited(round_, inputs, saved_s, round_.began_at) if inputs else None
+    def awaiting(self, round_: Round, ask: Ask, held: Mapping[str, int] | None) -> Iterator[None]:
+        """Let a request have positions, unless it is a proof, or only leads up to a saved one."""
+        is_ahead = self._job.saved_position and self._reached_in != self._job.epoch
+        if held is not None and not (ask.is_interlude and is_ahead):
+            self._awaited = _Awaited(round_, ask, held, self._restored_s, round_.began_at)
         try:
             yield
         finally:
-            self._awaited = None
+            self._awaited, self._restored_s = None, 0.0
 
     def save_s(self, group: RankGroup) -> float:
         """Return how long the last save took, or forecast the first."""
@@ -158,10 +160,10 @@ class Positions:
             return job.keep_position(job.saved_position, group.work_s)
         awaited.saved_s += began_at - awaited.unsaved_since
         awaited.unsaved_since, self._save_s = now, now - began_at
-        self._uses = self._failed_saves = 0
+        self._uses, self._failed_saves, self._reached_in = 0, 0, job.epoch
         saved = SavedPosition(
             folder=order.folder,
-            inputs=awaited.inputs(),
+            inputs=inputs_of(awaited.ask, job.procedure, awaited.held),
             arrangement=reports[0].arrangement,
             machines={machine.name: count for machine, count in group.counts.items()},
             speeds=codec.encode(job.speeds) if job.speeds else b"",
@@ -173,11 +175,14 @@ class Positions:
         log.info("%s saves %.1f s of a step, in %.1f s", job.run, awaited.saved_s, self._save_s)
         return job.keep_position(saved, group.work_s)
 
-    async def restore(self, group: RankGroup, inputs: Callable[[], str]) -> Request | None:
+    async def restore(self, group: RankGroup, ask: Ask, held: Mapping[str, int]) -> Request | None:
         """Have idle ranks load the position of this work. Return the request that it needs."""
         job, saved = self._job, self._job.saved_position
-        if not saved or saved.inputs != inputs():
+        if not saved or self._reached_in == job.epoch or not group.is_idle:
             return None
+        if saved.inputs != inputs_of(ask, job.procedure, held):
+            return None
+        self._reached_in = job.epoch
         if self._uses >= _MOST_USES:
             job.announce("position", "the saved position may be at fault, so the step starts again")
             await job.keep_position(None, 0.0)
@@ -204,12 +209,12 @@ class Positions:
         return ""
 
 
-def inputs_of(ask: Ask, entry: RunEntry, held: Mapping[str, int]) -> str:
+def inputs_of(ask: Ask, procedure: Procedure, held: Mapping[str, int]) -> str:
     """Hash what decides a request's result, whether the ranks hold its start or are sent it.
 
     `held` has the digests of the vectors that the last request left them.
     """
-    request, digests = ask.request, {}
+    request, entry, digests = ask.request, procedure.entry, {}
     saves_last = isinstance(request, Operate) or (
         isinstance(request, Prepare) and not request.queries
     )
@@ -218,7 +223,7 @@ def inputs_of(ask: Ask, entry: RunEntry, held: Mapping[str, int]) -> str:
         request = Step(request.step, request.optimizer)
     elif isinstance(request, Prepare):
         request = replace(request, start=None)
-    elif isinstance(request, Operate):
+    elif isinstance(request, Operate) and ask != procedure.next_ask():
         known = {**held, **{name: stored.digest for name, stored in request.start.items()}}
         digests = {name: known.get(name, held.get(PSI)) for name in request.vectors}
         request = replace(request, start={}, start_pass=0)
