@@ -5,7 +5,7 @@ python -m benchmarks.adapt_stand_in QUBITS FOLDER
 The generators are a hydrogen cluster's strongest doubles by MP2. As in a real run of 28 qubits,
 about one in 25 is a single, and one in 12 is a double that does not act on the reference.
 inserted.qasm has today's order, and appended.qasm that of release 0.3.0. Give either to
-`qshard plan` with the FCIDUMP.
+`qshard plan` with the FCIDUMP. The folder is also a workload, with today's order and small angles.
 """
 
 import argparse
@@ -70,6 +70,8 @@ def write_circuits(qubits: int, folder: Path) -> None:
     for name, layers in orders.items():
         circuit = adaptation.grown(start, range(_ROUND_ENDS[-1]), layers)
         (folder / f"{name}.qasm").write_text(qshard.write_qasm(circuit))
+    (folder / "circuit.qasm").symlink_to("inserted.qasm")
+    np.savetxt(folder / "params.txt", np.random.default_rng().normal(0, 0.03, _ROUND_ENDS[-1]))
 
 
 def main() -> None:

@@ -66,6 +66,10 @@ class _Exchange(NamedTuple):
     """It may go in as many as 2^piece_bits pieces."""
     usable: int
     """The bits that may cut it."""
+    vectors_sent: float
+    """About, so that work goes beside the exchange that can hide more of it."""
+    finest_pieces: int = 1
+    """Its first and last pieces may be as small as one of so many."""
 
 
 def overlapped(
@@ -84,7 +88,7 @@ def overlapped(
     actions = list(with_direct_runs(hops.split(actions), plan.phases[phase]))
     workload = Workload(plan, ownership)
     far = {
-        at: _exchange(action, workload.holdings, costs)
+        at: _exchange(action, plan.phases[phase], workload.holdings, costs)
         for at, action in enumerate(actions)
         if isinstance(action, Travelling) and hops.leaves_a_machine(action)
     }
@@ -102,7 +106,8 @@ def overlapped(
     for last, gap, coming in zip([None, *exchanges], gaps, [*exchanges, None], strict=True):
         after, between, next_before = _share_out(gap, last, coming)
         if last and (before.tasks or after.tasks):
-            instructions.append(pipeline(last.remap, last.piece_bits, before, after))
+            sliced = pipeline(last.remap, last.piece_bits, before, after, last.finest_pieces)
+            instructions.append(sliced)
         elif last:
             instructions.append(last.remap)
         instructions += [task.action for task in _joined([(step, 0) for step in between])]
@@ -110,11 +115,11 @@ def overlapped(
     return instructions
 
 
-def _exchange(remap: Travelling, holdings: Holdings, costs: Costs) -> _Exchange:
+def _exchange(remap: Travelling, phase: Phase, holdings: Holdings, costs: Costs) -> _Exchange:
     ownership = holdings.ownership
     rank_bytes, shard_bits = 8 * remap.vectors * ownership.most_doubles, ownership.shard_bits
-    if isinstance(remap, Remap) and remap.reached:
-        sent_share = holdings.reached(remap.reached).max() / ownership.most_doubles
+    sent_share = _sent_share(remap, phase, holdings)
+    if isinstance(remap, Remap):
         rank_bytes = int(rank_bytes * max(sent_share, _LEAST_SENT_SHARE))
     partners = 1 << len(remap.swaps)
     if sector := ownership.sector:
@@ -132,12 +137,24 @@ def _exchange(remap: Travelling, holdings: Holdings, costs: Costs) -> _Exchange:
     )
     most_bits = _MOST_PIECE_BITS if isinstance(remap, Remap) else _MOST_DIRECT_PIECE_BITS
     piece_bits = max(0, min(pieces.bit_length() - 1, most_bits, room))
+    vectors_sent = remap.vectors * sent_share
     if sector and isinstance(remap, SpinSwap):
-        return _Exchange(remap, piece_bits, _spin_swap_slices(sector))
+        return _Exchange(remap, piece_bits, _spin_swap_slices(sector), vectors_sent, pieces)
     usable &= ~_swapped(remap)
     if sector and isinstance(remap, Remap):
         usable |= sector.imaginary_mask | _bits_inside_ranks(ownership)
-    return _Exchange(remap, piece_bits, usable)
+    return _Exchange(remap, piece_bits, usable, vectors_sent)
+
+
+def _sent_share(remap: Travelling, phase: Phase, holdings: Holdings) -> float:
+    """Estimate the share of the fullest rank's doubles that travel."""
+    if isinstance(remap, DirectRun):
+        passes = phase.passes[remap.start : remap.stop]
+        halvings = (direct.exchanged_axes.bit_count() + len(direct.reached) for direct in passes)
+        return math.fsum(2 / (1 << count) for count in halvings)
+    if not remap.reached:
+        return 1.0
+    return float(holdings.reached(remap.reached).max()) / holdings.ownership.most_doubles
 
 
 @lru_cache(4)
@@ -192,8 +209,13 @@ def _share_out(
     after_bits, after_depths = _slicing(gap, last)
     before_bits, before_depths = _slicing(gap[::-1], coming)
     after, before = _hidden(gap, after_depths), _hidden(gap[::-1], before_depths)[::-1]
-    # Work beyond a remap's own time hides nothing, so an even split is worth a little of the sum.
-    cut = max(range(len(gap) + 1), key=lambda at: math.sqrt(after[at]) + math.sqrt(before[at]))
+    # Work beyond a remap's own time hides nothing, so it is split about as their bytes are.
+    sent, to_send = (exchange.vectors_sent if exchange else 0.0 for exchange in (last, coming))
+    worths = [
+        math.sqrt(sent * following) + math.sqrt(to_send * leading)
+        for following, leading in zip(after, before, strict=True)
+    ]
+    cut = worths.index(max(worths))
     firsts = [(step, depth) for step, depth in zip(gap[:cut], after_depths, strict=False) if depth]
     lasts = [(s, depth) for s, depth in zip(gap[cut:][::-1], before_depths, strict=False) if depth]
     return (

@@ -1,6 +1,7 @@
 """The order in which a rank computes slices, sends pieces of a remap, and waits for them."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple, TypeAlias
 
 from qshard.placement.direct_runs import Travelling
@@ -89,18 +90,20 @@ class PipelinedRemap(NamedTuple):
 
 
 def pipeline(
-    remap: Travelling, piece_bits: int, before: SlicedWork, after: SlicedWork
+    remap: Travelling, piece_bits: int, before: SlicedWork, after: SlicedWork, finest: int = 1
 ) -> PipelinedRemap:
     """The wire first follows the slices before the remap, and then leads the slices after it.
 
     The network's speed is not known here. The best moment to change over depends little on it.
+    The first and last pieces are as small as one of `finest` pieces, if those are more than usual.
     """
     work = before.nanoseconds + after.nanoseconds
     fixed, cells = _cells(remap, before, after)
+    bounds = _piece_bounds(len(cells), piece_bits, finest)
 
     def changing_over(early: int) -> PipelinedRemap:
         order = sorted(cells, key=lambda c: (0, c[0], c[1]) if c[0] < early else (1, c[1], c[0]))
-        events = _events(before, after, fixed, order, piece_bits)
+        events = _events(before, after, fixed, order, bounds)
         return PipelinedRemap(before, remap, after, tuple(events))
 
     candidates = map(changing_over, range(len(before.slices) + 1))
@@ -130,16 +133,25 @@ def _cells(remap: Travelling, before: SlicedWork, after: SlicedWork) -> tuple[in
     ]
 
 
+def _piece_bounds(cells: int, piece_bits: int, finest: int) -> list[int]:
+    """Return where each piece starts among the cells, and their end.
+
+    After k slices, only k (k + 1) / 2 cells of a spin swap can go. So its pieces start small.
+    """
+    size = max(1, cells >> piece_bits)
+    ends = [count for count in (1, 3) if cells // max(1, finest) <= count < size]
+    return sorted({*range(0, cells, size), *ends, *(cells - count for count in ends), cells})
+
+
 def _events(
-    before: SlicedWork, after: SlicedWork, fixed: int, cells: list[_Cell], piece_bits: int
+    before: SlicedWork, after: SlicedWork, fixed: int, cells: list[_Cell], bounds: list[int]
 ) -> Iterator[PipelineEvent]:
     """The cells are sent in this order."""
     firsts, lasts = before.slices, after.slices
-    size = max(1, len(cells) >> piece_bits)
     computed = 0
     needed: dict[int, int] = {}
-    for number, start in enumerate(range(0, len(cells), size), 1):
-        members = cells[start : start + size]
+    for number, (start, end) in enumerate(pairwise(bounds), 1):
+        members = cells[start:end]
         while computed <= max(cell.ready_after for cell in members):
             yield from _computations(before, firsts[computed], 0)
             computed += 1
