@@ -69,8 +69,11 @@ def timeline(network, samples, report, mbit_s):
     return ["".join(map(str, digits)) for digits in tenths]
 
 
-def answer_of(cluster, *command):
-    client = cluster.start(*command, "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+def ask(cluster, *command):
+    return cluster.start(*command, "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+
+def answer_of(client):
     answer, errors = client.communicate()
     assert client.returncode == 0, errors.decode()
     return json.loads(answer)
@@ -84,7 +87,7 @@ def probed_cluster(mbit_s, options):
         network.limit(mbit_s)
         cluster = Cluster(network, options.python, Path(folder), _PORT)
         if options.forecast:
-            found = answer_of(cluster, "cluster", "probe", "--seconds", options.probe_seconds)
+            found = answer_of(ask(cluster, "cluster", "probe", "--seconds", options.probe_seconds))
             figures = (f"{name} {found['hardware'][name]:.3g}" for name in Speeds.__struct_fields__)
             print(*figures, flush=True)
         yield cluster
@@ -93,6 +96,9 @@ def probed_cluster(mbit_s, options):
 def measure(cluster, workload, mbit_s, options):
     """Print one workload's figures, and return the rate at which its two floors would be equal."""
     resources = "--threads", 1, "--ranks", options.machines
+    circuit, operator, _, _, *order = files_of(workload)
+    # It ends about when the run has made its own plan, and so before any timed step.
+    planning = options.forecast and ask(cluster, "plan", circuit, operator, *order, *resources)
     with sampling(cluster.network) as samples:
         run = f"{workload.name}-{time.monotonic_ns()}"
         reports = cluster.train(workload, run, options.steps, resources)
@@ -105,8 +111,7 @@ def measure(cluster, workload, mbit_s, options):
         f"E {row['energy']:.11f}",
     ]
     if options.forecast:
-        circuit, operator, _, _, *order = files_of(workload)
-        forecast = answer_of(cluster, "plan", circuit, operator, *order, *resources)
+        forecast = answer_of(planning)
         words.append(f"plan {forecast['step_seconds']:.2f} (cpu {forecast['compute_seconds']:.2f})")
     print(*words, flush=True)
     if options.timeline:

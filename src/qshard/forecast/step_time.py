@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
+from qshard.forecast.hardware import NARROWED_SHARE, SMALL_MESSAGE_BYTES, Hardware
 from qshard.placement.costs import MOST_CORE_SHARE, NETWORK_EFFICIENCY
 from qshard.placement.moves import Action, PassRange, Remap
 from qshard.placement.overlap import overlapped
@@ -73,6 +73,7 @@ class _Wire:
         self._doubles = ownership.most_doubles
         self._rank_bytes = 8 * self._doubles
         self._bytes_per_s = NETWORK_EFFICIENCY * hardware.network_bytes_per_s / together
+        self._bytes_per_s /= NARROWED_SHARE
         self._hardware, self._slowness = hardware, ownership.slowness
         self._links = 1 + hardware.link_growth * (self._slowness.max() / self._slowness - 1)
         """Each rank's rate, in units of that of the ranks with the fewest cores."""

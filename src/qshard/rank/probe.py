@@ -171,6 +171,7 @@ class _AllToAll:
         piece = max(_PIECE_DOUBLES, most // self._parts)
         self._buffers = allocate(piece * (1 + max(1, most // piece))).reshape(-1, piece)
         self._buffers[:] = 1.0  # Zeros would not be sent.
+        self._buffers[:, ::2] = 1e-30  # Values of one size would be narrowed.
 
     def run(self, doubles: float, is_small: bool = False) -> None:
         """So many from each rank, if it has a peer at every distance."""

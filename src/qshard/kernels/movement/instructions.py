@@ -34,7 +34,7 @@ _int = types.int64
 _strides = types.UniTuple(_int, 3)
 
 
-def _pointer(builder: Any, address: Any, kind: Any) -> Any:
+def pointer_to(builder: Any, address: Any, kind: Any) -> Any:
     return builder.inttoptr(builder.shl(address, _I64(3)), kind.as_pointer())
 
 
@@ -42,7 +42,7 @@ def _lane_pointers(builder: Any, address: Any, strides: Any) -> list[Any]:
     addresses = [address]
     for stride in cgutils.unpack_tuple(builder, strides):
         addresses += [builder.add(each, stride) for each in addresses]
-    return [_pointer(builder, each, ir.DoubleType()) for each in addresses]
+    return [pointer_to(builder, each, ir.DoubleType()) for each in addresses]
 
 
 def _store(builder: Any, value: Any, pointer: Any) -> None:
@@ -56,38 +56,38 @@ def _store_non_temporal(builder: Any, value: Any, pointer: Any) -> None:
 
 @instruction(_int, _int)
 def read_word(builder: Any, address: Any) -> Any:
-    return builder.load(_pointer(builder, address, _I64))
+    return builder.load(pointer_to(builder, address, _I64))
 
 
 @instruction(types.void, _int, _int)
 def write_word(builder: Any, address: Any, value: Any) -> None:
-    builder.store(value, _pointer(builder, address, _I64))
+    builder.store(value, pointer_to(builder, address, _I64))
 
 
 @instruction(_int, _int, _int)
 def read_byte(builder: Any, address: Any, byte: Any) -> Any:
-    return builder.zext(builder.load(builder.gep(_pointer(builder, address, _I8), [byte])), _I64)
+    return builder.zext(builder.load(builder.gep(pointer_to(builder, address, _I8), [byte])), _I64)
 
 
 @instruction(types.void, _int, _int, _int)
 def write_byte(builder: Any, address: Any, byte: Any, value: Any) -> None:
-    builder.store(builder.trunc(value, _I8), builder.gep(_pointer(builder, address, _I8), [byte]))
+    builder.store(builder.trunc(value, _I8), builder.gep(pointer_to(builder, address, _I8), [byte]))
 
 
 @instruction(vector, _int)
 def read_vector(builder: Any, address: Any) -> Any:
-    return builder.load(_pointer(builder, address, DOUBLES), align=8)
+    return builder.load(pointer_to(builder, address, DOUBLES), align=8)
 
 
 @instruction(types.void, _int, vector)
 def write_vector(builder: Any, address: Any, value: Any) -> None:
-    _store(builder, value, _pointer(builder, address, DOUBLES))
+    _store(builder, value, pointer_to(builder, address, DOUBLES))
 
 
 @instruction(types.void, _int, vector)
 def write_non_temporal(builder: Any, address: Any, value: Any) -> None:
     """Write a whole, aligned cache line without fetching it. Atomic operations wait for it."""
-    _store_non_temporal(builder, value, _pointer(builder, address, DOUBLES))
+    _store_non_temporal(builder, value, pointer_to(builder, address, DOUBLES))
 
 
 @instruction(vector, _int, _strides)
@@ -107,7 +107,7 @@ def scatter(builder: Any, value: Any, address: Any, strides: Any) -> None:
 
 @instruction(types.void, _int)
 def prefetch_line(builder: Any, address: Any) -> None:
-    prefetch_address(builder, _pointer(builder, address, _I8), 2)
+    prefetch_address(builder, pointer_to(builder, address, _I8), 2)
 
 
 @instruction(_int, vector, _int)
@@ -121,7 +121,7 @@ def lanes_with(builder: Any, value: Any, bits: Any) -> Any:
 def _compressed_lanes(builder: Any, address: Any, lanes: Any) -> Iterator[tuple[Any, Any]]:
     """Each lane's number, and a pointer to the word after those of the chosen lanes below it."""
     for lane in range(LANES):
-        yield _I32(lane), _pointer(builder, address, ir.DoubleType())
+        yield _I32(lane), pointer_to(builder, address, ir.DoubleType())
         address = builder.add(address, builder.and_(builder.lshr(lanes, _I64(lane)), _I64(1)))
 
 
@@ -134,7 +134,7 @@ def write_compressed(builder: Any, address: Any, value: Any, lanes: Any) -> None
     if WIDE:
         name, flags = "llvm.x86.avx512.mask.compress.v8f64", lane_flags(builder, lanes)
         packed = call_llvm(builder, name, DOUBLES, value, DOUBLES(ir.Undefined), flags)
-        _store(builder, packed, _pointer(builder, address, DOUBLES))
+        _store(builder, packed, pointer_to(builder, address, DOUBLES))
         return
     for lane, pointer in _compressed_lanes(builder, address, lanes):
         builder.store(builder.extract_element(value, lane), pointer)
@@ -145,7 +145,7 @@ def read_expanded(builder: Any, address: Any, lanes: Any) -> Any:
     """Read consecutive words into the chosen lanes, and zero the rest. It may read a word more."""
     flags, value = lane_flags(builder, lanes), DOUBLES(None)
     if WIDE:
-        pointer = _pointer(builder, address, ir.DoubleType())
+        pointer = pointer_to(builder, address, ir.DoubleType())
         return call_llvm(builder, "llvm.masked.expandload.v8f64", DOUBLES, pointer, flags, value)
     for lane, pointer in _compressed_lanes(builder, address, lanes):
         value = builder.insert_element(value, builder.load(pointer), lane)
@@ -211,32 +211,32 @@ def transpose(
 @instruction(_int, _int)
 def atomic_load(builder: Any, address: Any) -> Any:
     """Read a word that another process writes, and with it all that was written before."""
-    return builder.load_atomic(_pointer(builder, address, _I64), "seq_cst", 8)
+    return builder.load_atomic(pointer_to(builder, address, _I64), "seq_cst", 8)
 
 
 @instruction(_int, _int, _int)
 def atomic_swap(builder: Any, address: Any, value: Any) -> Any:
     """Write a word for `atomic_load`, and return the one that was there."""
-    return builder.atomic_rmw("xchg", _pointer(builder, address, _I64), value, "seq_cst")
+    return builder.atomic_rmw("xchg", pointer_to(builder, address, _I64), value, "seq_cst")
 
 
 @instruction(_int, _int, _int)
 def atomic_add(builder: Any, address: Any, amount: Any) -> Any:
     """Add to a word, and return its old value."""
-    return builder.atomic_rmw("add", _pointer(builder, address, _I64), amount, "seq_cst")
+    return builder.atomic_rmw("add", pointer_to(builder, address, _I64), amount, "seq_cst")
 
 
 @instruction(types.boolean, _int, _int, _int)
 def compare_and_swap(builder: Any, address: Any, expected: Any, value: Any) -> Any:
     """Write a word only if it is as expected. Returns whether it was."""
-    outcome = builder.cmpxchg(_pointer(builder, address, _I64), expected, value, "seq_cst")
+    outcome = builder.cmpxchg(pointer_to(builder, address, _I64), expected, value, "seq_cst")
     return builder.extract_value(outcome, 1)
 
 
 @instruction(types.void, _int, _int)
 def unmap(builder: Any, address: Any, words: Any) -> None:
     """Take whole pages of *shared* memory out of the resident set. They keep their content."""
-    start, length = _pointer(builder, address, _I8), builder.shl(words, _I64(3))
+    start, length = pointer_to(builder, address, _I8), builder.shl(words, _I64(3))
     call_llvm(builder, "madvise", _I32, start, length, _I32(mmap.MADV_DONTNEED))
 
 
@@ -250,7 +250,7 @@ def call_pointer(builder: Any, function: Any, first: Any, second: Any) -> None:
 def _futex(builder: Any, address: Any, operation: int, timeout: Any) -> None:
     kind = ir.FunctionType(_I64, [_I64], var_arg=True)
     syscall = cgutils.get_or_insert_function(builder.module, kind, "syscall")
-    word = _pointer(builder, address, _I64)
+    word = pointer_to(builder, address, _I64)
     builder.call(syscall, [_I64(_FUTEX), word, _I64(operation), _I64(1), timeout])
 
 

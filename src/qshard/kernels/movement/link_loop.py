@@ -2,7 +2,7 @@
 
 On the wire a chunk is two records: its size in one word, and then its body. The size has a tag of
 its own, so a damaged one is refused before the receiver waits for that many bytes. A chunk is
-packed, encrypted and sent while it is in the core's cache, and the reverse.
+packed, narrowed, encrypted and sent while it is in the core's cache, and the reverse.
 """
 
 import errno
@@ -11,6 +11,7 @@ import select
 from qshard.arrays import Ints
 from qshard.kernels.movement.chunks import DENSE, body_capacity, body_words, pack, unpack
 from qshard.kernels.movement.instructions import call_pointer, read_word, write_word
+from qshard.kernels.movement.narrowing import code_words, narrow, widen
 from qshard.kernels.movement.records import TAG_WORDS, protect
 from qshard.kernels.movement.sockets import poll, receive, send
 from qshard.numerics.jit import entry, inlined
@@ -18,6 +19,10 @@ from qshard.numerics.jit import entry, inlined
 HEADER_WORDS = 1 + TAG_WORDS
 HEADER_BYTES = 8 * HEADER_WORDS
 MOST_CHUNKS_AHEAD = 1024
+_FEWEST_NARROWED_WORDS = 2048
+"""A shorter body would not save one packet."""
+_NARROWED_BIT = 32
+"""From here on, the word of a chunk's size has the length of its narrowed body, if any."""
 
 (
     OUTBOX,  # the addresses of two buffers, each for a chunk and the next header
@@ -26,7 +31,7 @@ MOST_CHUNKS_AHEAD = 1024
     OPENING_BYTES,  # sent before the peer has shown that it is ready
     LEAD_BYTES,  # how far this end may pack ahead of what the other has sent in return
     SEND_HOOK,  # the address of the fault hook's function, or 0
-    BYTES_SENT,
+    BYTES_SENT,  # before narrowing
     PROGRESS,
     DESCRIPTOR,  # From here on it describes one job, which starts with zeros after `STOP`.
     FIRST,
@@ -38,8 +43,9 @@ MOST_CHUNKS_AHEAD = 1024
     FILLED,  # bytes of the inbox
     LENGTH,  # of the chunk in the inbox, or 0 until its header has been read
     SIZE,
+    NARROWED,  # the words of its body, if that is narrowed
     ENDS,  # by chunk, in a ring: the bytes that were packed before it
-) = range(19)
+) = range(20)
 """A worker's `state`."""
 STATE_WORDS = ENDS + MOST_CHUNKS_AHEAD
 
@@ -65,8 +71,11 @@ def _packed_before(state: Ints, chunk: int) -> int:
 def _pack_next(state: Ints, cipher: Ints, outgoing: Ints, spec: Ints, sources: Ints) -> bool:
     (first, count), body = _rows_of(state, state[PACKED]), state[OUTBOX] + HEADER_WORDS
     size = pack(spec, sources, first, count, body)
-    words = body_words(count, size)
-    write_word(state[OUTBOX], size)
+    packed = body_words(count, size)
+    narrowed = narrow(body, packed) if packed >= _FEWEST_NARROWED_WORDS else 0
+    words = narrowed or packed
+    state[BYTES_SENT] += 8 * (packed - words)
+    write_word(state[OUTBOX], size + (narrowed << _NARROWED_BIT))
     is_sealed = protect(cipher, outgoing, spec, state[OUTBOX], 1, True)
     is_sealed &= protect(cipher, outgoing, spec, body, words, True)
     if state[SEND_HOOK]:
@@ -84,22 +93,28 @@ def _take_in(state: Ints, cipher: Ints, incoming: Ints, spec: Ints, targets: Int
     inbox = state[INBOX]
     if 0 < state[LENGTH] <= state[FILLED]:
         first, count = _rows_of(state, state[UNPACKED])
-        words = body_words(count, state[SIZE])
-        if not protect(cipher, incoming, spec, inbox + HEADER_WORDS, words, False):
+        body, words = inbox + HEADER_WORDS, body_words(count, state[SIZE])
+        if not protect(cipher, incoming, spec, body, state[NARROWED] or words, False):
             return False
-        if not unpack(spec, targets, first, count, inbox + HEADER_WORDS, state[SIZE]):
-            return False
-        for word in range(HEADER_WORDS):
+        for word in range(HEADER_WORDS):  # Widening overwrites the next header.
             write_word(inbox + word, read_word(inbox + state[LENGTH] // 8 + word))
+        if state[NARROWED] and not widen(body, state[NARROWED], words):
+            return False
+        if not unpack(spec, targets, first, count, body, state[SIZE]):
+            return False
         state[FILLED], state[LENGTH] = state[FILLED] - state[LENGTH], 0
         state[UNPACKED] += 1
     if not state[LENGTH] and state[FILLED] == HEADER_BYTES:
         _, count = _rows_of(state, state[UNPACKED])
         is_intact = protect(cipher, incoming, spec, inbox, 1, False)
-        if not (is_intact and DENSE <= read_word(inbox) <= body_capacity(count)):
+        narrowed = (read_word(inbox) - DENSE) >> _NARROWED_BIT
+        size = read_word(inbox) - (narrowed << _NARROWED_BIT)
+        words = body_words(count, size)
+        fits = size <= body_capacity(count) and 0 <= narrowed <= words + code_words(words)
+        if not (is_intact and fits):
             return False
-        state[SIZE] = read_word(inbox)
-        state[LENGTH] = 8 * (HEADER_WORDS + body_words(count, state[SIZE]) + TAG_WORDS)
+        state[SIZE], state[NARROWED] = size, narrowed
+        state[LENGTH] = 8 * (HEADER_WORDS + (narrowed or words) + TAG_WORDS)
     return True
 
 
