@@ -111,6 +111,9 @@ def _scripts() -> dict[str, Trial]:
         transport="tcp",
         workload="rotated",
     )
+    found["script/spin-swap/late-terms/tcp"] = partial(
+        scripts.in_small_pieces, faults=sector_exchanges.IN_THE_ADJOINT, workload="late-terms"
+    )
     found["script/overlap/local/tcp"] = partial(
         scripts.in_small_pieces, faults=processes.IN_OVERLAPS
     )

@@ -71,6 +71,7 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     Water is too small for electron passes, so `sector-electrons` and `dense-electrons` are on a
     larger molecule. The first keeps its electron counts. `frames` is on the smallest molecule for
     which the full vector takes frame passes, and `rotated` on that for rotated bases.
+    `late-terms` is LUCJ for a molecule, whose adjoint sweep on a sector completes H psi.
 
     For sector storage every circuit keeps the counts: its layers are of Givens rotations.
     For an irrep they also keep the labels of `_labels`. So do the larger molecules' Hamiltonians,
@@ -85,6 +86,10 @@ def workload(name: str, storage: Storage = "full") -> Workload:
         molecule = random_molecule(storage, 12, (6, 6))
         circuit = layers(molecule.qubits, ["ry", "ry"])
         return Workload(name, circuit, jordan_wigner(molecule, "interleaved"), molecule)
+    if name == "late-terms":
+        molecule = random_molecule(storage, 9, (4, 4))
+        circuit = build_ansatz("lucj", molecule).circuit
+        return Workload(name, circuit, jordan_wigner(molecule, "interleaved"))
     # On a smaller molecule a sector takes pair passes.
     if name == "frames" or (name == "dense-electrons" and storage != "full"):
         molecule = random_molecule(storage, 11, (6, 6))

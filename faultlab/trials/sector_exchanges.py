@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from functools import partial
 
+from faultlab.faults.processes import DAMAGE, IN_OVERLAPS
 from faultlab.faults.scene import Fault, Scene
 from faultlab.rig.lab import Lab
 from faultlab.trials import scripts
@@ -32,6 +33,7 @@ SCRIPTS = {
     "spin-swap": ("lucj", _halfway_through("spin-swap", "remap.halfway", spin_swap=1)),
 }
 """Each with its workload."""
+IN_THE_ADJOINT = tuple(fault for fault in (*DAMAGE, *IN_OVERLAPS) if "backward" in fault.name)
 
 
 def on_a_sector(lab: Lab, faults: Sequence[Fault], transport: str, workload: str) -> None:

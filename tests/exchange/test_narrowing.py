@@ -1,11 +1,16 @@
 """Bodies lose the exponent bits that their doubles share, and get every bit back."""
 
+import multiprocessing
+
 import numpy as np
 import pytest
 
+from qshard.errors import CorruptionError
 from qshard.exchange.primitive import addresses_of
 from qshard.forecast.hardware import NARROWED_SHARE
 from qshard.kernels.movement.narrowing import GROUP_WORDS, code_words, narrow, widen
+from qshard.kernels.team import Team
+from tests.support.meshes import run_through_relay
 
 GUARD = 0x5555
 
@@ -54,3 +59,38 @@ def test_amplitudes_shrink_as_the_forecast_says():
 def test_a_body_whose_codes_do_not_explain_its_length_is_refused(length):
     body = np.full(1000 + code_words(1000), -1)
     assert not widen(int(addresses_of([body])[0]), length, 1000)
+
+
+def exchange_through_a_relay(damaged_byte=-1):
+    """Return for each rank whether the other's amplitudes came, and the bytes that rank 0 sent."""
+    amplitudes = 1e-6 * np.random.default_rng(1).normal(size=(2, 100_000))
+    relayed = multiprocessing.RawValue("q")
+
+    def trade(mesh):
+        peer, own = 1 - mesh.rank, amplitudes[mesh.rank].copy()
+        mesh.exchange_buffers(Team(1), {peer: own}, {peer: own})
+        return own.tobytes() == amplitudes[peer].tobytes()
+
+    def forward(source, sink):
+        while data := bytearray(source.recv(1 << 16)):
+            if 0 <= damaged_byte - relayed.value < len(data):
+                data[damaged_byte - relayed.value] ^= 4
+            relayed.value += len(data)
+            sink.sendall(data)
+
+    def backward(source, sink):
+        while data := source.recv(1 << 16):
+            sink.sendall(data)
+
+    awaited = [0, 1] if damaged_byte < 0 else [1]
+    return run_through_relay(trade, forward, backward, until=awaited), relayed.value
+
+
+def test_a_link_carries_the_narrowed_bytes():
+    arrived, sent_bytes = exchange_through_a_relay()
+    assert arrived[0] is True and arrived[1] is True
+    assert sent_bytes / 800_000 == pytest.approx(NARROWED_SHARE, abs=0.003)
+
+
+def test_a_damaged_narrowed_chunk_is_refused():
+    assert isinstance(exchange_through_a_relay(300_000)[0][1], CorruptionError)

@@ -30,6 +30,7 @@ REQUIRED = {
     ("sector", "complex"): SECTOR | {"complex PairPass"},
     ("sector", "dense-electrons"): SECTOR | {"real OppositeSpinPass", "real SameSpinPass"},
     ("sector", "rotated"): SECTOR | {"real RotatedPass", "real RotatedRowsPass"},
+    ("sector", "late-terms"): SECTOR | {"LateTermsPass in adjoint"},
     ("sector", "wide"): SECTOR | {"real SectorPauliPass", "DropPass in adjoint"},
     ("sector", "excitations"): SECTOR
     | {"SectorDirectPass in gates", "SectorDirectPass in adjoint"},
