@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.election import Election
@@ -12,6 +13,7 @@ from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.options import DEFAULTS
+from qshard.state.layout import Shape
 from qshard.wire.cluster_file import Timeouts
 
 STEP_S = {1: 1.0, 2: 1.2, 3: 1.0, 4: 0.6}
@@ -29,11 +31,20 @@ class SlowNetwork(Sizer):
         return orders.Placed(0, b"", ranks, 1, 1, 1, None, None, (), seconds=STEP_S[ranks])
 
 
-def sized(job, machines):
+class PlannedForEight(Sizer):
+    """A large state, whose step is longer on 5 ranks than on 4, and on 9 than on 8."""
+
+    async def _place(self, job, machines, forecast, ranks, *_):
+        seconds = {4: 20, 5: 23, 7: 15, 8: 10, 9: 22, 16: 10.4}[ranks] * forecast
+        shape = Shape(30, True, 3)
+        return orders.Placed(0, b"", ranks, 1, 1, 1 << 30, shape, None, (), seconds=seconds)
+
+
+def sized(job, machines, kind=SlowNetwork):
     nodes = [Node(f"n{index}") for index in range(machines)]
     membership = SimpleNamespace(having=lambda state: nodes * (state == "ready"), quiet_s=1000)
     settings = SimpleNamespace(private=False, cluster=SimpleNamespace(timeouts=Timeouts()))
-    sizer = SlowNetwork(settings, membership, NodeHealth(1), ClusterSpeeds(Election()))
+    sizer = kind(settings, membership, NodeHealth(1), ClusterSpeeds(Election()))
     return asyncio.run(sizer.for_cluster(job))
 
 
@@ -47,3 +58,15 @@ def test_a_new_leader_does_not_settle_a_run_on_the_machines_that_are_left():
         assert not short.assignment.is_enough and short.most_ranks == 4
         assert short.notice[0] == "degraded"
     assert sized(inherited, 4).demand.ranks == 4
+
+
+@pytest.mark.parametrize(
+    ("asked", "least", "machines", "taken"),
+    [(8, 1, 5, 4), (8, 5, 5, 5), (8, 1, 7, 7), (5, 1, 5, 5), (None, 1, 9, 8), (16, 1, 16, 16)],
+)
+def test_ranks_that_would_clearly_lengthen_a_step_stay_idle(asked, least, machines, taken):
+    options = replace(DEFAULTS, ranks=asked, min_ranks=least, ranks_by_forecast=False)
+    sizing = sized(job := Job("a", options), machines, PlannedForEight)
+    assert sizing.demand.ranks == taken
+    assert ("by the forecast" in str(sizing.notice)) == (taken < machines)
+    assert sized(job, 8, PlannedForEight).demand.ranks == min(asked or 8, 8)

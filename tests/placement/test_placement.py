@@ -49,8 +49,20 @@ def test_every_pass_runs_once_in_a_layout_that_it_accepts(seed):
     assert placement.ownership.ranks == min(ranks, most_ranks(plan))
     assert start in (None, placement.start_layout)
 
-    layout, shard_bits, done = placement.start_layout, placement.ownership.shard_bits, 0
-    for action in placement.phases["forward"].actions:
+    placed, ownership = placement.phases["forward"], placement.ownership
+    whole_bits = (ownership.of_home_groups if placed.excursions else ownership).shard_bits
+    check_walk([(action, whole_bits) for action in placed.actions], passes, shape, placement)
+    if placed.excursions:
+        of_overflow = []
+        for index, action in enumerate(placed.actions):
+            of_overflow += [(action, whole_bits)] if isinstance(action, Remap) else []
+            of_overflow += [(own, ownership.shard_bits) for own in placed.excursions.get(index, ())]
+        check_walk(of_overflow, passes, shape, placement)
+
+
+def check_walk(actions_and_shard_bits, passes, shape, placement):
+    layout, done = placement.start_layout, 0
+    for action, shard_bits in actions_and_shard_bits:
         if not isinstance(action, PassRange):
             layout = moved(layout, action, shard_bits)
             continue

@@ -1,5 +1,7 @@
 """Ranks that hold overflow shards compute, answer, save and load as one rank does."""
 
+import math
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -31,6 +33,13 @@ def circuit_of(rng, kind):
         return random.random_conserving_circuit(rng, QUBITS, 80, 9)
     names = ["ry", "cx", "cz", "cry"] + ["rz", "rx"] * (kind == "complex")
     return random.random_circuit(rng, QUBITS, 80, 9, kind == "real", names)
+
+
+@pytest.fixture(autouse=True, params=[False, True], ids=["together", "excursions"])
+def with_or_without_excursions(request, monkeypatch):
+    fewest_doubles = 0 if request.param else math.inf
+    monkeypatch.setattr("qshard.placement.placement._FEWEST_EXCURSION_DOUBLES", fewest_doubles)
+    monkeypatch.setattr("qshard.placement.placement._FEWEST_EXCURSION_BITS", 1)
 
 
 def with_overflow(plan, ranks):

@@ -48,7 +48,7 @@ def start_remap(
     for part in parts:
         shuffle(vectors, usual, lifted, bits, team, part)
     if lifted != usual:
-        swaps = tuple((lifted[low], high) for low, high in swaps)
+        swaps = tuple((lifted[low] if low < bits else low, high) for low, high in swaps)
     starts = addresses_of(vectors)
     peer_starts = arena.addresses_of(vectors, ownership) if arena else None
     is_spin_swap = ownership.sector and swaps == ownership.sector.spin_swaps
@@ -66,7 +66,8 @@ def start_remap(
     if is_middle:
         fault_context(spin_swap=int(patches is not None))
         exchanger.hook.expect("remap.halfway", exchange.rows)
-    wait = exchanger.start_remap(exchange, team, may_block=not piece.fixed, may_time=is_middle)
+    may_block = is_middle and not piece.fixed
+    wait = exchanger.start_remap(exchange, team, may_block=may_block, may_time=is_middle)
     threads = 1 + own_rows // ROWS_PER_TICKET
     if own_rows and ownership.sector:
         team.run(swap_submatrices, *own_blocks, LANES * own_rows, threads=threads)

@@ -49,16 +49,23 @@ class ShardPairs(NamedTuple):
 
 
 @sealed_cache(32)
-def shard_pairs(global_mask: int, ownership: Ownership, rank: int) -> tuple[ShardPairs, ShardPairs]:
+def shard_pairs(
+    global_mask: int, ownership: Ownership, rank: int, crossed: Swaps = ()
+) -> tuple[ShardPairs, ShardPairs]:
     """The pairs that differ only in these bits of their prefixes: with other ranks, and within.
 
     The first go by peer, in XOR order, and then in an order on which the peer agrees.
+    In a shard's partners, each of the `crossed` pairs of bits has changed places as well.
     """
     shard_format, (owners, offsets) = ownership.format, shard_places(ownership)
-    distances = subset_table([1 << bit for bit in members_of(global_mask)])[1:]
-    own = np.array(ownership.shards_of(rank))
-    others = shard_format.shards_with((shard_format.prefixes_of(own)[:, None] ^ distances).ravel())
-    shards = np.stack([np.repeat(own, len(distances)), others])[:, others >= 0]
+    distances = subset_table([1 << bit for bit in members_of(global_mask)])
+    own = np.array(ownership.shards_of(rank), np.int64)
+    prefixes = shard_format.prefixes_of(own)
+    for low, high in crossed:
+        prefixes = prefixes ^ ((prefixes >> low ^ prefixes >> high) & 1) * (1 << low | 1 << high)
+    others = shard_format.shards_with((prefixes[:, None] ^ distances).ravel())
+    shards = np.stack([np.repeat(own, len(distances)), others])
+    shards = shards[:, (others >= 0) & (others != shards[0])]
     order = np.lexsort((shards.max(axis=0), shards.min(axis=0), owners[shards[1]] ^ rank))
     shards = shards[:, order]
     is_away = owners[shards[1]] != rank
@@ -107,12 +114,15 @@ def schedule_remap(
     """Each shard keeps one of its 2^len(swaps) parts, and swaps the rest with as many shards.
 
     `starts` has the addresses of the vectors. `peer_starts` has a row of them for each rank, if
-    they are in the arena.
+    they are in the arena. A full vector may also swap two global bits.
     """
     bits = ownership.shard_bits
     assert len({bit for swap in swaps for bit in swap}) == 2 * len(swaps)
-    assert all(0 <= low < bits <= high < bits + ownership.global_bits for low, high in swaps)
-    away, within = shard_pairs(mask_of(high - bits for _, high in swaps), ownership, rank)
+    assert all(max(low + 1, bits) <= high < bits + ownership.global_bits for low, high in swaps)
+    most_peers = _most_shards(ownership) * ((1 << len(swaps)) - 1)
+    crossed = tuple((low - bits, high - bits) for low, high in swaps if low >= bits)
+    swaps = tuple((low, high) for low, high in swaps if low < bits)
+    away, within = shard_pairs(mask_of(high - bits for _, high in swaps), ownership, rank, crossed)
     blocks = away.blocks(0, swaps, ownership, piece)
     peers = away.peers[blocks.owners]
     jobs, words = lay_out(peers, len(starts) * blocks.doubles)
@@ -125,7 +135,7 @@ def schedule_remap(
         sources=ours,
         targets=ours,
         mask=blocks.masks[0] if blocks.shapes is None else SUBMATRICES,
-        most_peers=_most_shards(ownership) * ((1 << len(swaps)) - 1),
+        most_peers=most_peers,
         volume_rows=doubles // (LANES * ownership.ranks),
         partners=partners,
     )

@@ -93,7 +93,7 @@ def forecast(
     for name in (name for name in STEP_PHASES if name in plan.phases):
         phase = plan.phases[name]
         label = "forward" if name == "forward" else "hamiltonian"
-        for action in placement.in_a_step(plan)[name].actions:
+        for action in placement.in_a_step(plan)[name].counted_actions:
             if isinstance(action, PassRange):
                 # Until the adjoint's first pass, moves only leave the Hamiltonian's last layout.
                 label = "backward" if name == "backward" else label

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.forecast.hardware import NARROWED_SHARE, SMALL_MESSAGE_BYTES, Hardware
 from qshard.placement.costs import MOST_CORE_SHARE, NETWORK_EFFICIENCY
+from qshard.placement.excursions import ExcursionStep, interwoven
 from qshard.placement.moves import Action, PassRange, Remap
 from qshard.placement.overlap import overlapped
 from qshard.placement.passes.row import single_passes
@@ -35,9 +36,18 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
     wire = _Wire(plan, placement, hardware)
     exchange_s, placed = 0.0, placement.in_a_step(plan)
     for name in plan.chains[0] if machines[-1] else ():
-        phase, actions = plan.phases[name], placed[name].actions
-        for each in overlapped(plan, name, actions, ownership, machines, placement.costs):
-            if isinstance(each, PipelinedRemap):
+        phase, actions, has_excursions = (
+            plan.phases[name],
+            placed[name].actions,
+            bool(placed[name].excursions),
+        )
+        order = overlapped(
+            plan, name, actions, ownership, machines, placement.costs, has_excursions
+        )
+        for each in interwoven(order, placed[name], slice(None), phase, wire.workload):
+            if isinstance(each, ExcursionStep):
+                exchange_s += wire.excursion_s(each, phase)
+            elif isinstance(each, PipelinedRemap):
                 exchange_s += wire.exposed_s(each, phase)
             elif isinstance(each, PassRange) and ownership.sector:
                 exchange_s += sum(
@@ -110,6 +120,14 @@ class _Wire:
         rounds = max(each.rounds for each in self._traffic.transmissions(one, phase))
         work_s = 1e-9 * self._doubles * self.workload.nanoseconds(one, phase) / self.cores
         return wire_s - min(wire_s - processor_s, work_s) * max(0.0, 1 - phase.vectors / rounds)
+
+    def excursion_s(self, step: ExcursionStep, phase: Phase) -> float:
+        """Return what the home groups' work does not hide of an overflow shard's remap."""
+        if not isinstance(step.action, Remap):
+            return 0.0
+        wire_s, processor_s = self.cost(step.action, phase, 1)
+        nanoseconds = sum(self.workload.nanoseconds(action, phase) for action in step.beside)
+        return wire_s - min(wire_s - processor_s, 1e-9 * self._doubles * nanoseconds / self.cores)
 
     def exposed_s(self, overlap: PipelinedRemap, phase: Phase) -> float:
         """Passes get on only while the cores are not busy sending."""

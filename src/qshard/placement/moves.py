@@ -1,21 +1,25 @@
 """The actions of a placement: runs of passes, and the moves of data between them."""
 
 from collections.abc import Iterator
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 from msgspec import Struct
 
 from qshard.state.layout import Layout, Parities
+
+Scope: TypeAlias = Literal["all", "home", "overflow"]
+"""The shards that a move is made in. Only phases with excursions tell the last two apart."""
 
 
 class Remap(Struct, frozen=True, tag=True):
     """Exchange local with global bits, all at once, in the first `vectors` of psi and lam."""
 
     swaps: tuple[tuple[int, int], ...]
-    """(local bit, global bit)"""
+    """(local bit, global bit). With excursions, the first may be any bit of a home group."""
     vectors: int
     reached: Parities = ()
     """On the bits before the remap. The vectors are zero elsewhere."""
+    scope: Scope = "all"
 
     def layout_after(self, layout: Layout) -> Layout:
         axes = list(layout)
@@ -39,6 +43,7 @@ class Shuffle(Struct, frozen=True, tag=True):
     is_spread_before: bool = False
     is_spread_after: bool = False
     """Labelled rows are spread for a remap of columns. See `SectorFormat`."""
+    scope: Scope = "all"
 
 
 class PassRange(Struct, frozen=True, tag=True):
@@ -54,12 +59,21 @@ Action: TypeAlias = Remap | SpinSwap | Shuffle | PassRange
 
 def moves_between(layout: Layout, target: Layout, shard_bits: int) -> Iterator[Remap | Shuffle]:
     """Take psi from any layout to any other."""
-    while wrong := [bit for bit in range(shard_bits, len(layout)) if layout[bit] != target[bit]]:
-        sources = [(layout.index(target[bit]), bit) for bit in wrong]
+    for remap in list(remaps_to(layout, target[shard_bits:])):
+        layout = remap.layout_after(layout)
+        yield remap
+    if layout != target:
+        yield Shuffle(layout, target, 1)
+
+
+def remaps_to(layout: Layout, top: tuple[int, ...]) -> Iterator[Remap]:
+    """Bring these axes of psi to the global bits, in this order."""
+    shard_bits = len(layout) - len(top)
+    wanted = dict(enumerate(top, shard_bits))
+    while wrong := [bit for bit, axis in wanted.items() if layout[bit] != axis]:
+        sources = [(layout.index(wanted[bit]), bit) for bit in wrong]
         swaps = [(source, bit) for source, bit in sources if source < shard_bits]
         # Axes that only change places among the global bits must pass through local ones.
         remap = Remap(tuple(swaps or zip(reversed(range(shard_bits)), wrong, strict=False)), 1)
         layout = remap.layout_after(layout)
         yield remap
-    if layout != target:
-        yield Shuffle(layout, target, 1)

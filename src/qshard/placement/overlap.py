@@ -79,6 +79,7 @@ def overlapped(
     ownership: Ownership,
     machines: Sequence[int] | None = None,
     costs: Costs = PLANNED,
+    has_excursions: bool = False,
 ) -> list[Instruction]:
     """The same work as `actions` of the phase, with hops or a `PipelinedRemap` where they pay.
 
@@ -90,12 +91,13 @@ def overlapped(
     far = {
         at: _exchange(action, plan.phases[phase], workload.holdings, costs)
         for at, action in enumerate(actions)
-        if isinstance(action, Travelling) and hops.leaves_a_machine(action)
+        if isinstance(action, Travelling) and (has_excursions or hops.leaves_a_machine(action))
     }
     exchanges = list(far.values())
     if not any(exchange.piece_bits for exchange in exchanges):
         return list(actions)
-    steps = [list(_steps(action, plan.phases[phase], workload)) for action in actions]
+    shard_bits = (ownership.of_home_groups if has_excursions else ownership).shard_bits
+    steps = [list(_steps(action, plan.phases[phase], workload, shard_bits)) for action in actions]
     gaps = [
         list(chain.from_iterable(steps[last + 1 : coming]))
         for last, coming in pairwise([-1, *far, len(actions)])
@@ -179,7 +181,7 @@ def _swapped(remap: Travelling) -> int:
     return mask_of(chain.from_iterable(remap.swaps))
 
 
-def _steps(action: Action, phase: Phase, workload: Workload) -> Iterator[_Step]:
+def _steps(action: Action, phase: Phase, workload: Workload, shard_bits: int) -> Iterator[_Step]:
     holdings, sector = workload.holdings, workload.holdings.ownership.sector
     of_matrices = ~(sector.row_mask | sector.column_mask) if sector else 0
     match action:
@@ -191,7 +193,7 @@ def _steps(action: Action, phase: Phase, workload: Workload) -> Iterator[_Step]:
         case PassRange():
             for index, (each, site) in enumerate(sites_of(action, phase, holdings), action.start):
                 one = PassRange(index, index + 1, site.layout)
-                row, shard_bits = row_of(each), holdings.ownership.shard_bits
+                row = row_of(each)
                 bits = row.coupled_bits(each, site)
                 touched = ALL_BITS if bits >> shard_bits else bits
                 depth = max(0, shard_bits - bits.bit_count() - row.bits_for_lanes(holdings))

@@ -20,8 +20,9 @@ from qshard.placement.dealing import (
     split,
     weighted_sector_ownerships,
 )
+from qshard.placement.excursions import allows_excursions, with_excursions
 from qshard.placement.loads import in_turns
-from qshard.placement.moves import Shuffle
+from qshard.placement.moves import Remap, Shuffle
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
 from qshard.placement.timing import Workload
@@ -31,9 +32,15 @@ from qshard.state.layout import MIN_SHARD_QUBITS, Layout
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.state.sector_format import SectorFormat
 
-_MAX_EXTRA_GLOBAL_BITS = 3
-_MAX_TURNING_EXTRA_BITS, _MAX_TURNING_GLOBAL_BITS, _FEWEST_TURNING_SHARD_BITS = 7, 14, 21
-"""Rotated bases change the inner bits at every pass, so their overflow shards must be small."""
+_USUAL_EXTRA_BITS, _MORE_EXTRA_BITS, _MOST_EXTRA_BITS = 3, 5, 7
+"""Overflow shards travel far more than others, so a large full vector is cut finely."""
+_MOST_GLOBAL_BITS, _FEWEST_CUT_SHARD_BITS, _FEWEST_TURNING_SHARD_BITS = 14, 16, 21
+_FEWEST_EXCURSION_DOUBLES = 1 << 18
+"""On a smaller rank, the calls that excursions add take longer than the moves that they save."""
+_FAIRLY_EVEN = 1.15
+_FEWEST_EXCURSION_BITS = 3
+_HIDDEN_SHARE_OF_WIRE, _HIDING_SHARE_OF_WORK = 0.25, 0.15
+"""What excursions hide, beyond what overlap would hide anyway."""
 _MOST_GIVEN_UP = 1.1
 _MOST_PADDING = 1.25
 """Of one irrep with global columns, over the split that stores least."""
@@ -148,7 +155,10 @@ def quickest(
     even = [k for k in lean if owned[k].fullest_share <= _MOST_SHARE and estimates[k][0] <= slowest]
     estimates = {k: estimates[k] for k in even or lean}
     limit = _MOST_GIVEN_UP * min(nanoseconds for nanoseconds, _ in estimates.values())
-    return min((ns * sent, ns, k) for k, (ns, sent) in estimates.items() if ns <= limit)[2]
+    best = min((ns * sent, ns, k) for k, (ns, sent) in estimates.items() if ns <= limit)[2]
+    if any(placed.excursions for _, placement in options for placed in placement.phases.values()):
+        return min((k for k in estimates if owned[k] == owned[best]), key=estimates.__getitem__)
+    return best
 
 
 def ownerships(plan: Plan, ranks: int) -> list[Ownership]:
@@ -157,10 +167,13 @@ def ownerships(plan: Plan, ranks: int) -> list[Ownership]:
     if plan.shape.sector:
         return sector_ownerships(plan.shape, plan.tiles, ranks)
     *coarser, finest = _full_ownerships(plan, ranks)
-    if _extra_bits(plan, ranks) <= _MAX_EXTRA_GLOBAL_BITS:
+    if _extra_bits(plan, ranks) <= _USUAL_EXTRA_BITS:
         return [*coarser, finest]
-    # Overflow shards travel at every pass, so the most even ones load the busiest link least.
-    return [*(own for own in coarser if own.global_bits <= plan.shape.global_bits), finest]
+    planned_bits = plan.shape.global_bits
+    even = [own for own in coarser if own.fullest_share <= _FAIRLY_EVEN][:1]
+    if any(phase.turns_psi for phase in plan.phases.values()):  # Overflow moves at every pass.
+        even = [own for own in even if own.global_bits <= planned_bits + 1]
+    return [*(own for own in coarser if own.global_bits <= planned_bits or own in even), finest]
 
 
 def weighted_ownerships(plan: Plan, weights: Sequence[float], *, by_size: bool) -> list[Ownership]:
@@ -178,16 +191,15 @@ def weighted_ownerships(plan: Plan, weights: Sequence[float], *, by_size: bool) 
 
 def smallest_turning_shard_bits(axes: int) -> int:
     """Return how far a large full vector in rotated bases may be cut for an uneven rank count."""
-    return max(_FEWEST_TURNING_SHARD_BITS, axes - _MAX_TURNING_GLOBAL_BITS)
+    return max(_FEWEST_TURNING_SHARD_BITS, axes - _MOST_GLOBAL_BITS)
 
 
 def _extra_bits(plan: Plan, ranks: int) -> int:
     """Return how many global bits a full vector may have beyond one shard for each rank."""
-    if not any(phase.turns_psi for phase in plan.phases.values()):
-        return _MAX_EXTRA_GLOBAL_BITS
-    axes = plan.shape.axes
-    room = axes - smallest_turning_shard_bits(axes) - (ranks - 1).bit_length()
-    return max(_MAX_EXTRA_GLOBAL_BITS, min(room, _MAX_TURNING_EXTRA_BITS))
+    axes, fewest = plan.shape.axes, (ranks - 1).bit_length()
+    small = min(min(_MOST_GLOBAL_BITS, axes - _FEWEST_CUT_SHARD_BITS) - fewest, _MORE_EXTRA_BITS)
+    large = min(axes - smallest_turning_shard_bits(axes) - fewest, _MOST_EXTRA_BITS)
+    return max(_USUAL_EXTRA_BITS, small, large)
 
 
 def _full_global_bits(plan: Plan, ranks: int) -> range:
@@ -206,14 +218,27 @@ def _full_ownerships(plan: Plan, ranks: int) -> Iterator[Ownership]:
 
 
 def _placements(plan: Plan, ownership: Ownership, ranks_per_machine: int) -> Iterator[Placement]:
-    """With no inner bits, with those of a rank's home group, and with a machine's as well."""
+    """Place with no inner bits, with those of a rank's home group, and with a machine's as well.
+
+    Where a large full vector has overflow shards, the last two are also tried with excursions.
+    """
     rank_bits = (ownership.shards // ownership.ranks).bit_length() - 1
     machine_bits = ranks_per_machine.bit_length() - 1 if ranks_per_machine < ownership.ranks else 0
     has_home = rank_bits and np.diff(ownership.bounds).min() >= 1 << rank_bits
     grouped = replace(ownership, home=1 << rank_bits) if has_home else ownership
-    for inner_bits in [0] if ownership.sector else sorted({0, rank_bits, rank_bits + machine_bits}):
-        if placement := _place(plan, grouped if inner_bits else ownership, inner_bits):
-            yield placement
+    inside = sorted({rank_bits, rank_bits + machine_bits} - {0}) if not ownership.sector else []
+    may_travel = inside and _suits_excursions(grouped)
+    found = [_place(plan, grouped, bits) for bits in inside]
+    found += [_place(plan, grouped, bits, makes_excursions=True) for bits in inside if may_travel]
+    if not may_travel or ownership.global_bits <= plan.shape.global_bits:
+        found.insert(0, _place(plan, ownership, 0))
+    return filter(None, found)
+
+
+def _suits_excursions(ownership: Ownership) -> bool:
+    has_overflow = ownership.shards > ownership.ranks * ownership.home
+    is_large = ownership.most_doubles >= _FEWEST_EXCURSION_DOUBLES
+    return has_overflow and is_large and ownership.home >= 1 << _FEWEST_EXCURSION_BITS
 
 
 def cost(
@@ -234,18 +259,25 @@ def _estimate(
     seldom = plan.screening.phases if plan.screening else ()
     every = placement.in_a_step(plan)
     phases = {name: placed for name, placed in every.items() if name not in seldom}
+    on_excursions = 0.0
     for name, placed in phases.items():
-        for action in placed.actions:
+        for action in placed.counted_actions:
             volumes = traffic.sent(action, plan.phases[name])
             busiest, mean = busiest + float(volumes.max()), mean + float(volumes.mean())
+            if isinstance(action, Remap) and action.scope == "overflow":
+                on_excursions += float(volumes.max() + volumes.mean()) / 2
     computed = Workload(plan, placement.ownership, rates).nanoseconds_of(phases)
     doubles = placement.ownership.most_doubles
     total = computed + placement.costs.sent_nanoseconds * (busiest + mean) / 2 * doubles
+    hidden = _HIDDEN_SHARE_OF_WIRE * placement.costs.sent_nanoseconds * on_excursions * doubles
+    total -= min(hidden, _HIDING_SHARE_OF_WORK * computed)
     # Plans are chosen by these, so no last digit may break a tie.
     return float(f"{total:.6g}"), float(f"{mean * doubles:.6g}")
 
 
-def _place(plan: Plan, ownership: Ownership, inner_bits: int) -> Placement | None:
+def _place(
+    plan: Plan, ownership: Ownership, inner_bits: int, makes_excursions: bool = False
+) -> Placement | None:
     """The lowest `inner_bits` global bits lie inside a rank or machine, and are cheap to change."""
     start_layout = plan.start_layout
     phases: dict[str, PlacedPhase] = {}
@@ -255,10 +287,14 @@ def _place(plan: Plan, ownership: Ownership, inner_bits: int) -> Placement | Non
     for chain, branch_point in chains:
         layout = phases[branch_point].layout_after if branch_point else start_layout
         passes = [each for name in chain for each in plan.phases[name].passes]
+        walked = ownership
+        if makes_excursions and all(allows_excursions(plan.phases[name]) for name in chain):
+            walked = ownership.of_home_groups
+        walked_bits = inner_bits - (walked.shard_bits - ownership.shard_bits)
         walk = (
             SectorWalk(plan.shape, ownership.sector, passes, layout)
             if ownership.sector
-            else full_walk(plan.shape, ownership, inner_bits, passes, layout)
+            else full_walk(plan.shape, walked, walked_bits, passes, layout)
         )
         if walk is None:
             return None
@@ -266,6 +302,10 @@ def _place(plan: Plan, ownership: Ownership, inner_bits: int) -> Placement | Non
             start_layout = walk.layout
         for name in chain:
             phases[name] = walk.through(plan.phases[name])
+            if walked is not ownership:
+                phases[name] = with_excursions(
+                    plan.phases[name], phases[name], plan.shape, ownership
+                )
     assert start_layout is not None
     moves = (each for placed in phases.values() for each in placed.actions)
     spread = [each.after for each in moves if isinstance(each, Shuffle) and each.is_spread_after]

@@ -30,6 +30,8 @@ class Workload:
         self._plan, self._rates = plan, rates
         self._doubles = np.array(list(map(ownership.doubles_of, range(ownership.ranks))), float)
         self.holdings, self._sector = Holdings(ownership), ownership.sector
+        home = np.full(ownership.ranks, float(ownership.home << ownership.shard_bits))
+        self._doubles_in = {"all": self._doubles, "home": home, "overflow": self._doubles - home}
         self._slowness = ownership.slowness
 
     def nanoseconds_of(self, phases: Mapping[str, PlacedPhase]) -> float:
@@ -37,7 +39,7 @@ class Workload:
         return math.fsum(
             self._longest(self.of_action(action, self._plan.phases[name]))
             for name, placed in phases.items()
-            for action in placed.actions
+            for action in placed.counted_actions
         )
 
     def step_nanoseconds(self, phases: Mapping[str, PlacedPhase]) -> float:
@@ -51,7 +53,7 @@ class Workload:
         yield "other", [("plain trips", trips * self._doubles)]
         for name in self._plan.chains[0]:
             part = "hamiltonian" if name in ("basis", "singles") else name
-            for action in phases[name].actions:
+            for action in phases[name].counted_actions:
                 work = self.of_action(action, self._plan.phases[name])
                 yield "exchange" if isinstance(action, Remap) else part, work
 
@@ -66,7 +68,8 @@ class Workload:
             return [("sector shuffles", doubles), ("sector remaps", doubles)]
         if not isinstance(action, PassRange):
             sector_kind = "sector remaps" if isinstance(action, Remap) else "sector shuffles"
-            return [(sector_kind if self._sector else "moves", action.vectors * self._doubles)]
+            doubles = action.vectors * self._doubles_in[action.scope]
+            return [(sector_kind if self._sector else "moves", doubles)]
         sites = sites_of(action, phase, self.holdings)
         return [counts for each, site in sites for counts in row_of(each).work(each, site)]
 

@@ -26,6 +26,15 @@ class PlacedPhase(Struct, frozen=True):
 
     actions: tuple[Action, ...]
     layout_after: Layout
+    excursions: dict[int, tuple[Action, ...]] = {}
+    """If there are any, home groups take the `actions` as whole shards. Overflow shards take only
+    the remaps, and for the other actions from each of these indices on they have their own."""
+
+    @property
+    def counted_actions(self) -> tuple[Action, ...]:
+        """List every move, and every pass once, for adding up work or bytes."""
+        own = (action for excursion in self.excursions.values() for action in excursion)
+        return *self.actions, *(action for action in own if not isinstance(action, PassRange))
 
 
 class LayoutWalk:

@@ -1,7 +1,7 @@
 """A placed plan with its tables. It is built once on a machine and shared by forked ranks."""
 
-from collections.abc import Sequence
-from itertools import accumulate
+from collections.abc import Iterable, Sequence
+from itertools import accumulate, chain
 from typing import Any
 
 import numpy as np
@@ -14,13 +14,16 @@ from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
 from qshard.numerics.seals import Seal, arrays_in
-from qshard.placement.moves import PassRange
+from qshard.placement.moves import Action, PassRange
 from qshard.placement.placement import Placement, place_whole
+from qshard.placement.walk import PlacedPhase
 from qshard.rank.health import HamiltonianChecks, weight_of
 from qshard.state.layout import Layout
+from qshard.state.ownership import Ownership
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.dispatch import bind
+from qshard.sweeps.excursions import SweepWithExcursions
 from qshard.sweeps.workspace import Sweep
 
 
@@ -55,7 +58,7 @@ class Program:
             if earlier and earlier._source_of(name) == self._source_of(name):
                 self.sweeps[name] = earlier.sweeps[name]
             else:
-                self.sweeps[name] = Chain(self._bind(phase, run) for run in runs)
+                self.sweeps[name] = self._sweep_of(phase, placed)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
         start = plan.start and (plan.start.states, plan.start.amplitudes)
         tables = self.tape, self.combinations, self.global_phase, self.constants, self.sweeps, start
@@ -84,9 +87,25 @@ class Program:
         phase, placed = plan.phases.get(name), placement.phases.get(name)
         return codec.encode((phase, placed, placement.ownership, plan.shape, plan.qubits))
 
-    def _bind(self, phase: Phase, run: PassRange) -> Sweep:
+    def _sweep_of(self, phase: Phase, placed: PlacedPhase) -> Sweep:
+        def chained(actions: Iterable[Action], ownership: Ownership) -> Sweep:
+            runs = (action for action in actions if isinstance(action, PassRange))
+            return Chain(self._bind(phase, run, ownership) for run in runs)
+
+        ownership = self.placement.ownership
+        if not placed.excursions:
+            return chained(placed.actions, ownership)
+        return SweepWithExcursions(
+            chained(placed.actions, ownership.of_home_groups),
+            chained(
+                chain.from_iterable(own for _, own in sorted(placed.excursions.items())), ownership
+            ),
+            ownership.ranks * ownership.home << ownership.shard_bits,
+        )
+
+    def _bind(self, phase: Phase, run: PassRange, ownership: Ownership) -> Sweep:
         passes: Sequence[Any] = phase.passes[run.start : run.stop]
-        shape, ownership = self.plan.shape, self.placement.ownership
+        shape = self.plan.shape
         if ownership.sector and phase.kind == "density" and not ownership.global_bits:
             assert len(passes) == len(phase.passes)
             passes = for_one_shard(passes, self.plan.qubits // 2, shape)

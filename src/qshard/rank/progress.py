@@ -197,7 +197,11 @@ class ProgressEstimator:
             nanoseconds = sum(workload.nanoseconds(each, phase) for each in local)
             if phase.kind == "density" and not plan.shape.sector:
                 nanoseconds += _DENSITY_NANOSECONDS * (plan.qubits // 2) ** 4
-            sent = 8 * doubles * sum(float(traffic.sent(e, phase)[rank]) for e in placed.actions)
+            sent = (
+                8
+                * doubles
+                * sum(float(traffic.sent(e, phase)[rank]) for e in placed.counted_actions)
+            )
             compute_s = 1e-9 * nanoseconds * doubles / self._threads
             usages[name] = Usage(compute_s, sent / _GUESSED_BYTES_PER_S, sent)
         return usages

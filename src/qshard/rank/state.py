@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from functools import cache, cached_property, partial
 from hashlib import sha256
 from itertools import groupby
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple, TypeAlias, cast
 
 import numpy as np
 
@@ -32,11 +32,14 @@ from qshard.numerics.exact import zero_sums
 from qshard.numerics.seals import Seal, arrays_in, made_twice, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.direct_runs import Travelling
+from qshard.placement.excursions import ExcursionStep, interwoven
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
 from qshard.placement.overlap import Instruction, overlapped
 from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, Wait
 from qshard.placement.short_runs import in_short_runs
+from qshard.placement.timing import Workload
 from qshard.rank.background import BackgroundPasses
+from qshard.rank.excursions import start_on_overflow
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
@@ -50,6 +53,8 @@ _DOUBLES_PER_THREAD = 1 << 17
 """A plain trip through fewer than this is over before another thread could start."""
 _DENSITY_PARTS = 16
 """Density passes have no good forecast, so they run in parts whose pace shows the time left."""
+
+AnyInstruction: TypeAlias = Instruction | ExcursionStep
 
 
 class Digest(NamedTuple):
@@ -261,7 +266,9 @@ class LocalState:
             moves = (action for action in placed.actions if not isinstance(action, PassRange))
             self.execute(moves, phase)
 
-    def _overlapping_if_it_pays(self, instructions: Iterable[Instruction]) -> Iterator[Instruction]:
+    def _overlapping_if_it_pays(
+        self, instructions: Iterable[AnyInstruction]
+    ) -> Iterator[AnyInstruction]:
         """It looks when each is due, since any remap may time the network anew."""
         for each in instructions:
             if isinstance(each, PipelinedRemap) and self.replay.result_of(bool, self._is_busy):
@@ -272,31 +279,42 @@ class LocalState:
     def _is_busy(self) -> bool:
         return self.mesh.exchanger.core_share > MOST_CORE_SHARE
 
-    def execute(self, instructions: Iterable[Instruction], phase: str = "forward") -> None:
+    def execute(self, instructions: Iterable[AnyInstruction], phase: str = "forward") -> None:
         for instruction in instructions:
             self.replay.pause_point(phase)
             self.layout = self.replay.result_of(Layout, self._carry_out, instruction, phase)
 
-    def _carry_out(self, instruction: Instruction, phase: str) -> Layout:
+    def _carry_out(self, instruction: AnyInstruction, phase: str) -> Layout:
         fault_context(overlapped=int(isinstance(instruction, PipelinedRemap)))
         if isinstance(instruction, PipelinedRemap):
             self._overlap(instruction, phase)
             for action in instruction.actions:
                 self._note(action, phase)
+        elif isinstance(instruction, ExcursionStep):
+            finish = start_on_overflow(self, instruction.action, self._sweeps[phase], phase)
+            for action in instruction.beside:
+                self._carry_out(action, phase)
+            finish()
         else:
             self._compute(instruction, phase, WHOLE)
             self._note(instruction, phase)
         return self.layout
 
-    def _arrange(self, phase: str, start: int | None, stop: int | None) -> Sequence[Instruction]:
-        actions = self.program.placement.phases[phase].actions[start:stop]
+    def _arrange(self, phase: str, start: int | None, stop: int | None) -> Sequence[AnyInstruction]:
+        placed = self.program.placement.phases[phase]
+        actions, has_excursions = placed.actions[start:stop], bool(placed.excursions)
         plan, machines, costs = self.program.plan, self.mesh.machines, self.program.placement.costs
         order: Sequence[Instruction] = actions
         if self.mesh.exchanger.tcp:
-            order = overlapped(plan, phase, actions, self.ownership, machines, costs)
+            order = overlapped(
+                plan, phase, actions, self.ownership, machines, costs, has_excursions
+            )
         if self.replay.at_pause_point:
             order = list(in_short_runs(plan, phase, order, self.ownership))
-        return order
+        if not has_excursions:
+            return order
+        workload = Workload(plan, self.ownership)
+        return list(interwoven(order, placed, slice(start, stop), plan.phases[phase], workload))
 
     @cached_property
     def hash_of_pieces(self) -> bytes:
@@ -395,6 +413,10 @@ class LocalState:
             case Shuffle(vectors=vectors) if self.ownership.sector:
                 live, rank = self._live[:vectors], self.mesh.rank
                 shuffle_columns(live, action, self.ownership, rank, self.team, part)
+            case Shuffle(before, after, vectors, scope="home"):
+                bits = self.ownership.of_home_groups.shard_bits
+                groups = [vector[: 1 << bits] for vector in self._live[:vectors]]
+                shuffle(groups, before, after, bits, self.team, part)
             case Shuffle(before, after, vectors):
                 bits = self.ownership.shard_bits
                 shuffle(self._live[:vectors], before, after, bits, self.team, part)
@@ -409,7 +431,7 @@ class LocalState:
 
     def _run_passes(self, phase: str, start: int, stop: int, part: Slice) -> None:
         sweep = self._sweeps[phase]
-        if not self.work.overflow:
+        if not self.work.overflow or self.program.placement.phases[phase].excursions:
             sweep.run(self.work, slice(start, stop), part)
             return
         passes = self.program.plan.phases[phase].passes[start:stop]

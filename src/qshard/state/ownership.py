@@ -67,6 +67,18 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
         ratios: Floats = cores.max() / cores
         return ratios
 
+    @property
+    def of_home_groups(self) -> "Ownership":
+        """Return one for the same full vector, in which each home group is a single shard."""
+        inner_bits = self.home.bit_length() - 1
+        return Ownership(self.shard_bits + inner_bits, tuple(range(self.shards // self.home + 1)))
+
+    @property
+    def of_overflow(self) -> "Ownership":
+        """Return one for the overflow shards alone, numbered from 0. Ranks may own none of it."""
+        bounds = tuple(bound - rank * self.home for rank, bound in enumerate(self.bounds))
+        return Ownership(self.shard_bits, bounds)
+
     def doubles_of(self, rank: int) -> int:
         """The length of each of the rank's vectors."""
         start = self.format.start

@@ -1,7 +1,7 @@
 """How many ranks go on which machines, or the numbers that say why none can."""
 
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from statistics import fmean
 from typing import NamedTuple
@@ -11,6 +11,9 @@ from msgspec.structs import replace
 from qshard.cluster.protocol.orders import Placed
 from qshard.errors import RefusedError
 from qshard.forecast.machines import Host, fewest_as_quick, halvings, roomiest_hosts, spread
+
+_LEAST_SAVED_SHARE, _LEAST_SAVED_S = 0.05, 0.5
+"""Ranks that were asked for are left idle only to shorten a step by both."""
 
 
 class Offer(NamedTuple):
@@ -33,6 +36,8 @@ class Assignment(NamedTuple):
     """The most for a rank, for which memory is allowed."""
     is_enough: bool = False
     """Whether more could have run, and by the forecast would not have shortened a step."""
+    avoided: Placed | None = None
+    """The placement on all ranks that the job wanted and could have, if that is slower."""
 
 
 async def assign(
@@ -92,6 +97,20 @@ async def fewest_that_help(
             fewer = await assign_up_to(ranks)
             options[ranks] = fewer._replace(offered=most.offered, is_enough=True)
     return options[fewest_as_quick({k: each.placed.seconds for k, each in options.items()})]
+
+
+async def without_harmful_ranks(
+    most: Assignment, fewer: Iterable[int], assign_up_to: Callable[[int], Awaitable[Assignment]]
+) -> Assignment:
+    """Take one of the `fewer` numbers of ranks instead, if a step is clearly shorter on it."""
+    best = most
+    with suppress(RefusedError):
+        for ranks in fewer:
+            best = min(best, await assign_up_to(ranks), key=lambda found: found.placed.seconds)
+    saved_s = most.placed.seconds - best.placed.seconds
+    if saved_s < max(_LEAST_SAVED_S, _LEAST_SAVED_SHARE * most.placed.seconds):
+        return most
+    return best._replace(offered=most.offered, is_enough=True, avoided=most.placed)
 
 
 def _hold(offers: Sequence[Offer], placed: Placed) -> bool:

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
@@ -11,7 +11,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.allocator import offer_of
-from qshard.cluster.coordinator.assignment import Assignment, Offer, assign, fewest_that_help
+from qshard.cluster.coordinator.assignment import (
+    Assignment,
+    Offer,
+    assign,
+    fewest_that_help,
+    without_harmful_ranks,
+)
 from qshard.cluster.coordinator.claim import Demand, Room
 from qshard.cluster.coordinator.failure import diagnose
 from qshard.cluster.coordinator.job import Job
@@ -24,7 +30,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.errors import QshardError, RefusedError
-from qshard.forecast.machines import AMPLE_BYTES, Host, Share, in_rank_order
+from qshard.forecast.machines import AMPLE_BYTES, Host, Share, halvings, in_rank_order
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
 from qshard.wire import clock
@@ -119,12 +125,12 @@ class Sizer:
         """
         found, threads = sizing.assignment, job.options.threads
         hosts = {m: Host.of(n, m.hello.cores, AMPLE_BYTES, threads) for m, n in counts.items()}
-        cores = {host.cores for host in hosts.values()}
         saved = _saved_ownership(job, found.placed, counts)
-        gains = len(cores) > 1 and found.placed.state_bytes >= LARGE_STATE_BYTES
+        gains = _are_worth_weights(hosts.values(), found.placed)
         if (saved == found.placed.ownership and not found.placed.shares) or not (saved or gains):
             return None
-        most_threads, together = threads or max(cores), math.gcd(*counts.values())
+        most_threads = threads or max(host.cores for host in hosts.values())
+        together = math.gcd(*counts.values())
         for _ in "with ample memory", "with what is free":
             machines = list(counts)
             machines = [machines[index] for index in in_rank_order(list(hosts.values()))]
@@ -208,7 +214,14 @@ class Sizer:
         ranks = most_ranks = found.placed.ranks
         spares = found.offered - ranks
         notice: tuple[NoticeKind, str] | None = None
-        if found.is_enough:
+        if slower := found.avoided:
+            times = f"{found.placed.seconds:.3g} s, and {slower.seconds:.3g} s on {slower.ranks}"
+            reason = (
+                f"going on with {ranks} of {wanted} ranks: by the forecast a step takes {times}"
+            )
+            advice = f"Spares: {spares}. resume --replan plans for another number of ranks"
+            notice = "spares" if found.offered >= wanted else "degraded", f"{reason}. {advice}"
+        elif found.is_enough:
             job.most_wanted = ranks
             reason = f"by the forecast, more ranks than {ranks} would not shorten a step"
             notice = "spares", f"{reason}. Spares: {spares}. --ranks all uses them"
@@ -224,18 +237,34 @@ class Sizer:
     async def _assign(
         self, job: Job, offers: dict[Machine, Offer], wanted: int, forecast: bool
     ) -> Assignment:
-        assign_up_to = partial(
-            assign,
-            list(offers.values()),
-            least=job.options.min_ranks,
-            threads=job.options.threads,
-            place=partial(self._place, job, list(offers), forecast),
-        )
-        found = await assign_up_to(wanted)
+        """Take the most ranks that fit, but none that would lengthen a step.
+
+        With `forecast`, also take none that would not shorten it.
+        """
+        least, timed = job.options.min_ranks, partial(self._assign_up_to, job, offers, True)
         if forecast:
-            found = await fewest_that_help(found, job.options.min_ranks, assign_up_to)
+            found = await fewest_that_help(await timed(wanted), least, timed)
             job.helpful_ranks = found.placed.ranks
+            return found
+        is_short = sum(offer.slots for offer in offers.values()) < job.most_wanted
+        is_large = any(known.state_bytes >= LARGE_STATE_BYTES for known in job.placements.values())
+        found = await self._assign_up_to(job, offers, is_short and is_large, wanted)
+        if fewer := _rival_counts(job, found.placed):
+            found = await without_harmful_ranks(await timed(wanted), fewer, timed)
         return found
+
+    async def _assign_up_to(
+        self, job: Job, offers: dict[Machine, Offer], forecast: bool, ranks: int
+    ) -> Assignment:
+        threads, place = job.options.threads, partial(self._place, job, list(offers), forecast)
+        found = await assign(list(offers.values()), ranks, job.options.min_ranks, threads, place)
+        used = [(machine, n) for machine, n in zip(offers, found.counts, strict=True) if n]
+        hosts = [Host.of(n, machine.hello.cores, AMPLE_BYTES, threads) for machine, n in used]
+        if not (forecast and _are_worth_weights(hosts, found.placed)) or found.placed.shares:
+            return found
+        in_order = tuple(hosts[index] for index in in_rank_order(hosts))
+        weighted = await place(found.placed.ranks, found.threads, in_order, math.gcd(*found.counts))
+        return found._replace(placed=replace(found.placed, seconds=weighted.seconds))
 
     async def _place(
         self,
@@ -297,6 +326,21 @@ class Sizer:
             raise diagnose([(machine.name, round_.failures[0][1])], str)
         placed: orders.Placed = round_.answers[machine]
         return placed
+
+
+def _rival_counts(job: Job, placed: orders.Placed) -> list[int]:
+    """List fewer ranks that may be quicker, if these are not the number that was planned for."""
+    if placed.state_bytes < LARGE_STATE_BYTES:
+        return []
+    planned_shards, ranks = 1 << placed.shape.global_bits, placed.ranks
+    if job.most_wanted <= ranks <= planned_shards:
+        return []
+    fewest = min(planned_shards, 1 << ranks.bit_length() - 1)
+    return [count for count in halvings(ranks, job.options.min_ranks) if count >= fewest]
+
+
+def _are_worth_weights(hosts: Iterable[Host], placed: orders.Placed) -> bool:
+    return len({host.cores for host in hosts}) > 1 and placed.state_bytes >= LARGE_STATE_BYTES
 
 
 def _saved_ownership(
