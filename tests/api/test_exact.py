@@ -154,3 +154,36 @@ def test_a_lost_file_is_named_and_computed_again(cluster, tmp_path):
         qshard.analyze(run=run, cluster=cluster)
     assert qshard.verify(run, repair=True, cluster=cluster).repaired
     assert qshard.ci_matrix(run=run, cluster=cluster).tobytes() == before.tobytes()
+
+
+@pytest.mark.parametrize(
+    ("exact", "steps", "is_searched"),
+    [(None, 2, False), (None, 3, True), (True, 1, True), (False, 3, False)],
+)
+def test_solve_asks_the_ranks_if_that_costs_little(
+    cluster, tmp_path, monkeypatch, singlets, exact, steps, is_searched
+):
+    monkeypatch.setattr("qshard.chemistry.fci.CHEAP_DETERMINANTS", 0)
+    monkeypatch.setattr("qshard.api.exact_yardstick._ALWAYS_STATES", 0)
+    monkeypatch.setattr("qshard.api.exact_yardstick._ENOUGH_STEPS", 3)
+    options = {"run": tmp_path, "exact": exact, "steps": steps, "cluster": cluster}
+    found = qshard.solve(WATER, **options)
+    assert found.exact_energy == (
+        pytest.approx(singlets[0][0], abs=1e-8, rel=0) if is_searched else None
+    )
+    assert (found.ccsd_t_energy is None) == is_searched and not [*tmp_path.glob("exact-*")]
+    monkeypatch.delattr("qshard.api.search_runs.start_search")  # The run has recorded the energy.
+    assert qshard.solve(WATER, **options).exact_energy == found.exact_energy
+
+
+def test_a_lower_state_of_higher_spin_is_pointed_out(cluster, tmp_path, caplog):
+    oxygen = qshard.load_molecule("O 0 0 0; O 0 0 1.2", active_space=(8, 6))
+    assert qshard.exact(oxygen, run=tmp_path, cluster=cluster).spins == [0]
+    assert "--multiplicity 3 chooses it" in caplog.text
+
+
+def test_a_plan_counts_the_vectors_of_a_search():
+    one, three = (qshard.plan("hubbard 4x4", exact=True, states=k, ranks=2) for k in (1, 3))
+    assert (one.vectors, three.vectors, one.storage) == (2, 9, "sector")
+    more = three.memory_per_rank_bytes - one.memory_per_rank_bytes
+    assert more == pytest.approx(7 * one.disk_per_save_bytes / 2, rel=0.1)

@@ -8,6 +8,7 @@ from typing import Any, Literal, Unpack, overload
 from msgspec import Struct
 
 from qshard.api.connection import Connection, Resources, log, run_name, started
+from qshard.api.exact_checks import higher_spin_estimate, report_higher_spin, require_clear_target
 from qshard.api.inputs import load_operator, read_operator
 from qshard.api.molecules import is_same_hamiltonian
 from qshard.api.notes import ChemistryNotes
@@ -118,13 +119,13 @@ def exact(  # type: ignore[misc]
         **resources: Where it runs.
     """
     check_schedule(steps, save_state)
-    states = None if states is None else whole_number("states", states, 1, _MOST_STATES)
-    vectors = None if vectors is None else whole_number("vectors", vectors, 2, _MOST_VECTORS)
+    states, vectors = checked_counts(states, vectors)
     if tolerance is not None and not (tolerance := real_number(tolerance, "the tolerance")) > 0:
         raise InputError(f"--tolerance is {tolerance}, but must be above 0")
     electrons = None if electrons is None else electron_counts(electrons)
     with started(resources, detach) as (connection, options):
-        client, loaded = connection.client, with_spin_target(load_searched(system))
+        client, given = connection.client, load_searched(system)
+        loaded = with_spin_target(given)
         if electrons and not isinstance(loaded, PauliSum):
             raise InputError("--electrons is for an operator. A molecule or lattice has its own")
         ref, entry = client.look_up(run_name(run))
@@ -139,6 +140,8 @@ def exact(  # type: ignore[misc]
             )
             events = client.resume(ref, steps, save_state, options)
         else:
+            if isinstance(loaded, Molecule):
+                require_clear_target(loaded, states or 1)
             if warm_start is not None and not isinstance(warm_start, RunState):
                 warm_start = RunState(warm_start)
             warm = (
@@ -153,8 +156,23 @@ def exact(  # type: ignore[misc]
             events = start_search(connection, options, ref, loaded, wanted, warm, steps, save_state)
         if detach:
             return detach_from(connection, events)
+        rival = math.inf
+        if (
+            isinstance(given, Molecule)
+            and isinstance(loaded, Molecule)
+            and given.target != loaded.target
+        ):
+            rival = higher_spin_estimate(loaded)  # Meanwhile the ranks start.
         status = follow(connection, events, on_step)
+        if isinstance(loaded, Molecule) and status.converged and status.energy is not None:
+            report_higher_spin(loaded, rival, status.energy)
         return _result(connection, events.run, os.fspath(run), loaded, status)
+
+
+def checked_counts(states: int | None, vectors: int | None) -> tuple[int | None, int | None]:
+    states = None if states is None else whole_number("states", states, 1, _MOST_STATES)
+    vectors = None if vectors is None else whole_number("vectors", vectors, 2, _MOST_VECTORS)
+    return states, vectors
 
 
 def load_searched(source: Any, **options: Any) -> System:

@@ -23,6 +23,7 @@ from qshard.api.choices import (
     with_floats,
 )
 from qshard.api.connection import Resources, log, run_name, started
+from qshard.api.exact_yardstick import ExactYardstick
 from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.orbitals import dipole_operators, with_orbitals
@@ -55,7 +56,6 @@ from qshard.chemistry import (
 )
 from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.pools import PoolName, build_pool
-from qshard.chemistry.yardsticks import require_exact_in_reach
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
@@ -188,8 +188,6 @@ def solve(
     check_schedule(steps, save_state)
     with started(resources, detach) as (connection, options):
         client, loaded = connection.client, load_system(molecule)
-        if exact:
-            require_exact_in_reach(loaded)
         ref, entry = client.look_up(run_name(run))
         try:
             earlier, damage = client.problem(ref) if entry else None, None
@@ -306,7 +304,10 @@ def solve(
         if count > 1:
             found = solution_of_several(connection, events.run, question, basis, exact, resources)
             return with_nuclear_gradient(found, events.run, resources) if relaxes else found
-        with closing(PendingYardstick(client, events.run, notes, question, exact)) as pending:
+        on_ranks = ExactYardstick(connection, options, events.run, exact)
+        with closing(
+            PendingYardstick(client, events.run, notes, question, exact, on_ranks)
+        ) as pending:
             outcome = outcome or follow(connection, events, on_step)
             analysis = analysis_of(events.run, resources)
             if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):

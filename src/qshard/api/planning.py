@@ -1,12 +1,16 @@
 """Will it fit, and how long will it take? Answered with no state and no ranks."""
 
+import math
 from collections.abc import Sequence
+from typing import Any
 
 from msgspec.structs import asdict, replace
 
 from qshard.api.choices import Fields, completed
+from qshard.api.exact import checked_counts, load_searched
 from qshard.api.inputs import CircuitLike, OperatorLike, load_operator, read_operator
 from qshard.api.probing import read_probe
+from qshard.api.search_problem import Wanted, search_problem
 from qshard.api.starts import start_for
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.options import (
@@ -16,7 +20,7 @@ from qshard.cluster.protocol.options import (
     check_schedule,
     whole_number,
 )
-from qshard.compiler.planner import Planner
+from qshard.compiler.space_planner import planner_for
 from qshard.errors import InputError
 from qshard.forecast.advice import review_storage
 from qshard.forecast.forecast import Forecast
@@ -33,7 +37,7 @@ _BYTES_A_CORE = 4 << 30
 
 
 def plan(
-    circuit: CircuitLike,
+    circuit: CircuitLike | Any,
     hamiltonian: OperatorLike | None = None,
     *,
     ranks: int | None = None,
@@ -47,6 +51,9 @@ def plan(
     spin_order: SpinOrder = "interleaved",
     storage: Storage | None = None,
     determinants: DeterminantsLike | None = None,
+    exact: bool = False,
+    states: int | None = None,
+    vectors: int | None = None,
 ) -> Forecast:
     """Predict memory, traffic and time on described machines, without making a state.
 
@@ -57,6 +64,9 @@ def plan(
     The machines are as `probe` found the `cluster`, but for what `hardware` gives.
     `planned_ranks` asks about a run that began on that many ranks and goes on with `ranks`.
     `determinants` replace the circuit's reference, as in `start_from`.
+
+    With `exact`, the first argument, `states` and `vectors` are those of `qshard.exact`, and a step
+    is one application of H. Machines are counted for the fewest vectors that will do.
     """
     ranks, planned_ranks = (
         None if value is None else whole_number(name, value, 1, MAX_RANKS)
@@ -70,10 +80,21 @@ def plan(
     options = Options(layout=layout, storage=storage).applied_to(DEFAULTS)
     site = None if cluster is None else read_probe(cluster)
     described = completed(Hardware, hardware, asdict(site.hardware) if site else {})
-    content = None if hamiltonian is None else read_operator(hamiltonian)
-    operator = None if content is None else load_operator(content, spin_order)
-    problem = Problem(start_for(content, determinants, circuit, spin_order), operator)
-    planner = Planner(problem, options.layout, gradient=gradient, storage=options.storage)
+    if exact and (hamiltonian or determinants):
+        raise InputError("--exact takes one molecule, lattice or Hamiltonian, and no circuit")
+    if exact:
+        machines = -(-(planned_ranks or ranks or 0) // described.ranks_per_machine)
+        room = machines and machines * (described.memory_bytes or math.inf)
+        states, vectors = checked_counts(states, vectors)
+        wanted = Wanted(states or 1, spin_order, None, options.storage, vectors, None, lambda: room)
+        problem = search_problem(load_searched(circuit), wanted)
+    elif states or vectors:
+        raise InputError("--states and --vectors are for --exact")
+    else:
+        content = None if hamiltonian is None else read_operator(hamiltonian)
+        operator = None if content is None else load_operator(content, spin_order)
+        problem = Problem(start_for(content, determinants, circuit, spin_order), operator)
+    planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:
         planner, found = forecast_within_memory(

@@ -18,14 +18,13 @@ from qshard.api.search_space import (
     vector_count,
     within_counts,
 )
-from qshard.api.targets import reviewed_level
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
 from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.fci import determinant_count
 from qshard.chemistry.molecule import Occupation, check_size
 from qshard.chemistry.operators import spin_squared_operator, state_penalty
 from qshard.chemistry.states.guesses import Guess, lowest_guesses
-from qshard.chemistry.states.survey import state_name
+from qshard.chemistry.states.survey import lowest_levels, state_name
 from qshard.chemistry.symmetry import symmetry_labels
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -139,9 +138,7 @@ def _of_molecule(
     molecule: Molecule, hamiltonian: PauliSum, wanted: Wanted
 ) -> tuple[Span, EigenSearch]:
     order, target = wanted.spin_order, molecule.target
-    is_surveyed = not molecule.spinors and (not molecule.on_sites or target.irrep is not None)
-    occupied = reference_occupation(reviewed_level(molecule).molecule if is_surveyed else molecule)
-    span = _span_of_spins(molecule.orbitals, occupied, order)
+    span = _span_of_spins(molecule.orbitals, reference_occupation(molecule), order)
     if molecule.spinors:
         span = within_counts(span.qubits, span.reference, [sum(span.conserved)])
         return span, _plain_search(hamiltonian, span, wanted)
@@ -168,6 +165,8 @@ def _of_molecule(
     if target.keeps_reference and not (target.in_point_group and molecule.point_group):
         return own_symmetry, search
     if molecule.point_group and (target.keeps_reference or target.irrep is not None):
+        occupied = reference_occupation(lowest_levels(molecule)[0].molecule)
+        span = _span_of_spins(molecule.orbitals, occupied, order)
         return _keeping(span, [*molecule.point_group.abelian.orbitals] * 2, order), search
     return span, search
 

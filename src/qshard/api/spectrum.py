@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from qshard.api.analysis import Analysis
 from qshard.api.connection import Connection, Resources, log, options_of
+from qshard.api.exact_yardstick import ExactYardstick
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of, with_orbitals
 from qshard.api.solution import TOLERATED_SPIN_EXCESS, Solution, analysis_of
@@ -37,7 +38,9 @@ def solution_of_several(
     basis = orbitals_of(problem)
     dipole = subspace.means[-3:, 0] if basis and basis.dipole else None
     analyses[0] = replace(analyses[0], dipole_au=dipole, orbital_basis=basis)
-    exact_energies = None
+    on_ranks = ExactYardstick(connection, options_of(resources), run, exact)
+    found = on_ranks.energies(asked, len(analyses), is_last_resort=True)
+    exact_energies = np.array(found) if found else None
     notes, status = ChemistryNotes.of(problem), client.status(run)
     return replace(_judged(notes, status, subspace, analyses, asked, exact_energies), run=run.name)
 

@@ -7,9 +7,11 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from qshard.api.connection import log
+from qshard.api.exact_yardstick import ExactYardstick
 from qshard.api.notes import ChemistryNotes
 from qshard.chemistry import Molecule, SpinLattice
-from qshard.chemistry.yardsticks import is_exact_usual, yardstick
+from qshard.chemistry.yardsticks import is_exact_quick, is_exact_usual, yardstick
 from qshard.cluster.client import Client
 from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import QshardError
@@ -23,6 +25,7 @@ _HOPELESS_VARIANCE = 5 * CHEMICAL_ACCURACY
 class PendingYardstick:
     """A thread computes it, unless the `notes` have it, and has the run's history record it.
 
+    An exact energy that is not quick here is left to `on_ranks`, after the training.
     An exact energy that an earlier release stored is checked, and a lower one is used. That is
     not recorded, since an old recipe does not tell for sure which symmetries were allowed.
     """
@@ -34,14 +37,19 @@ class PendingYardstick:
         notes: ChemistryNotes,
         system: Molecule | SpinLattice,
         exact: bool | None,
+        on_ranks: ExactYardstick | None = None,
     ) -> None:
         self._client, self._run, self._notes = client, run, notes
         self._found: Future[ChemistryNotes] | None = None
-        self._may_be_accurate: Future[bool] = Future()
-        if notes.ansatz.get("name") == "adapt":  # It usually is, so nothing waits for its end.
-            self._may_be_accurate.set_result(True)
+        self._system, self._complaints = system, list[str]()
         self._is_wanted, self._recording = True, threading.Lock()
-        if notes.exact_energy is None:
+        self._on_ranks = (
+            None if is_exact_quick(system) or notes.exact_energy is not None else on_ranks
+        )
+        if self._on_ranks:  # CCSD(T) serves if the training turns out too short for them.
+            is_sure = is_exact_usual(system) if exact is None else exact
+            is_due, exact = not (is_sure or notes.yardstick), False
+        elif notes.exact_energy is None:
             is_due = bool(exact or not notes.yardstick)
         else:
             is_due = not notes.is_judged_as_asked and (bool(exact) or is_exact_usual(system))
@@ -57,21 +65,21 @@ class PendingYardstick:
 
         The trained state's `variance` tells whether it is worth a costly full CI.
         """
-        self._decide((variance or 0.0) < _HOPELESS_VARIANCE)
-        if self._found is None:
-            return self._notes
-        self._record(notes := self._found.result())
+        notes = self._found.result() if self._found else self._notes
+        is_last_resort = not notes.yardstick and (variance or 0.0) < _HOPELESS_VARIANCE
+        if self._on_ranks and (found := self._on_ranks.energies(self._system, 1, is_last_resort)):
+            notes = replace(notes, exact_energy=found[0], ccsd_t_energy=None)
+        else:
+            for complaint in self._complaints:
+                log.warning("%s", complaint)
+        if notes is not self._notes:
+            self._record(notes)
         return notes
 
     def close(self) -> None:
         """From now on the thread leaves the client alone."""
         with self._recording:
             self._is_wanted = False
-        self._decide(may_be_accurate=False)
-
-    def _decide(self, may_be_accurate: bool) -> None:
-        if not self._may_be_accurate.done():
-            self._may_be_accurate.set_result(may_be_accurate)
 
     def _compute(
         self, found: Future[ChemistryNotes], system: Molecule | SpinLattice, exact: bool | None
@@ -79,7 +87,7 @@ class PendingYardstick:
         try:
             state = self._notes.state
             ceiling = state.expectation.ceiling if state else math.inf
-            energies = yardstick(system, exact, ceiling, self._may_be_accurate.result)
+            energies = yardstick(system, exact, ceiling, self._complaints.append)
             stored = self._notes.exact_energy
             notes = replace(self._notes, **energies._asdict())
             if stored is not None and (

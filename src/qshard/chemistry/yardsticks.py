@@ -13,8 +13,6 @@ from qshard.chemistry.fci import (
     CHEAP_DETERMINANTS,
     determinant_count,
     is_cheap,
-    most_determinants,
-    require_within_limit,
     target_energy,
 )
 from qshard.chemistry.lattices import SpinLattice
@@ -25,8 +23,8 @@ from qshard.chemistry.symmetry import determinant_of
 from qshard.errors import QshardError
 from qshard.units import CHEMICAL_ACCURACY
 
-_LAST_RESORT_DETERMINANTS = 2_000_000
-"""Up to here, full CI is computed unasked if there is no other yardstick."""
+_QUICK_PRODUCTS, _QUICK_LATTICE_STATES = 1e9, 200_000
+"""See journal/exact-yardstick.md."""
 _LARGEST_AMPLITUDE = 0.15
 """Up to this, CCSD(T) is near full CI. See journal/valid-yardsticks.md."""
 _LARGEST_EXCESS = 0.5
@@ -44,14 +42,12 @@ def yardstick(
     molecule: Molecule | SpinLattice,
     exact: bool | None = None,
     ceiling: float = math.inf,
-    may_be_accurate: Callable[[], bool] = lambda: True,
+    complain: Callable[[str], object] = log.warning,
 ) -> Yardstick:
     """Compute full CI of the target if `exact` or if it is cheap, and else CCSD(T) if it is valid.
 
-    The target's energy is known to be at most `ceiling`. Where CCSD(T) is not valid, a larger full
-    CI takes its place, unless `exact` is False or `may_be_accurate` denies that the state needs it.
-
-    Whatever goes wrong here gives a warning, and must not cost the trained result.
+    The target's energy is known to be at most `ceiling`. Whatever goes wrong here is given to
+    `complain`, and must not cost the trained result.
     """
     try:
         is_wanted = is_exact_usual(molecule) if exact is None else exact
@@ -59,15 +55,10 @@ def yardstick(
             return Yardstick(molecule.exact_energy() if is_wanted else None)
         if is_wanted:
             return Yardstick(target_energy(molecule))
-        try:
-            return Yardstick(ccsd_t_energy=_valid_ccsd_t_energy(molecule, ceiling))
-        except QshardError:
-            if exact is None and _is_worth_full_ci(molecule) and may_be_accurate():
-                return Yardstick(target_energy(molecule))
-            raise
+        return Yardstick(ccsd_t_energy=_valid_ccsd_t_energy(molecule, ceiling))
     except Exception as error:
         cause = error if isinstance(error, QshardError) else repr(error)
-        log.warning("warning: only the variance will show how accurate the energy is: %s.", cause)
+        complain(f"warning: only the variance will show how accurate the energy is: {cause}.")
         return Yardstick()
 
 
@@ -78,9 +69,11 @@ def is_exact_usual(system: Molecule | SpinLattice) -> bool:
     return is_cheap(system)
 
 
-def _is_worth_full_ci(molecule: Molecule) -> bool:
-    most = min(_LAST_RESORT_DETERMINANTS, most_determinants(molecule))
-    return molecule.real_orbitals and determinant_count(molecule) <= most
+def is_exact_quick(system: Molecule | SpinLattice) -> bool:
+    """Tell whether this process finds the exact energy sooner than ranks would."""
+    if isinstance(system, SpinLattice):
+        return system.state_count <= _QUICK_LATTICE_STATES
+    return is_cheap(system) and determinant_count(system) * system.orbitals**4 <= _QUICK_PRODUCTS
 
 
 def _require_one_determinant(molecule: Molecule) -> None:
@@ -94,13 +87,6 @@ def _require_one_determinant(molecule: Molecule) -> None:
         is_mixed |= axial.wanted > 1 or abs(squared.item() - axial.wanted**2) > _LARGEST_EXCESS
     if is_mixed:
         raise QshardError("CCSD(T) cannot describe this state, which needs several determinants")
-
-
-def require_exact_in_reach(system: Molecule | SpinLattice) -> None:
-    if isinstance(system, SpinLattice):
-        system.require_within_limit()
-    else:
-        require_within_limit(system)
 
 
 def ccsd_t_energy(molecule: Molecule) -> float:

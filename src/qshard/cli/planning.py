@@ -99,6 +99,12 @@ def plan(
     ] = None,
     steps: Annotated[int | None, Option(help="Also say how long this many steps take.")] = None,
     optimizer: Annotated[Method, Option(help="spsa needs no gradient.")] = "adam",
+    exact: Annotated[
+        bool,
+        Option("--exact", help="For qshard exact. Its molecule or Hamiltonian replaces CIRCUIT."),
+    ] = False,
+    states: Annotated[int | None, Option(help="With --exact.", show_default="1")] = None,
+    vectors: Annotated[int | None, Option(help="With --exact.", show_default="by size")] = None,
     layout: LayoutOption = None,
     storage: StorageOption = None,
     determinants: DeterminantsFile = None,
@@ -121,6 +127,9 @@ def plan(
         determinants=determinants,
         spin_order=spin_order,
         storage=storage,
+        exact=exact,
+        states=states,
+        vectors=vectors,
     )
     if json:
         print_json(found)
@@ -130,7 +139,7 @@ def plan(
         raise RefusedError(
             f"a machine needs {size(found.memory_per_machine_bytes)} and has "
             f"{size(found.hardware.memory_bytes or 0)}; use more machines, "
-            "or --optimizer spsa for one vector"
+            + ("or fewer --vectors" if exact else "or --optimizer spsa for one vector")
         )
     if step_seconds and not found.machines_for_step:
         raise RefusedError(

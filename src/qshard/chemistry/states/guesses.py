@@ -33,7 +33,6 @@ _LEAST_DOUBT, _DOUBTED_CORRELATION = 0.02, 0.25
 of the correlation energy."""
 _NEAR = 0.1
 """A symmetry goes on to the next round if it comes within so many hartree of a wanted state."""
-_BLOCK = 4096
 
 
 class Guess(NamedTuple):
@@ -49,16 +48,19 @@ class Guess(NamedTuple):
     """How far below `energy` the true state may lie. It is 0 if the guess is exact."""
 
 
-def lowest_guesses(molecule: Molecule, count: int, spin_order: SpinOrder) -> list[Guess]:
+def lowest_guesses(
+    molecule: Molecule, count: int, spin_order: SpinOrder, rounds: int | None = None
+) -> list[Guess]:
     """List orthogonal guesses for the target's `count` lowest states and some more, by estimate.
 
     The integrals must be real. With a multiplicity, the guesses have the least spin that Sz allows.
+    Fewer `rounds` give rougher ones.
     """
     hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
     spaces = [*islice(spaces_of(molecule, hamiltonian, _SpinAdaptedCi), _MOST_SYMMETRIES + count)]
     spin = Couplings(state_penalty(molecule, None, "blocked"))
     growing = spaces
-    for size in SIZES:
+    for size in SIZES[:rounds]:
         for space in growing:
             space.solve(max(size, 2 * count), count, spin)
         energies = sorted(root.energy for space in spaces for root in space.roots)
@@ -175,9 +177,19 @@ def _null_space(penalty: bytes) -> Floats:
 def _diagonal(molecule: Molecule, determinants: Ints) -> Floats:
     """Compute `determinant_energies` in a fixed order."""
     single, pair = diagonal_energies(molecule)
-    energies = np.full(len(determinants), molecule.constant)
-    for first in range(0, len(determinants), _BLOCK):
-        own = slice(first, first + _BLOCK)
-        filled = 1.0 * (determinants[own, None] >> np.arange(molecule.qubits) & 1)
-        energies[own] += ((product(filled, pair).real / 2 + single) * filled).sum(axis=1)
+    count = molecule.orbitals
+    beta, alpha = np.divmod(determinants, 1 << count)
+
+    def of_strings(strings: Ints, own: slice) -> tuple[Ints, Floats, Floats]:
+        """Return each string's number, and the fillings and own energies of the distinct ones."""
+        distinct, places = np.unique(strings, return_inverse=True)
+        filled = 1.0 * (distinct[:, None] >> np.arange(count) & 1)
+        fields = product(filled, pair[own, own]).real / 2 + single[own]
+        return places, filled, (fields * filled).sum(axis=1)
+
+    rows, up, of_up = of_strings(alpha, slice(count))
+    columns, down, of_down = of_strings(beta, slice(count, None))
+    energies: Floats = molecule.constant + of_up[rows] + of_down[columns]
+    for field, filled in zip(product(up, pair[:count, count:]).real.T, down.T, strict=True):
+        energies += field[rows] * filled[columns]
     return energies

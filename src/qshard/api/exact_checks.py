@@ -1,0 +1,51 @@
+"""What `exact` checks of a molecule's target, beyond the search itself."""
+
+import math
+
+from msgspec.structs import replace
+
+from qshard.api.connection import log
+from qshard.api.targets import reviewed_level
+from qshard.chemistry import Molecule
+from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.point_groups import Target, multiplet_name
+from qshard.chemistry.states.guesses import lowest_guesses
+
+_NOTICEABLE = 1e-5
+
+
+def require_clear_target(molecule: Molecule, count: int) -> None:
+    """Refuse, as `solve` does, a source that may mean another state or lacks the symmetry."""
+    group, target = molecule.point_group, molecule.target
+    is_linear = bool(group and group.is_linear and target.irrep is not None)
+    lacks_axis = is_linear and not axial_momentum(molecule)
+    if molecule.unmet_wish or lacks_axis or (target.ignores_isym and group and any(group.orbitals)):
+        reviewed_level(molecule)
+    if lacks_axis and count > 1:
+        log.warning(
+            "warning: the active orbitals are not cylindrical, so a higher state may have another "
+            "angular momentum in the same Abelian irrep."
+        )
+
+
+def higher_spin_estimate(molecule: Molecule) -> float:
+    """Estimate roughly the lowest energy with the next higher spin."""
+    electrons = max(molecule.electrons) + 1, min(molecule.electrons) - 1
+    if electrons[0] > molecule.orbitals or electrons[1] < 0 or molecule.is_complex:
+        return math.inf
+    target = Target(electrons[0] - electrons[1] + 1)
+    rival = replace(molecule, electrons=electrons, occupied=None, target=target)
+    return min(
+        (guess.estimate for guess in lowest_guesses(rival, 1, "blocked", rounds=1)),
+        default=math.inf,
+    )
+
+
+def report_higher_spin(molecule: Molecule, estimate: float, energy: float) -> None:
+    """Warn if that estimate lies below the lowest state that was found."""
+    multiplicity = (molecule.target.multiplicity or 0) + 2
+    if (gap := energy - estimate) > _NOTICEABLE * molecule.energy_unit:
+        log.warning(
+            "warning: a %s seems to lie about %.2g mHa lower; --multiplicity %d chooses it.",
+            *(multiplet_name(multiplicity), 1000 * gap, multiplicity),
+        )

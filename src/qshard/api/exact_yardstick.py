@@ -1,0 +1,85 @@
+"""Has the ranks find the exact energies that a training is judged by, once it has ended."""
+
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from qshard.api.connection import Connection, log
+from qshard.api.runs import follow
+from qshard.chemistry import Molecule, SpinLattice
+from qshard.chemistry.fci import determinant_count
+from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.events import Committed
+from qshard.cluster.protocol.options import Options
+from qshard.errors import QshardError
+from qshard.procedures.exact import ExactSearch
+
+_ALWAYS_STATES, _LAST_RESORT_STATES = 1_000_000, 20_000_000
+"""Up to the first, the search is always made. Up to the second it is, if nothing else can judge."""
+_ENOUGH_STEPS = 30
+"""A search takes as long as 5 to 10 steps, and so little beside a training of this many."""
+_LONG_STEP_S = 5.0
+
+
+class ExactYardstick:
+    """The search that belongs to one training run. It is a run too, until it has ended.
+
+    `exact` is the user's choice: True for always, False for never, and None for where it is cheap.
+    """
+
+    def __init__(
+        self, connection: Connection, options: Options, run: RunRef, exact: bool | None
+    ) -> None:
+        self._connection, self._exact = connection, exact
+        self._options = replace(options, storage=None, layout=None)
+        self._run = RunRef(run.name, run.identity)
+
+    def energies(
+        self, system: Molecule | SpinLattice, count: int = 1, is_last_resort: bool = False
+    ) -> list[float] | None:
+        """Find the target's lowest energies. Return None if that is too costly, or fails."""
+        try:
+            entry = self._connection.client.look_up(self._run)[1]
+            steps = entry.steps.length if entry else 0
+            size = (
+                system.state_count if isinstance(system, SpinLattice) else determinant_count(system)
+            )
+            is_cheap = size <= (_LAST_RESORT_STATES if is_last_resort else _ALWAYS_STATES)
+            is_wanted = is_cheap or steps >= _ENOUGH_STEPS if self._exact is None else self._exact
+            return self._search(system, count, steps) if is_wanted else None
+        except QshardError as error:
+            log.warning("warning: the exact energy is left out: %s", error)
+            return None
+
+    def _search(self, system: Molecule | SpinLattice, count: int, steps: int) -> list[float]:
+        from qshard.api.search_problem import Wanted  # They need Numba.
+        from qshard.api.search_runs import start_search
+
+        connection, client = self._connection, self._connection.client
+        name = f"exact-{self._run.identity}-{steps}"  # Optimised orbitals change with each step.
+        name = name if connection.cluster_file else str(Path(self._run.name, name))
+        ref, entry = client.look_up(name)
+        if entry:
+            events = client.resume(ref, options=self._options)
+        else:
+            events = start_search(
+                connection, self._options, ref, system, Wanted(count), save_state="never"
+            )
+        status = follow(connection, events, _show_long_step)
+        if not (status.converged and (entry := client.look_up(events.run)[1])):
+            raise QshardError(f"its run {name} is {status.state}")
+        if connection.cluster_file:
+            with suppress(QshardError):  # Another command for the same training may have done so.
+                client.delete(name)
+        else:
+            shutil.rmtree(name, ignore_errors=True)
+        return [root.energy for root in ExactSearch(entry, status.steps).roots]
+
+
+def _show_long_step(step: Committed) -> None:
+    if step.seconds > _LONG_STEP_S:
+        log.info(
+            "Exact energy so far: %.8f, with a residual of %.1e", step.energy, step.gradient_norm
+        )
