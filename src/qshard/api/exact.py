@@ -113,7 +113,7 @@ def exact(  # type: ignore[misc]
         vectors: How many the ranks hold. One state needs 2, for Lanczos's method, and in 4 it
             applies H less than half as often. Davidson's method needs `states` + 6 or more.
         steps: The most applications of H, in all.
-        save_state: When the vectors are written to files, besides every few minutes.
+        save_state: When the vectors are written, besides every ten minutes unless it is "never".
         on_step: Called with each committed application.
         detach: Return the run's status as soon as a standing cluster has started or queued it.
         **resources: Where it runs.

@@ -14,7 +14,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed
 from qshard.cluster.protocol.options import Options
 from qshard.errors import QshardError
-from qshard.procedures.exact import ExactSearch
+from qshard.procedures.exact import ONLY_UNASKED, ExactSearch
 
 _ALWAYS_STATES, _LAST_RESORT_STATES = 1_000_000, 20_000_000
 """Up to the first, the search is always made. Up to the second it is, if nothing else can judge."""
@@ -65,7 +65,7 @@ class ExactYardstick:
             events = client.resume(ref, options=self._options)
         else:
             events = start_search(
-                connection, self._options, ref, system, Wanted(count), save_state="never"
+                connection, self._options, ref, system, Wanted(count), save_state=ONLY_UNASKED
             )
         status = follow(connection, events, _show_long_step)
         if not (status.converged and (entry := client.look_up(events.run)[1])):

@@ -16,7 +16,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options, SaveState
 from qshard.errors import InputError
 from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS
-from qshard.procedures.exact import KIND
+from qshard.procedures.exact import KIND, ONLY_UNASKED
 from qshard.units import UNLIMITED_STEPS, counted
 
 _METHODS = {LANCZOS_VECTORS: "Lanczos's method", CONJUGATE_VECTORS: "conjugate gradients"}
@@ -48,7 +48,7 @@ def start_search(
         *(_METHODS.get(problem.space.vectors, "Davidson's method"), problem.space.vectors),
     )
     params = warm.params if warm else np.zeros(0)
-    goal = steps or UNLIMITED_STEPS, save_state or ("never" if is_lanczos else "final")
+    goal = steps or UNLIMITED_STEPS, save_state or (ONLY_UNASKED if is_lanczos else "final")
     settings = codec.encode(wanted.states)
     return connection.client.train(run, problem, params, None, *goal, options, KIND, settings)
 

@@ -53,8 +53,8 @@ def exact(
         str | None,
         Option(
             metavar="final|never|K",
-            help="When to write the vectors, besides every few minutes.",
-            show_default="final; never with 2 vectors",
+            help="When to write the vectors. Unless never, also every ten minutes.",
+            show_default="final, but not with 2 vectors",
         ),
     ] = None,
     detach: Detach = False,

@@ -1,6 +1,5 @@
 """The search for exact eigenstates. Each step is one application of H."""
 
-import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
@@ -14,13 +13,18 @@ from qshard.storage.advance import Advance
 from qshard.storage.history import StoredEvent
 from qshard.storage.manifest import CIRCUIT_END, RunEntry, SavedState
 from qshard.storage.state import StoredState
+from qshard.units import UNLIMITED_STEPS
 
 if TYPE_CHECKING:  # It loads the kernels, which no leader or client needs.
     from qshard.rank.state import LocalState
 
 KIND = "exact"
-_UNSAVED_S = 120.0
-"""Vectors are saved unasked only after so much work, which a failure would make ranks repeat."""
+ONLY_UNASKED = UNLIMITED_STEPS
+"""The `save_state` of a search that saves its vectors now and then, but not its states."""
+_UNSAVED_S, _WORK_PER_SAVE = 600.0, 20.0
+"""Vectors are saved unasked after so much work, and so many times as much as the last save took."""
+_REPEATED_S = 30.0
+"""They are also saved once a failure has made the ranks repeat this much."""
 
 
 class SearchRecord(Struct, frozen=True):
@@ -97,46 +101,58 @@ class ExactSearch(Procedure):
         return self._ask_step(latest, self.step + 1) if self.has_steps_left else None
 
     def actions(self, stops: Sequence[int]) -> Actions:
-        record, unsaved_s = SearchRecord.of(self.entry), 0.0
+        record = SearchRecord.of(self.entry)
         latest, saved = record.latest, record.saved
         if is_lost := self.files_are_damaged or len(self.entry.vectors) < len(saved.digests):
             saved = SearchProgress()
+        interval_s = 0.0  # After a saved position, the stored vectors may be gone.
         if not self.is_inside_next_ask:
+            interval_s = _UNSAVED_S
             yield from self._catch_up(saved, latest)
-        if self.is_inside_next_ask:
-            unsaved_s = math.inf  # The stored vectors may have gone with a machine.
-        elif is_lost or self._has_unsaved_states:
-            message = f"the vectors of step {self.step} were computed and saved again"
-            yield from self._save(
-                saved := latest, (StoredEvent("repaired", message),) if is_lost else ()
-            )
-        elif repeated := latest.applications - saved.applications:
-            unsaved_s = sum(step.seconds for step in self.entry.steps.recent[-repeated:])
+            if is_lost:
+                message = f"the vectors of step {self.step} were computed and saved again"
+                yield from self._save(saved := latest, (StoredEvent("repaired", message),))
+            elif self._has_unsaved_states or self._has_worked(saved, latest, _REPEATED_S):
+                yield from self._save(saved := latest)
         while self.has_steps_left:
             answer: JointAnswer = yield self._ask_step(latest, self.step + 1)
+            follows_a_save = latest is saved and bool(saved.digests)
             latest = codec.decode(answer.outcome.data, SearchProgress)
-            is_due = self.saves_at(self.step + 1) or (
-                unsaved_s > _UNSAVED_S and self.can_afford_a_save
-            )
+            is_due = self.saves_at(self.step + 1) or self._has_worked(saved, latest, interval_s)
             if latest.is_finished:
-                is_due = self.save_state != "never" or not latest.digests
+                is_due = self._wants_states or not latest.digests
             is_last = self._is_enough(latest) or self.step + 1 >= self.steps
             following = [] if is_due or is_last else [self._ask_step(latest, self.step + 2)]
             yield Commit(Advance(data=self._encoded(latest, saved)), True, following)
-            unsaved_s += self.entry.steps.recent[-1].seconds
+            if follows_a_save:  # Its time is part of this step's.
+                save_s = self.entry.steps.recent[-1].seconds - self._step_s
+                interval_s = max(_UNSAVED_S, _WORK_PER_SAVE * save_s)
             if is_due:
-                yield from self._save(latest)
-                saved, unsaved_s = latest, 0.0
+                yield from self._save(saved := latest)
+
+    @property
+    def _wants_states(self) -> bool:
+        return self.save_state not in ("never", ONLY_UNASKED)
+
+    @property
+    def _step_s(self) -> float:
+        """The time that the ranks spent on the last step."""
+        return sum(sum(step.phase_seconds.values()) for step in self.entry.steps.recent[-1:])
+
+    def _has_worked(self, saved: SearchProgress, latest: SearchProgress, seconds: float) -> bool:
+        """Tell whether the steps since a save have taken so long, and the next may be made."""
+        steps = latest.applications - saved.applications
+        return self.save_state != "never" and steps * self._step_s > seconds
 
     @property
     def _has_unsaved_states(self) -> bool:
         latest = SearchRecord.of(self.entry).latest
         has_states = latest.is_finished and bool(latest.slots)
-        return has_states and self.save_state != "never" and not stored_states(self.entry)
+        return has_states and self._wants_states and not stored_states(self.entry)
 
     def _is_enough(self, progress: SearchProgress) -> bool:
         """Tell whether the search has ended, and has made its states if they are to be saved."""
-        return progress.is_finished and (bool(progress.slots) or self.save_state == "never")
+        return progress.is_finished and (bool(progress.slots) or not self._wants_states)
 
     def _catch_up(self, saved: SearchProgress, latest: SearchProgress) -> Actions:
         """Bring new ranks from the saved vectors to those of the last committed step."""
