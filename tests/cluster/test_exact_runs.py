@@ -1,10 +1,13 @@
 """A search for eigenstates ends with its twin's bits, whatever fails and wherever it goes on."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 import qshard
 from qshard.procedures.exact import stored_states
+from tests.cluster.test_replacing import Spot
 from tests.support.clusters import QUICK, said, steps_in
 
 PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600, refuse_s=600)
@@ -42,3 +45,15 @@ def test_kills_damage_and_another_rank_count_change_no_bit(standing, arm, choice
         last = qshard.analyze(run="hit", state=len(twin.energies) - 1, cluster=connection)
         assert last.energy == pytest.approx(twin.energies[-1], abs=1e-10, rel=0)
         assert not qshard.verify("hit", cluster=connection).problems
+
+
+def test_a_spare_takes_a_search_over_in_the_middle_of_an_application(standing, arm):
+    spot = Spot(standing)
+    with qshard.Connection(spot.cluster.path) as connection:
+        search = partial(
+            qshard.exact, LATTICE, states=2, tolerance=1e-3, ranks=2, threads=1, cluster=connection
+        )
+        held = arm("rank.request", "pause", rank=1, step=search(run="twin").applications - 2)
+        moved = spot.moving_at(held, partial(search, run="moved"))
+        assert said(connection.client.history("moved"), "handed_over") and not moved.status.failures
+        assert bits_of(connection, "moved") == bits_of(connection, "twin")

@@ -14,7 +14,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed
 from qshard.cluster.protocol.options import Options
 from qshard.errors import QshardError
-from qshard.procedures.exact import ONLY_UNASKED, ExactSearch
+from qshard.procedures.exact import ONLY_UNASKED
 
 _ALWAYS_STATES, _LAST_RESORT_STATES = 1_000_000, 20_000_000
 """Up to the first, the search is always made. Up to the second it is, if nothing else can judge."""
@@ -68,14 +68,14 @@ class ExactYardstick:
                 connection, self._options, ref, system, Wanted(count), save_state=ONLY_UNASKED
             )
         status = follow(connection, events, _show_long_step)
-        if not (status.converged and (entry := client.look_up(events.run)[1])):
+        if not (status.converged and status.energies):
             raise QshardError(f"its run {name} is {status.state}")
         if connection.cluster_file:
             with suppress(QshardError):  # Another command for the same training may have done so.
                 client.delete(name)
         else:
             shutil.rmtree(name, ignore_errors=True)
-        return [root.energy for root in ExactSearch(entry, status.steps).roots]
+        return status.energies
 
 
 def _show_long_step(step: Committed) -> None:

@@ -17,8 +17,9 @@ from qshard.api.connection import (
 from qshard.arrays import Floats
 from qshard.cluster.client import RunEvents
 from qshard.cluster.protocol.events import Committed, Event, RunStatus, Verdict
-from qshard.errors import QshardError
+from qshard.errors import InputError, QshardError
 from qshard.model.circuit import Circuit
+from qshard.model.problem import Problem
 from qshard.paths import FilePath
 
 OnStep: TypeAlias = Callable[[Committed], object]
@@ -34,7 +35,17 @@ def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, 
     """The run's circuit, as far as it has grown, and the parameters of its result so far."""
     with connected(cluster) as connection:
         problem, params = connection.client.result(run_ref(run))
-        return problem.circuit, params
+        return circuit_of(problem), params
+
+
+def circuit_of(result: Problem) -> Circuit:
+    """Return the circuit that makes a run's state, and refuse a run that has none."""
+    if result.search:
+        raise InputError(
+            "that run holds exact eigenstates, which no circuit makes. Read them with analyze, "
+            "overlap, transition or ci_matrix"
+        )
+    return result.circuit
 
 
 def history(run: RunLike, *, cluster: Cluster = None) -> list[Event]:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.api.connection import Connection, log, run_name
 from qshard.api.notes import ChemistryNotes
+from qshard.api.runs import circuit_of
 from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
 from qshard.chemistry.ansatz.transfer import MolecularCircuit, relabelled, transferred_params
@@ -195,7 +196,7 @@ def continued_circuit(
 
 def _as_one_state(problem: Problem, params: Floats) -> tuple[Problem, Floats]:
     """Leave out the gates and parameters that choose among a run's several starts."""
-    circuit = without_starts(problem.circuit, problem.starts)
+    circuit = without_starts(circuit_of(problem), problem.starts)
     return replace(problem, circuit=circuit, starts=()), params[
         len(params) - len(circuit.parameters) :
     ]

@@ -126,6 +126,7 @@ def export(
     from qshard import formats
     from qshard.api.notes import ChemistryNotes
     from qshard.api.run_states import state_of
+    from qshard.api.runs import circuit_of
     from qshard.cluster.protocol.options import Options
 
     with _found(run, cluster, offline) as (connection, found):
@@ -135,7 +136,7 @@ def export(
         elif problem.starts:
             say("Without ranks, params.txt is that of the first start, and not of an eigenstate.")
     files = {
-        output / "circuit.qasm": formats.write_qasm(problem.circuit).encode(),
+        output / "circuit.qasm": formats.write_qasm(circuit_of(problem)).encode(),
         output / "params.txt": formats.write_params(params).encode(),
     }
     notes = ChemistryNotes.of(problem)
@@ -225,7 +226,7 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
     hosts, leader = {rank.host for rank in run.ranks}, run.coordinator
     rows = {
         "state": run.state
-        + ", optimizer converged" * run.converged
+        + (", optimizer converged" if run.optimizer else ", converged") * run.converged
         + ", optimizer stalled" * run.stalled,
         "reason": run.message,
         "step": str(run.step) + f" of {run.steps}" * (run.steps != UNLIMITED_STEPS),
@@ -235,6 +236,7 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         "expected end": run.expected_end and _moment(run.expected_end),
         "failures": str(run.failures),
         "energy": run.energy is not None and repr(run.energy),
+        "higher states": " ".join(map(repr, (run.energies or [])[1:])),
         "storage": run.manifest
         and ("half" if run.manifest["half_storage"] else run.manifest["storage"]),
         "parameters": str(len(run.params)),

@@ -112,6 +112,9 @@ class RunStatus(Struct, frozen=True, eq=False):
     """Idle slots that could replace one of its ranks. None unless it runs on a standing cluster."""
     pool_gradient_estimate: float | None = None
     """The newest estimate of `pool_gradient`, or None if the exact value is newer."""
+    energies: list[float] | None = None
+    residuals: list[float] | None = None
+    """Of the states that a run of `exact` has found, and of the one that it is seeking."""
 
 
 class Verdict(Struct, frozen=True, tag=True):

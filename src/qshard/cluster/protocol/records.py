@@ -23,6 +23,7 @@ from qshard.cluster.protocol.events import (
     Verdict,
 )
 from qshard.errors import InputError, QshardError
+from qshard.procedures.exact import ExactSearch
 from qshard.procedures.kinds import procedure_at, procedure_of
 from qshard.state.tapering import stored_qubits
 from qshard.storage import history
@@ -268,11 +269,14 @@ def committed_at(entry: RunEntry) -> float | None:
 
 def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
     manifest, procedure = entry.manifest, procedure_at(entry)
+    roots = procedure.roots if isinstance(procedure, ExactSearch) else []
     return RunStatus(
         state=live.state or resting_state(entry),
         step=entry.steps.length,
         steps=entry.activity.total_steps,
         energy=procedure.energy,
+        energies=[root.energy for root in roots] or None,
+        residuals=[root.residual for root in roots] or None,
         params=params_of(entry),
         converged=procedure.has_converged,
         stalled=procedure.has_stalled,
