@@ -167,7 +167,6 @@ def test_solve_asks_the_ranks_if_that_costs_little(
     cluster, tmp_path, monkeypatch, singlets, exact, steps, is_searched
 ):
     monkeypatch.setattr("qshard.chemistry.fci.CHEAP_DETERMINANTS", 0)
-    monkeypatch.setattr("qshard.api.exact_yardstick._ALWAYS_STATES", 0)
     monkeypatch.setattr("qshard.api.exact_yardstick._ENOUGH_STEPS", 3)
     options = {"run": tmp_path, "exact": exact, "steps": steps, "cluster": cluster}
     found = qshard.solve(WATER, **options)

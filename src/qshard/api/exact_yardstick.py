@@ -10,14 +10,15 @@ from qshard.api.connection import Connection, log
 from qshard.api.runs import follow
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.fci import determinant_count
+from qshard.chemistry.yardsticks import is_exact_usual
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed
 from qshard.cluster.protocol.options import Options
 from qshard.errors import QshardError
 from qshard.procedures.exact import ONLY_UNASKED
 
-_ALWAYS_STATES, _LAST_RESORT_STATES = 1_000_000, 20_000_000
-"""Up to the first, the search is always made. Up to the second it is, if nothing else can judge."""
+_LAST_RESORT_STATES = 20_000_000
+"""Up to here the search is made after any training, if nothing else can judge it."""
 _ENOUGH_STEPS = 30
 """A search takes as long as 5 to 10 steps, and so little beside a training of this many."""
 _LONG_STEP_S = 5.0
@@ -46,7 +47,7 @@ class ExactYardstick:
             size = (
                 system.state_count if isinstance(system, SpinLattice) else determinant_count(system)
             )
-            is_cheap = size <= (_LAST_RESORT_STATES if is_last_resort else _ALWAYS_STATES)
+            is_cheap = is_exact_usual(system) or (is_last_resort and size <= _LAST_RESORT_STATES)
             is_wanted = is_cheap or steps >= _ENOUGH_STEPS if self._exact is None else self._exact
             return self._search(system, count, steps) if is_wanted else None
         except QshardError as error:

@@ -17,6 +17,8 @@ class Start(Struct, frozen=True):
     is_warm: bool = field(name="is_warm", default=False)
     seed: int = field(name="seed", default=0)
     """If not 0, a random vector is added."""
+    summed: int = field(name="summed", default=0)
+    """If not 0, it is the sum of so many guesses: all that may still hide a lower state."""
 
 
 class DavidsonBasis(Struct, eq=False, tag="DavidsonBasis"):
@@ -89,6 +91,8 @@ class SearchProgress(Struct):
     """If it had to be raised."""
     recipe: Attempt | None = field(name="recipe", default=None)
     """The recurrence that found the root, from which its vector can be made."""
+    is_clear: bool = field(name="is_clear", default=False)
+    """Whether the guesses that are left have been shown to hide no lower state."""
     is_finished: bool = field(name="is_finished", default=False)
     slots: list[int] = field(name="slots", default_factory=list)
     """The number of the vector that holds each root, if their states were made."""

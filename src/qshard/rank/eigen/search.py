@@ -139,6 +139,7 @@ class _SearchStep:
 
     def _judge(self, attempt: Attempt, estimate: Estimate) -> None:
         if self._is_clear(attempt, estimate):
+            self._progress.is_clear = attempt.start.summed > 0
             self._end(attempt.weights)
         elif estimate.residual > self._tolerance(attempt, estimate):
             if attempt.applications >= _MOST_APPLICATIONS:
@@ -161,12 +162,14 @@ class _SearchStep:
         roots = self._progress.roots
         if len(roots) < self._search.count or estimate.energy < roots[-1].energy:
             return False
+        share = 1 / max(attempt.start.summed, 1)
         if isinstance(attempt.method, Recurrence):
             cycle = attempt.method.cycles[-1]
             limit = roots[-1].energy - self._operators.constant
-            if weight_below(cycle.alphas, cycle.betas, limit) < _CLEAR_WEIGHT:
+            if weight_below(cycle.alphas, cycle.betas, limit) < _CLEAR_WEIGHT * share:
                 return True
-        return estimate.residual < _CLEAR_RESIDUAL * (estimate.energy - roots[-1].energy)
+        height = estimate.energy - roots[-1].energy
+        return estimate.residual < _CLEAR_RESIDUAL * math.sqrt(share) * height
 
     def _tolerance(self, attempt: Attempt, estimate: Estimate) -> float:
         """Find the residual that gives an accurate energy, from the smaller of two gaps."""
@@ -197,6 +200,7 @@ class _SearchStep:
         root = Eigenvalue(estimate.energy, estimate.residual)
         highest = progress.roots[-1].energy if len(progress.roots) == search.count else math.inf
         is_new = root.energy < highest - SAME_ENERGY * search.unit
+        progress.is_clear |= attempt.start.summed > 0 and not is_new
         if is_new and is_in_psi:
             used = guess_overlaps(self._state, search)
         if is_new and used:

@@ -23,35 +23,55 @@ SAME_ENERGY = 1e-9
 _OUT_OF_REACH = 1e5
 """What the guesses that have been dealt with are raised by."""
 _LOWERING_MARGIN = 1.5
+_LIKE_ESTIMATES = 1e-3
+"""Those of the components of a degenerate state agree to this."""
 _LEAST_SQUARE = 1e-12
 _WARM_NOISE = 0.3
 """The length of the random part of a warm start that no guesses back up."""
 
 
 def next_start(search: EigenSearch, progress: SearchProgress) -> Start | None:
-    """Choose the lowest guess that is unlike all that were dealt with, or else a random vector.
-
-    Once enough states are found, a guess is taken only if its state may lie below the highest.
-    """
+    """Choose the lowest guess that is unlike all that were dealt with, or else a random vector."""
     if search.is_warm and not progress.attempts:
         return Start(is_warm=True, seed=0 if search.guesses else 1)
-    is_full = len(progress.roots) == search.count
-    if search.guesses:
-        levels = np.array([guess.estimate for guess in search.guesses])
-        limit = levels.max() + search.unit
-        if is_full:
-            margin = _LOWERING_MARGIN * progress.lowering
-            doubts = [guess.doubt and max(guess.doubt, margin) for guess in search.guesses]
-            levels = np.array([guess.energy for guess in search.guesses]) - doubts
-            limit = progress.roots[-1].energy - SAME_ENERGY * search.unit
-        matrix = np.diag(levels - limit)
-        for used in map(np.array, progress.used):
-            if (square := math.fsum(used * used)) > _LEAST_SQUARE:
-                matrix += _OUT_OF_REACH * search.unit / square * np.outer(used, used)
-        heights, combinations = eigh(matrix)
-        if heights[0] < 0:
-            return Start(tuple(combinations[:, 0].real.tolist()))
-    return None if is_full else Start(seed=progress.attempts + 1)
+    if len(progress.roots) == search.count:
+        return _trial(search, progress) if search.guesses and not progress.is_clear else None
+    heights = [guess.estimate - search.guesses[0].estimate for guess in search.guesses]
+    if len(left := _unused_below(search, progress, heights, max(heights, default=0) + search.unit)):
+        return Start(tuple(left[0].tolist()))
+    return Start(seed=progress.attempts + 1)
+
+
+def _trial(search: EigenSearch, progress: SearchProgress) -> Start | None:
+    """Choose among the guesses that may hide a state below the highest that was found.
+
+    One that is likely to is tried alone. The others are tried together, as their sum.
+    """
+    highest, margin = progress.roots[-1].energy, _LOWERING_MARGIN * progress.lowering
+    floors = [guess.energy - (guess.doubt and max(guess.doubt, margin)) for guess in search.guesses]
+    doubtful = _unused_below(search, progress, floors, highest - SAME_ENERGY * search.unit)
+    if not len(doubtful):
+        return None
+    estimates = [guess.estimate for guess in search.guesses]
+    limit = sorted(estimates)[search.count - 1] + _LIKE_ESTIMATES * search.unit
+    if len(likely := _unused_below(search, progress, estimates, limit)):
+        return Start(tuple(likely[0].tolist()))
+    together = doubtful.sum(axis=0) / math.sqrt(len(doubtful))
+    return Start(tuple(together.tolist()), summed=len(doubtful))
+
+
+def _unused_below(
+    search: EigenSearch, progress: SearchProgress, levels: Sequence[float], limit: float
+) -> Floats:
+    """Return as rows, lowest first, the combinations of guesses below a limit that are unused."""
+    if not levels:
+        return np.zeros((0, 0))
+    matrix = np.diag(np.subtract(levels, limit))
+    for used in map(np.array, progress.used):
+        if (square := math.fsum(used * used)) > _LEAST_SQUARE:
+            matrix += _OUT_OF_REACH * search.unit / square * np.outer(used, used)
+    heights, combinations = eigh(matrix)
+    return np.asarray(combinations.real.T[heights < 0])
 
 
 def make_start(operators: Operators, search: EigenSearch, start: Start, params: Floats) -> bool:
