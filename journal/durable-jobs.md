@@ -48,6 +48,4 @@ The last row pays for manifests that nobody stores. Afterwards some copies were 
 ## Left for the kinds that need it
 
 - A new leader adopts only the ranks of a `Step`. Other kinds go back to their last save.
-- A rank has two vectors. Davidson needs more, in the plan and in the forecast of memory.
-- A kind has no settings of its own in `spec`, and `status` shows an energy only from a manifest.
 - A simulation's position goes back when its files are lost or it is planned again. No other kind's does.

@@ -35,6 +35,8 @@ Always waiting for it made `uccsd` of N2 at 1.6 Å take 112 to 163 s for 11 to 1
 bound saved nothing, since that bound was too weak. So it is skipped above a variance of 0.008, except with `adapt`, which starts it at once. That took 7.3 and 7.8 s,
 beside 7.3 and 8.4 s for release 0.3.0.
 
+The ranks have since [taken over that full CI](exact-yardstick.md).
+
 ## The verdict
 
 Ten of the molecules were trained at 1, 1.5 and 2.2 times their lengths, with `uccsd` and `adapt` and without full CI. Each of the 18 errors that were
