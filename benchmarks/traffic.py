@@ -72,7 +72,7 @@ def write(folder: Path, seed: int) -> None:
 
 def busiest_link(plan: Plan, placement: Placement) -> float:
     """In units of the fullest rank's part of one vector."""
-    traffic = Traffic(placement.ownership)
+    plan, traffic = plan.on(placement.ownership), Traffic(placement.ownership)
     return sum(
         float(each.volumes.max())
         for name in plan.chains[0]

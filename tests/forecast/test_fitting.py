@@ -6,13 +6,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from qshard.compiler.planner import make_plan
+from qshard.compiler.planner import Planner, make_plan
 from qshard.forecast.fitting import can_hold, place_on, shares_of
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
-from qshard.forecast.machines import Host
+from qshard.forecast.machines import Host, Machines, fineness
 from qshard.forecast.memory import Memory
+from qshard.forecast.sizing import plan_for_job
 from qshard.forecast.step_time import step_time
+from qshard.model.problem import Problem
 from qshard.placement.loads import balanced, fullest_load, largest_first
 from qshard.placement.placement import place
 from tests.forecast.test_sector_forecast import problem_of
@@ -36,6 +38,16 @@ def test_shares_follow_the_cores():
 def test_shares_stay_even_where_equal_links_limit_a_step():
     plan, hardware = sector_plan(), Hardware(2, network_bytes_per_s=1e7)
     assert place_on(plan, MIXED, hardware).ownership.fullest_share < 1.1
+
+
+def test_a_job_without_a_rank_count_is_planned_for_as_many_of_the_smallest_machines():
+    planner = Planner(Problem(problem_of(12, (4, 4), 12).circuit))
+
+    def planned_bits(large_cores):
+        machines = Machines(4, 4, nodes=4, fineness=fineness([(1, 2), (1, large_cores)] * 2))
+        return plan_for_job(planner, machines, None, advise=False).shape.global_bits
+
+    assert (planned_bits(2), planned_bits(6)) == (2, 3)
 
 
 def test_a_state_that_fits_in_sum_is_held():

@@ -38,3 +38,10 @@ def test_what_small_messages_take_beyond_their_bytes_is_charged_to_each():
 def test_only_a_slow_and_short_network_that_loses_packets_is_limited(changes, limit_bytes):
     rows = [row(machine, 10, 1)._replace(**{"lost_share": 0.02} | changes) for machine in (0, 1)]
     assert Speeds.of(rows, 1, median).applied_to(Hardware()).costs.in_flight_bytes == limit_bytes
+
+
+@pytest.mark.parametrize(("bytes_per_s", "growth"), [(0, 0), (1e8, 0), (1.5e8, 0.5), (9e8, 1)])
+def test_larger_machines_may_have_quicker_links(bytes_per_s, growth):
+    rows = [row(machine, 10, 1) for machine in range(4)]
+    rows[:2] = (own._replace(threads=2, bytes_per_s_among_largest=bytes_per_s) for own in rows[:2])
+    assert Speeds.of(rows, 1, median).link_growth == pytest.approx(growth)

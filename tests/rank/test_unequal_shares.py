@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from qshard.compiler.planner import make_plan
+from qshard.compiler.planner import Planner, make_plan
 from qshard.forecast.sizing import _with_pair_products
-from qshard.placement.placement import place_again, placements, weighted_ownerships
+from qshard.placement.dealing import split
+from qshard.placement.placement import place, place_again, placements, weighted_ownerships
 from qshard.placement.streaming import borrowers
 from qshard.rank.requests import Evaluate
 from tests.cluster.test_short_memory import uccsd
@@ -57,3 +58,14 @@ def test_the_owners_of_a_saved_state_can_be_kept(kind):
 
 def test_borrowed_work_goes_by_cores():
     assert np.bincount(borrowers(placed("rotated")[1].ownership, 4)).tolist() == [6, 2, 4]
+
+
+@pytest.mark.parametrize(("row_bits", "ranks"), [(0, 2), (2, 7)])
+def test_half_storage_goes_on_with_more_ranks_than_it_was_planned_for(row_bits, ranks):
+    """With three global rows, a new plan would have its members on the other side."""
+    planner = Planner(uccsd(10)[0], storage="half")
+    plan = planner._make_plan(split(planner.shapes(1)[0], row_bits, 0))
+    assert place(plan, ranks).ownership.ranks == ranks
+    request = Evaluate(np.linspace(0.1, 0.4, plan.parameter_count), gradient=True)
+    few, many = (outcome_of(plan, count, request) for count in (1 << row_bits, ranks))
+    assert (many.energy, many.gradient.tobytes()) == (few.energy, few.gradient.tobytes())

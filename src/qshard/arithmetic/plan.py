@@ -6,6 +6,7 @@ It is stored with a run before any rank starts, and changes only if the circuit 
 from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field
+from msgspec.structs import replace
 
 from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.drift import Drift
@@ -24,6 +25,7 @@ from qshard.model.relaxation import Relaxation
 from qshard.model.search import EigenSearch, Space
 from qshard.model.starts import Starts
 from qshard.state.layout import Layout, Shape
+from qshard.state.ownership import Ownership
 
 ARITHMETIC_VERSION = 1
 """Goes up with any change that could alter a bit of what a stored plan computes."""
@@ -65,6 +67,8 @@ class Phase(Struct, frozen=True):
     """Where the forward sweep starts, or the adjoint sweep ends, as a mask of axes."""
     leaving: Terms | None = field(name="leaving", default=None)
     """The terms that take a state out of the sector, or change its parities, for the variance."""
+    finer: tuple[SectorDensityPass, ...] | UnsetType = field(name="finer", default=UNSET)
+    """Passes with the same results, for a placement with more global rows than the plan has."""
     repeats: bool | UnsetType = field(name="repeats", default=UNSET)
     """Whether an operator adds to what lam holds, and ends in the layout that it starts from."""
 
@@ -175,9 +179,21 @@ class Plan(Struct, frozen=True):
         own = {
             sector.mirrored(each.tile) if sector and each.transposed else each.tile
             for phase in self.phases.values()
-            for each in phase.passes
+            for each in phase.finer or phase.passes
         }
         return own | self.whole.tiles if self.whole else own
+
+    def on(self, ownership: Ownership) -> "Plan":
+        """Return the plan with the passes that run on these shards."""
+        stored = ownership.sector
+        if not stored or stored.global_row_bits <= self.shape.global_row_bits:
+            return self
+        finer = {
+            name: replace(phase, passes=phase.finer)
+            for name, phase in self.phases.items()
+            if phase.finer
+        }
+        return replace(self, phases=self.phases | finer) if finer else self
 
     @property
     def vectors(self) -> int:

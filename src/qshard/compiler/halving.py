@@ -18,7 +18,7 @@ from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.operators.excitations import find_excitations, noise_unit
 from qshard.compiler.operators.integrals import integrals_in, integrals_of
 from qshard.compiler.parities import flips_of
-from qshard.compiler.sector.density import LOCAL_ORBITALS, plan_density
+from qshard.compiler.sector.density import LOCAL_ORBITALS, step_density
 from qshard.compiler.sector.gates import plan_gates, sign_passes
 from qshard.compiler.sector.last_singles import split_last_singles
 from qshard.compiler.sector.leaving import leaving_terms
@@ -123,9 +123,7 @@ class Halving:
         }
         if gradient:
             adjoint = *signs, *gates.adjoint
-            phases["singles"] = Phase(
-                "density", plan_density(orbitals, shape, home, only_pairs=True)
-            )
+            phases["singles"] = step_density(orbitals, shape, home, only_pairs=True)
             phases["backward"] = Phase("adjoint", adjoint, 2, basis_state=circuit.initial)
         return replace(
             plan,

@@ -79,6 +79,7 @@ class Forecast(Struct, frozen=True):
 def forecast(
     plan: Plan, placement: Placement, hardware: Hardware, steps: int | None = None
 ) -> Forecast:
+    plan = plan.on(placement.ownership)
     ownership, shape = placement.ownership, (plan.whole or plan).shape
     sector, tapering = shape.sector, shape.tapering
     saved = place_whole(plan.whole, ownership).ownership if plan.whole else ownership

@@ -5,6 +5,7 @@ Clients and coordinators import this, so it loads no planner.
 
 import heapq
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from statistics import fmean
 from typing import NamedTuple
 
 from qshard.forecast.hardware import Hardware
@@ -12,6 +13,9 @@ from qshard.forecast.hardware import Hardware
 _TOLERATED_SLOWDOWN = 1.05
 """Further ranks must shorten a step by more than this to be worth their failures."""
 _CLIENT_BYTES = 1 << 29
+LARGE_STATE_BYTES = 64 << 20
+"""A smaller job gains less from a probe, or from a placement for its machines, than those take."""
+_LEAST_FINENESS, _MOST_FINENESS = 1.25, 4.0
 AMPLE_BYTES = 1 << 62
 _MEMORY_BITS = 8
 
@@ -102,11 +106,20 @@ class Machines(NamedTuple):
     """Reads all the memory there is, if no machine can be added."""
     sizes: Callable[[], list[MachineSize]] | None = None
     """Lists the machines that have slots."""
+    fineness: float = 1.0
+    """A job that takes all of these machines is planned for so many times its ranks."""
 
     def hardware(self, ranks: int, threads: int | None) -> Hardware:
         """With the ranks spread evenly."""
         together = -(-ranks // self.nodes)
         return Hardware(threads or max(1, self.cores // together), together, self.memory_bytes)
+
+
+def fineness(slots_and_cores: Sequence[tuple[int, int]]) -> float:
+    """Return a mean slot's cores over those of a small one, which should get a whole shard."""
+    cores = sorted(max(1, own // slots) for slots, own in slots_and_cores for _ in range(slots))
+    ratio = fmean(cores) / cores[len(cores) // 4] if cores else 1.0
+    return min(ratio, _MOST_FINENESS) if ratio >= _LEAST_FINENESS else 1.0
 
 
 def halvings(ranks: int, least: int) -> Iterator[int]:

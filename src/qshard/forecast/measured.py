@@ -31,6 +31,8 @@ class RankProbe(NamedTuple):
     small_round_s: float = 0
     lost_share: float = 0
     """Of the packets that it sent."""
+    bytes_per_s_among_largest: float = 0
+    """In a round of the ranks with the most threads alone, if others have fewer."""
 
 
 class Speeds(Struct, frozen=True):
@@ -43,6 +45,7 @@ class Speeds(Struct, frozen=True):
     core_s_per_message: float = field(name="core_s_per_message")
     link_s_per_message: float = field(name="link_s_per_message", default=0.0)
     lost_share: float = field(name="lost_share", default=0.0)
+    link_growth: float = field(name="link_growth", default=0.0)
 
     @classmethod
     def of(
@@ -70,10 +73,22 @@ class Speeds(Struct, frozen=True):
             core_speed * median(row.message_core_s for row in senders),
             max(0.0, small - large) * SMALL_MESSAGE_BYTES,
             fmean(row.lost_share for row in senders),
+            _link_growth(rows, large),
         )
 
     def applied_to(self, hardware: Hardware) -> Hardware:
         return replace(hardware, **asdict(self))
+
+
+def _link_growth(rows: Sequence[RankProbe], s_per_byte: float) -> float:
+    """Compare the largest machines' links with the slowest, which take so long for a byte."""
+    threads = [row.threads for row in rows]
+    if min(threads) == max(threads):
+        return 0.0
+    rates = [row.bytes_per_s_among_largest for row in rows]
+    by_machine = np.bincount([int(row.machine) for row in rows], rates)
+    gain = s_per_byte * median(by_machine[by_machine > 0].tolist() or [0])
+    return float(np.clip((gain - 1) / (max(threads) / min(threads) - 1), 0, 1))
 
 
 def speeds_at(gbit_s: float, core_speed: float = 1.0) -> Speeds:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
 from qshard.errors import RefusedError
 from qshard.forecast.advice import review_storage
-from qshard.forecast.machines import Machines, fewest_as_quick, halvings
+from qshard.forecast.machines import LARGE_STATE_BYTES, Machines, fewest_as_quick, halvings
 from qshard.forecast.measured import speeds_at
 from qshard.forecast.memory import Memory
 from qshard.forecast.shortage import plan_within_memory
@@ -35,9 +36,17 @@ def plan_for_job(
             raise RefusedError(refusal)
         if machines.least_ranks < machines.most_ranks:
             return _plan_for_any_network(chosen, machines, threads)
-        return chosen.plan(machines.most_ranks)
+        return _plan_for(chosen, machines, threads, machines.most_ranks)
 
     return plan_within_memory(planner, machines, threads, plan_by)
+
+
+def _plan_for(planner: Planner, machines: Machines, threads: int | None, ranks: int) -> Plan:
+    """Plan for so many ranks. On all of a cluster's unequal machines, that takes more shards."""
+    is_weighted = machines.fineness > 1 and ranks == machines.most_ranks and not threads
+    if is_weighted and planner.state_bytes(ranks) >= LARGE_STATE_BYTES:
+        ranks = math.ceil(ranks * machines.fineness)
+    return planner.plan(ranks)
 
 
 def _far_too_large(planner: Planner, machines: Machines) -> str | None:
@@ -69,11 +78,11 @@ def _plan_for_any_network(planner: Planner, machines: Machines, threads: int | N
     So each of a few fixed networks names its best number of ranks. Of the plans for those numbers
     this is the one that is never far behind, if each is placed as suits each network.
     """
-    most = machines.most_ranks
+    most, plan_for = machines.most_ranks, partial(_plan_for, planner, machines, threads)
     every = most, *halvings(most, machines.least_ranks)
-    first = _seconds(planner.plan(most), every, machines, threads)
+    first = _seconds(plan_for(most), every, machines, threads)
     counts = sorted({fewest_as_quick(each) if each else most for each in first}, reverse=True)
-    plans = list(map(planner.plan, counts))
+    plans = list(map(plan_for, counts))
     if len(plans) == 1:
         return plans[0]
     plans += _with_pair_products(plans)

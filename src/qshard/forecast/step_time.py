@@ -31,7 +31,7 @@ class StepTime(NamedTuple):
 
 
 def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
-    ownership = placement.ownership
+    plan, ownership = plan.on(placement.ownership), placement.ownership
     machines = [rank // hardware.ranks_per_machine for rank in range(ownership.ranks)]
     wire = _Wire(plan, placement, hardware)
     exchange_s, placed = 0.0, placement.in_a_step(plan)

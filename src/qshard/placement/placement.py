@@ -255,6 +255,7 @@ def _estimate(
 
     The busiest rank holds all up, but all share the network.
     """
+    plan = plan.on(placement.ownership)
     traffic, busiest, mean = Traffic(placement.ownership, ranks_per_machine), 0.0, 0.0
     seldom = plan.screening.phases if plan.screening else ()
     every = placement.in_a_step(plan)
@@ -279,7 +280,7 @@ def _place(
     plan: Plan, ownership: Ownership, inner_bits: int, makes_excursions: bool = False
 ) -> Placement | None:
     """The lowest `inner_bits` global bits lie inside a rank or machine, and are cheap to change."""
-    start_layout = plan.start_layout
+    plan, start_layout = plan.on(ownership), plan.start_layout
     phases: dict[str, PlacedPhase] = {}
     chains = list(zip(plan.chains, BRANCH_POINTS, strict=False))
     if plan.search:  # Each of its operators starts from the same layout.

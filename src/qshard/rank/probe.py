@@ -208,6 +208,11 @@ def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProb
         mesh.limit_in_flight(limit_bytes)  # Steps will have this limit, and lose no packets.
         large = _repeat(state, partial(rounds.run, doubles), 0)
         row = _with_rounds(row, large, _repeat(state, partial(run_small, few_doubles), 0))
+    threads = [RankProbe(*found).threads for found in _gathered(mesh, row).tolist()]
+    if min(threads) < (most := max(threads)):
+        rounds.peers = [peer for peer in rounds.peers if threads[peer] == row.threads == most]
+        apart = _repeat(state, partial(rounds.run, doubles), 0)
+        row = row._replace(bytes_per_s_among_largest=apart.tcp_bytes / apart.own_s)
     mesh.limit_in_flight(state.program.placement.costs.in_flight_bytes)
     return row
 

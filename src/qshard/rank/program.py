@@ -33,7 +33,7 @@ class Program:
     def __init__(self, plan: Plan, placement: Placement, earlier: "Program | None" = None) -> None:
         if earlier:
             earlier.seal.check()
-        self.plan = plan
+        self.plan = plan = plan.on(placement.ownership)
         self.placement = placement
         self.tape = AngleTape(plan.angles, plan.parameter_count)
         self.combinations = AngleCombinations(plan.combinations, len(plan.angles))

@@ -12,7 +12,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Verdict
 from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.status import ClusterStatus, NodeStatus
-from qshard.forecast.machines import Machines, MachineSize
+from qshard.forecast.machines import Machines, MachineSize, fineness
 from qshard.storage.ledger import checked_name
 from qshard.storage.view import NoSuchRunError
 from qshard.wire.cluster_file import ClusterFile
@@ -51,6 +51,7 @@ class StandingBackend:
             cores=min((node.cores for node in nodes), default=1),
             memory_bytes=min((node.memory_size_bytes for node in nodes), default=None),
             sizes=lambda: _sizes_of(nodes),
+            fineness=fineness([(node.slots, node.cores) for node in nodes]),
         )
 
     def _nodes(self) -> tuple[NodeStatus, ...]:

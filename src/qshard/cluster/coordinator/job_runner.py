@@ -24,7 +24,6 @@ from qshard.cluster.coordinator.ready_spares import ReadySpares
 from qshard.cluster.coordinator.reservation import Reservation
 from qshard.cluster.coordinator.scale_up import ScaleUpPolicy
 from qshard.cluster.coordinator.sizing import Sizer
-from qshard.cluster.coordinator.speeds import LARGE_STATE_BYTES
 from qshard.cluster.coordinator.straggler_policy import StragglerPolicy
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.node.settings import NodeSettings
@@ -32,6 +31,7 @@ from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import Notice
 from qshard.errors import AttemptError, InputError, QshardError, RefusedError
 from qshard.faults import fault_point
+from qshard.forecast.machines import LARGE_STATE_BYTES
 from qshard.wire import clock
 
 MAX_RETRIES = 20

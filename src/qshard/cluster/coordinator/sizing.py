@@ -25,12 +25,19 @@ from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import await_setup, listing
 from qshard.cluster.coordinator.reading import growing_bytes, reading_bytes
-from qshard.cluster.coordinator.speeds import LARGE_STATE_BYTES, ClusterSpeeds
+from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.errors import QshardError, RefusedError
-from qshard.forecast.machines import AMPLE_BYTES, Host, Share, halvings, in_rank_order
+from qshard.forecast.machines import (
+    AMPLE_BYTES,
+    LARGE_STATE_BYTES,
+    Host,
+    Share,
+    halvings,
+    in_rank_order,
+)
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
 from qshard.wire import clock

@@ -11,6 +11,7 @@ from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.protocol.events import Notice
+from qshard.forecast.machines import LARGE_STATE_BYTES
 from qshard.forecast.measured import FAVOURING_RANKS, RankProbe, Speeds
 from qshard.rank.queries import Values
 from qshard.rank.requests import Probe
@@ -19,8 +20,6 @@ _PROBE_S = 1.0
 """For each doubling of the machines, since the longest stall among their links grows with them."""
 _LIFETIME_S = 3600
 """A new job measures again after so long, since the network may have been busy, or changed."""
-LARGE_STATE_BYTES = 64 << 20
-"""A smaller job gains less from a probe, or from a placement for its machines, than those take."""
 
 
 class ClusterSpeeds:

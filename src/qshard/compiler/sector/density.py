@@ -11,9 +11,11 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from qshard.arithmetic.plan import Phase
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arrays import Ints
 from qshard.compiler.operators.covering import covering_design
+from qshard.placement.dealing import split
 from qshard.state.layout import Shape, Side, mask_of, members_of
 
 LOCAL_ORBITALS = 4
@@ -24,15 +26,38 @@ _MOST_EXTRA_COLUMN_BITS = 2
 _NO_EXCITATIONS = np.zeros((0, 2), np.int64)
 
 
+def step_density(orbitals: int, shape: Shape, entry_global_mask: int, only_pairs: bool) -> Phase:
+    """Plan a phase that every step runs, with a second set of passes for more ranks.
+
+    Smaller blocks would take up to a fifth longer on the planned ranks. The bits are the same.
+    """
+    passes = plan_density(orbitals, shape, entry_global_mask, only_pairs)
+    more = min(1 if shape.global_bits else 2, shape.sides[1].local_bits - LOCAL_ORBITALS)
+    if more <= 0:
+        return Phase("density", passes)
+    cut = split(shape, shape.global_row_bits + more, shape.sides[0].global_bits)
+    on_columns = not _has_members_on_rows(passes)
+    finer = plan_density(orbitals, cut, entry_global_mask, only_pairs, on_columns)
+    return Phase("density", passes, finer=finer)
+
+
 def plan_density(
-    orbitals: int, shape: Shape, entry_global_mask: int, only_pairs: bool = False
+    orbitals: int,
+    shape: Shape,
+    entry_global_mask: int,
+    only_pairs: bool = False,
+    on_columns: bool | None = None,
 ) -> tuple[SectorDensityPass, ...]:
-    """Plan the passes. With `only_pairs`, none measures the one-particle matrices."""
+    """Plan the passes. With `only_pairs`, none measures the one-particle matrices.
+
+    `on_columns` says where the passes between the spins have their members, if that is settled.
+    """
     columns, rows = (
         _Spin(side, orbitals, bool(on_rows), entry_global_mask)
         for on_rows, side in enumerate(shape.sides)
     )
-    on_columns = columns.size > rows.size + _MOST_EXTRA_COLUMN_BITS
+    if on_columns is None:
+        on_columns = columns.size > rows.size + _MOST_EXTRA_COLUMN_BITS
     wide, narrow = (columns, rows) if on_columns else (rows, columns)
     passes: list[SectorDensityPass] = []
     for number, block in enumerate(wide.pair_blocks):
@@ -45,6 +70,10 @@ def plan_density(
     return tuple(each for each in passes if each.wanted.any())
 
 
+def _has_members_on_rows(passes: Sequence[SectorDensityPass]) -> bool:
+    return all(stored.on_rows for stored in passes if len(stored.excitations))
+
+
 def _measures_pairs(density_pass: SectorDensityPass) -> bool:
     return density_pass.members.shape[1] == 2 or len(density_pass.excitations) > 0
 
@@ -53,7 +82,7 @@ def for_one_shard(
     passes: Sequence[SectorDensityPass], orbitals: int, shape: Shape
 ) -> Sequence[SectorDensityPass]:
     """Fewer passes for a whole phase. The bits depend only on which side the members are on."""
-    if not all(each.on_rows for each in passes if len(each.excitations)):
+    if not _has_members_on_rows(passes):
         return passes
     unsplit = replace(shape, global_bits=0, global_row_bits=0)
     return plan_density(orbitals, unsplit, 0, all(map(_measures_pairs, passes)))

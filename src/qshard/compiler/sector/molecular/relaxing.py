@@ -7,7 +7,7 @@ import numpy as np
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.plan import Phase
 from qshard.compiler.recent import remembered
-from qshard.compiler.sector.density import plan_density
+from qshard.compiler.sector.density import step_density
 from qshard.compiler.sector.molecular.turned import plan_turned
 from qshard.model.problem import Problem
 from qshard.model.relaxation import Relaxation
@@ -33,7 +33,7 @@ def _phases(
     passes = plan_turned(pattern, unmixed, shape, home, vectors)
     return {
         "basis": Phase("gates"),
-        "singles": Phase("density", plan_density(space.active, shape, home, has_pairs)),
+        "singles": step_density(space.active, shape, home, has_pairs),
         "hamiltonian": Phase("operator", passes, vectors, constant=constant),
     }
 
