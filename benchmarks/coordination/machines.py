@@ -1,170 +1,110 @@
-"""The leader's cost with one connection a rank: `python -m benchmarks.coordination.machines N...`.
+"""The leader's cost with many machines: `python -m benchmarks.coordination.machines 1000 4000`.
 
-The coordinator and its ledger are real. The agents are stand-ins in this process, which answer
-every order with reports of the real size.
+The coordinators, their ledger and the connections are real. The machines are those of
+`stand_ins.py`. The leader has the first core to itself, and all else shares the others.
+
+The goal at 4,000 machines is under half a core, and 99% of commits within a second. A commit is
+timed from the moment at which all machines finish their step until the client hears of it.
 """
 
-import asyncio
-import secrets
-import statistics
-import sys
+import argparse
+import os
 import tempfile
-import threading
 import time
-from collections import Counter
-from contextlib import closing, suppress
-from dataclasses import dataclass, field
-from functools import cache
+from contextlib import closing, contextmanager
+from itertools import islice
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import psutil
 
 from benchmarks.coordination.ranks import ANGLES, cpu_s, problem_of
-from qshard import __version__, codec
-from qshard.cluster.protocol import orders
+from benchmarks.coordination.stand_ins import Fleet
+from qshard.cluster.protocol.events import Committed
 from qshard.cluster.protocol.options import Options
-from qshard.numerics.seals import hash_of
 from qshard.optimizers.settings import OptimizerSettings
-from qshard.optimizers.state import OptimizerState, arrays_of
-from qshard.rank.requests import Outcome, Report
-from qshard.state.layout import Shape
-from qshard.state.ownership import Ownership, even_bounds
-from qshard.storage.state import ShardRecord
-from qshard.wire.channel import connect
 from qshard.wire.cluster_file import Timeouts
-from tests.support.clusters import StandingCluster, steps_in
-
-STEPS = 40
-SHAPE = Shape(38, True, 9)
-PHASES = dict.fromkeys(("forward", "hamiltonian", "backward", "exchange", "other"), 0.0)
+from tests.support.clusters import ENDLESS, StandingCluster
 
 
-bounds_of = cache(even_bounds)
+@contextmanager
+def stand_in_cluster(machines, step_s, coordinators=1, ledger="directory"):
+    """Yield a cluster that all the machines have joined, and their fleet."""
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        closing(StandingCluster(Path(folder), coordinators, ledger, Timeouts())) as cluster,
+    ):
+        fleet, cores = Fleet(cluster.file, machines, step_s), sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[1:] or cores)
+        cluster.start(*range(coordinators), slots=0)
+        os.sched_setaffinity(0, cores)
+        pinned_leader(cluster)
+        with fleet.running(cores[1:] or cores):
+            while len(cluster.client.cluster_status().nodes) < machines + coordinators:
+                time.sleep(1)
+            yield cluster, fleet
 
 
-@cache
-def ownership_of(ranks):
-    bits = (ranks - 1).bit_length()
-    return Ownership(SHAPE.axes - bits, bounds_of(1 << bits, ranks))
+def pinned_leader(cluster):
+    """Move the leader to the first core, and return its process."""
+    leader = psutil.Process(cluster.client.cluster_status().coordinator.pid)
+    for thread in leader.threads():
+        os.sched_setaffinity(thread.id, [min(os.sched_getaffinity(0))])
+    return leader
 
 
-def report_of(rank, ranks):
-    ownership = ownership_of(ranks)
-    shards = tuple(ShardRecord.of(ownership, shard, shard) for shard in ownership.shards_of(rank))
-    width = bounds_of(ANGLES, ranks)[rank + 1] - bounds_of(ANGLES, ranks)[rank]
-    block = OptimizerState(np.zeros(width), np.zeros((2, width)), (0.0, 0.0))
-    outcome = None if rank else Outcome(layout=tuple(range(SHAPE.axes)), energy=-1.0)
-    points = (hash_of([np.zeros(ANGLES)]),)  # The runs start there, and no step moves them.
-    return Report(rank, 0, PHASES, shards, block, outcome, points, hash_of(arrays_of(block)))
+@contextmanager
+def timed(what, leader):
+    began, cpu_before = time.monotonic(), cpu_s(leader)
+    yield
+    seconds, used_s = time.monotonic() - began, cpu_s(leader) - cpu_before
+    load = f"{used_s:.2f} s of CPU, {used_s / seconds:.0%} of a core"
+    print(f"  {what}: {seconds:.2f} s, {load}, {leader.memory_info().rss >> 20} MiB", flush=True)
 
 
-@dataclass
-class Traffic:
-    bytes: Counter = field(default_factory=Counter)
-    """Sent to all machines, by the kind of order."""
-    doomed: set = field(default_factory=set)
-    """The machines whose rank dies in its next request."""
-    step_s: float = 0.0
-    """How long a request takes."""
+def measure(cluster, fleet, steps):
+    leader, client, machines = pinned_leader(cluster), cluster.client, fleet.machines
+    print(f"{machines} machines joined for {cpu_s(leader):.1f} s of the leader's CPU", flush=True)
+    with timed("idle", leader):
+        time.sleep(5)
+    start = problem_of(20), np.zeros(ANGLES), OptimizerSettings(), ENDLESS, "never"
+    events = client.train("a", *start, Options(ranks=machines))
+    commits = (event for event in events if isinstance(event, Committed))
+    with timed("launch and first step", leader):
+        next(commits)
+    with timed(f"{steps} steps", leader):
+        delays = [time.monotonic() - fleet.step_ends[row.step] for row in islice(commits, steps)]
+    median, most, worst = np.quantile(delays, [0.5, 0.99, 1])
+    print(f"  commits: median {median:.2f} s, 99% within {most:.2f} s, worst {worst:.2f} s")
+    with timed("cluster status", leader):
+        before = len(client.cluster_status().nodes)
+    unplugged = range(5, machines, 10)
+    with timed("a tenth fall silent, until the next commit", leader):
+        for index in unplugged:
+            fleet.is_unplugged[index] = True
+        commit = next(row for row in commits if row.active_ranks < machines)
+    evicted = before - len(client.cluster_status().nodes) - len(unplugged)
+    print(f"  then {commit.active_ranks} ranks, {commit.retries} retries, {evicted} others evicted")
+    if len(cluster.nodes) > 1:
+        cluster.kill(cluster.leader())
+        began, commit = time.monotonic(), next(commits)
+        seconds, memory = time.monotonic() - began, pinned_leader(cluster).memory_info().rss >> 20
+        print(f"  leader killed: {seconds:.1f} s, {commit.retries} retries, {memory} MiB")
 
 
-async def stand_in(cluster, index, traffic):
-    machine = SimpleNamespace(plans={}, instance=secrets.token_hex(8), terms={}, dead_term=0)
-
-    async def follow(coordinator):
-        while True:
-            try:
-                line = await connect(
-                    coordinator.host,
-                    coordinator.port,
-                    key=cluster.key,
-                    label=orders.LABEL,
-                    kind=orders.Order,
-                    timeout_s=30,
-                )
-            except OSError:
-                machine.dead_term = machine.terms.get(coordinator, 0)
-                await asyncio.sleep(0.5)
-                continue
-            with closing(line), suppress(OSError):
-                await obey(line, coordinator, index, machine, traffic)
-
-    await asyncio.gather(*map(follow, cluster.coordinators))
-
-
-async def obey(line, coordinator, index, machine, traffic):
-    heartbeat, leads, reports = orders.Heartbeat("ready", 1 << 40), False, {}
-    line.post(orders.KeepAlive())
-    while True:
-        order = await line.receive(60)
-        traffic.bytes[type(order).__name__] += len(codec.encode(order))
-        match order:
-            case orders.Welcome():
-                leads, machine.terms[coordinator] = True, order.term
-                identity = f"m{index}", machine.instance, 0, 1, 1
-                line.post(orders.Hello(*identity, machine.plans, heartbeat, release=__version__))
-            case orders.KeepAlive():
-                line.post(heartbeat if leads else orders.KeepAlive(0.0, machine.dead_term))
-            case orders.Load():
-                machine.plans[order.job] = order.plan_hash
-            case orders.Release():
-                machine.plans.pop(order.job, None)
-            case orders.Place():
-                sizes = order.ranks, 1, 1, 1, SHAPE, ownership_of(order.ranks), (1,)
-                placed = orders.Placed(order.ticket, bytes(50_000), *sizes)
-                line.post(placed)
-            case orders.Open():
-                line.post(orders.Opened(order.ticket, bytes(40)))
-            case orders.Launch():
-                reports[order.job] = (report_of(order.first_rank, len(order.addresses)),)
-                line.post(orders.Launched(order.ticket, (0,)))
-            case orders.Work() if index in traffic.doomed:
-                traffic.doomed.remove(index)
-                line.post(orders.Failed(order.ticket, "crash", "a rank was killed"))
-            case orders.Work():
-                answer = orders.Worked(order.ticket, reports[order.job])
-                asyncio.get_running_loop().call_later(traffic.step_s, line.post, answer)
-            case orders.ListRuns():
-                line.post(orders.Listed(order.ticket, ()))
-            case orders.CollectGarbage():
-                line.post(orders.Checked(order.ticket))
-
-
-def start_cluster(folder, machines, traffic):
-    """Returns the cluster, and its leader's process."""
-    cluster = StandingCluster(folder, timeouts=Timeouts())
-    cluster.start(0, slots=0)
-
-    async def everyone():
-        agents = (stand_in(cluster.file, index, traffic) for index in range(machines))
-        await asyncio.gather(*agents, return_exceptions=True)
-
-    threading.Thread(target=asyncio.run, args=(everyone(),), daemon=True).start()
-    return cluster, psutil.Process(cluster.client.cluster_status().coordinator.pid)
-
-
-def measure(ranks, folder):
-    cluster, coordinator = start_cluster(folder, ranks, Traffic())
-    start = problem_of(20), np.zeros(ANGLES), OptimizerSettings(), STEPS, "never"
-    events = cluster.client.train("a", *start, Options(ranks=ranks, min_ranks=ranks))
-    next(events)
-    joined = cpu_s(coordinator)
-    steps = steps_in(events)
-    stepped = cpu_s(coordinator)
-    time.sleep(5)
-    print(
-        f"{ranks} machines: CPU to join and launch {joined:.2f} s (start-up included), "
-        f"a step {1e3 * (stepped - joined) / STEPS:.1f} ms, "
-        f"heartbeats {200 * (cpu_s(coordinator) - stepped):.0f} ms a second; "
-        f"step {1e3 * statistics.median(step.seconds for step in steps):.0f} ms; "
-        f"{coordinator.memory_info().rss >> 20} MiB"
-    )
-    cluster.close()
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("machines", type=int, nargs="+")
+    parser.add_argument("--steps", type=int, default=100)
+    parser.add_argument("--step-seconds", type=float, default=3.0)
+    parser.add_argument("--coordinators", type=int, default=1)
+    parser.add_argument("--ledger", choices=["directory", "etcd"], default="etcd")
+    given = parser.parse_args()
+    for machines in given.machines:
+        setup = machines, given.step_seconds, given.coordinators, given.ledger
+        with stand_in_cluster(*setup) as (cluster, fleet):
+            measure(cluster, fleet, given.steps)
 
 
 if __name__ == "__main__":
-    for count in sys.argv[1:]:
-        with tempfile.TemporaryDirectory() as scratch:
-            measure(int(count), Path(scratch))
+    main()

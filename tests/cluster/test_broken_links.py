@@ -17,7 +17,10 @@ PATIENT = Timeouts(silence_s=1000)
 
 
 def three_machines(timeouts):
-    membership, channel = Membership(timeouts), SimpleNamespace(post=id, abort=int)
+    membership, channel = (
+        Membership(timeouts),
+        SimpleNamespace(post=id, abort=int, has_spoken_within=lambda _: False),
+    )
     for name in "n0", "n1", "n2":
         hello = orders.Hello(name, "", 0, 1, 1, {}, orders.Heartbeat())
         membership.machines[name] = Machine(hello, channel)

@@ -370,10 +370,10 @@ def test_a_leader_that_was_away_blames_no_machine_for_a_broken_link(play, unrene
     async def story(leader):
         await leader.submit(10)
         leader.membership.lease_renewed_at = clock.now() - unrenewed_s
-        leader.membership.machines = dict.fromkeys("ab")
+        leader.membership.machines.update(dict.fromkeys("ab"))
         broken = Failure("link", "reset", ("a", "b"))
         leader.scheduler.runners[leader.job]._recover(leader.job, broken, clock.now())
-        leader.membership.machines = {}
+        leader.membership.machines.clear()
         assert leader.scheduler.health.strikes("a") == strikes
 
     play(story)

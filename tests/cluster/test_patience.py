@@ -34,7 +34,7 @@ INSTANT = Timeouts(heartbeat_s=0.002, lease_s=0.004, stall_s=0.004)
 
 def stand_in():
     hello = orders.Hello("m", "", 0, 1, 1, {}, orders.Heartbeat())
-    return Machine(hello, SimpleNamespace(post=id, abort=int))
+    return Machine(hello, SimpleNamespace(post=id, abort=int, has_spoken_within=lambda _: False))
 
 
 def let_pass(seconds):

@@ -8,6 +8,7 @@ import pytest
 from qshard.cluster.coordinator.membership import Membership, Round
 from qshard.cluster.coordinator.silence import Silence
 from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.peer_figures import pack_figures
 from qshard.wire import clock
 from qshard.wire.channel import connect, listen
 from qshard.wire.cluster_file import Timeouts
@@ -59,7 +60,9 @@ def test_a_silent_machine_stays_in_a_long_step_for_as_long_as_another_hears_it(w
         return channel
 
     async def beat(channel, heard, until):
-        activity = orders.JobActivity(peer_silences=bytes([255, 0 if heard == "peer" else 255]))
+        activity = orders.JobActivity(
+            peer_silences=pack_figures([1], [0]) if heard == "peer" else b""
+        )
         silences = {"b": 0.0} if heard == "standby" else {}
         while not until():
             channel.post(orders.Heartbeat(jobs={"job": activity}, standby_silences=silences))

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import numpy as np
 
-from benchmarks.coordination.machines import ANGLES, report_of
+from benchmarks.coordination.stand_ins import ANGLES, report_of
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 
 

@@ -1,10 +1,13 @@
 """Models of machines at work, which give the gauges that their heartbeats would carry."""
 
+import random
+
 import numpy as np
 
 from qshard.cluster.coordinator.pace import PaceMeter
 from qshard.cluster.coordinator.stragglers import StragglerDetector
-from qshard.cluster.protocol.gauge import QUICKEST_S_PER_BYTE, STEPS_PER_DOUBLING, Gauge, Totals
+from qshard.cluster.node.gauges import choose_links, pack_link_times
+from qshard.cluster.protocol.gauge import Gauge, Totals
 
 USUAL_BYTES_PER_S = 80e6
 _LINKS_IN_FLIGHT, _TICKS = 8, 5
@@ -19,6 +22,7 @@ class Watch:
         self.seconds, self.step_s = 0, step_s
         self.blamed = {}
         """By name: the second in which it was first proven slow, and the straggler."""
+        self._rng = random.Random(0)
         self._totals = np.zeros((machines, len(Totals._fields)))
         self._loads = np.ones(machines) if loads is None else np.array(loads, float)
 
@@ -30,11 +34,11 @@ class Watch:
         columns = 1, requests, passes_s, due_s, exchange_s, sending_s.sum(axis=1)
         for index, each in enumerate([*columns, sent.sum(axis=1), sent.sum(axis=0)]):
             self._totals[:, index] += each
-        times, is_timed = np.zeros(sent.shape, np.uint8), sent > 0
-        per_byte = sending_s[is_timed] / sent[is_timed] / QUICKEST_S_PER_BYTE
-        times[is_timed] = np.rint(STEPS_PER_DOUBLING * np.log2(per_byte))
-        rows = zip(self._totals.tolist(), times, strict=True)
-        gauges = [Gauge(1, Totals(*totals), row.tobytes()) for totals, row in rows]
+        gauges = []
+        for own, totals in enumerate(self._totals.tolist()):
+            timed = choose_links(np.flatnonzero(sent[own]), self._rng)
+            times = pack_link_times(timed, sending_s[own, timed] / sent[own, timed])
+            gauges.append(Gauge(1, Totals(*totals), times))
         self.seconds += 1
         for each in self.detector.observe(self.meter.sample(gauges, self._loads)):
             if each.is_proven(self.step_s, caution=1):

@@ -9,7 +9,7 @@ from functools import partial
 import pytest
 
 from qshard.wire.blocking import BlockingChannel
-from qshard.wire.channel import connect, listen
+from qshard.wire.channel import Channel, connect, listen
 from qshard.wire.errors import AuthenticationError, WireError
 from qshard.wire.frames import Frames
 from qshard.wire.tls import tls_context
@@ -255,7 +255,7 @@ def test_the_oldest_caller_is_dropped_when_descriptors_run_short(monkeypatch):
 
 
 def test_a_caller_that_is_dropped_as_its_handshake_ends_logs_no_error(monkeypatch, caplog):
-    connection_made = asyncio.StreamReaderProtocol.connection_made
+    connection_made = Channel.connection_made
 
     def drop(protocol, transport):
         connection_made(protocol, transport)
@@ -268,6 +268,6 @@ def test_a_caller_that_is_dropped_as_its_handshake_ends_logs_no_error(monkeypatc
         with contextlib.closing(channel), contextlib.suppress(OSError):
             await channel.receive(30)
 
-    monkeypatch.setattr(asyncio.StreamReaderProtocol, "connection_made", drop)
+    monkeypatch.setattr(Channel, "connection_made", drop)
     assert with_server(call) == []
     assert "AttributeError" not in caplog.text

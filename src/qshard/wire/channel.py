@@ -1,75 +1,151 @@
 """Encrypted control connections for asyncio."""
 
 import asyncio
+import asyncio.sslproto
+import gc
+import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import Any, Generic
+from typing import Any, Generic, cast
 
-from qshard.wire import clock
 from qshard.wire.addresses import EVERY_ADDRESS
+from qshard.wire.errors import WireError
 from qshard.wire.frames import Frames, Incoming
 from qshard.wire.gate import CallerQueue
-from qshard.wire.tcp_info import tcp_info
+from qshard.wire.tcp_info import TcpInfo, tcp_info
 from qshard.wire.timeouts import scaled_timeout_s
 from qshard.wire.tls import checking_the_secret, tls_context
 
-_READ_BYTES = 1 << 20
+_MAX_UNREAD_BYTES = 2 << 20
 _MAX_UNSENT_BYTES = 1 << 30
 _POLLS_PER_TIMEOUT = 8
+_TLS_BUFFER_BYTES = 32 << 10
+_OBJECTS_PER_COLLECTION = 100_000
 
 
-class Channel(Generic[Incoming]):
-    """One end of a connection that carries typed messages. `connect` and `listen` make them."""
+class Channel(asyncio.Protocol, Generic[Incoming]):
+    """One end of a connection that carries typed messages. `connect` and `listen` make them.
+
+    One task at a time may receive. `on_open` is called once the connection can be used.
+    """
+
+    _transport: asyncio.Transport
+    local_host: str
+    """This machine's address on the route to the other end."""
+    peer_host: str
 
     def __init__(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, frames: Frames[Incoming]
+        self, kind: Any, on_open: Callable[["Channel[Any]"], None] = lambda _: None
     ) -> None:
-        self._reader, self._writer, self._frames = reader, writer, frames
-        self.local_host: str = (writer.get_extra_info("sockname") or ("",))[0]
-        """This machine's address on the route to the other end."""
-        self.peer_host: str = (writer.get_extra_info("peername") or ("",))[0]
-        self._heard_at = clock.now()
+        self._frames: Frames[Incoming] = Frames(kind)
+        self._on_open, self._loop = on_open, asyncio.get_running_loop()
+        self._heard_at = self._loop.time()
+        self._unread_bytes = 0
+        self._error: Exception | None = None
+        self._news: asyncio.Future[None] | None = None
+        self._alarm: asyncio.TimerHandle | None = None
+        """It outlives the wait that set it, since a timer for each message is costly."""
+        self._rang_at = -math.inf
+        self._has_room = asyncio.Event()
+        self._has_room.set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport, self._heard_at = cast(asyncio.Transport, transport), self._loop.time()
+        self.local_host = (transport.get_extra_info("sockname") or ("",))[0]
+        self.peer_host = (transport.get_extra_info("peername") or ("",))[0]
+        self._on_open(self)
+
+    def data_received(self, data: bytes) -> None:
+        self._heard_at = self._loop.time()
+        if self._frames.received:
+            self._unread_bytes += len(data)
+            if self._unread_bytes > _MAX_UNREAD_BYTES:
+                self._transport.pause_reading()
+        self._feed(data)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._error = self._error or error
+        self._has_room.set()
+        self._feed(b"")
+        if self._alarm:
+            self._alarm.cancel()
+
+    def pause_writing(self) -> None:
+        self._has_room.clear()
+
+    def resume_writing(self) -> None:
+        self._has_room.set()
+
+    @property
+    def is_closing(self) -> bool:
+        return self._transport.is_closing()
+
+    @property
+    def has_messages(self) -> bool:
+        return bool(self._frames.received)
 
     @property
     def silent_s(self) -> float:
         """Since any bytes were read."""
-        return clock.now() - self._heard_at
+        return self._loop.time() - self._heard_at
 
     @property
     def round_trip_s(self) -> float:
         """TCP's smoothed estimate, which a silence leaves as it was. 0 once it is closed."""
-        if self._writer.is_closing():
-            return 0.0
-        return tcp_info(self._writer.get_extra_info("socket")).round_trip_us / 1e6
+        return known.round_trip_us / 1e6 if (known := self._tcp_info()) else 0.0
+
+    def has_spoken_within(self, seconds: float) -> bool:
+        """Ask the kernel whether data came. It knows even if this process was starved meanwhile."""
+        known = self._tcp_info()
+        return bool(known and known.bytes_received and known.since_data_ms < 1000 * seconds)
+
+    def has_acknowledged_within(self, seconds: float) -> bool:
+        """Tell whether the other machine's kernel takes what is sent, whatever its process does."""
+        known = self._tcp_info()
+        return bool(known and known.bytes_acknowledged and known.since_ack_ms < 1000 * seconds)
 
     def post(self, message: object) -> None:
         """Queue a message without waiting. A broken connection shows in `receive`, not here.
 
         To send one message to many, pass the bytes from `codec.encode`.
         """
-        if self._writer.is_closing():
+        if self._transport.is_closing():
             return
-        if self._writer.transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
+        if self._transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
             self.abort()
         else:
-            self._writer.write(self._frames.encode(message))
+            self._transport.write(self._frames.encode(message))
 
     async def send(self, message: object, timeout_s: float) -> None:
         """`post`, then wait until little is left in the queue."""
         self.post(message)
         async with asyncio.timeout(timeout_s):
-            await self._writer.drain()
+            await self._has_room.wait()
+        if self._error:
+            raise self._error
 
     async def receive(self, timeout_s: float) -> Incoming:
         """The next message. Raises `TimeoutError` once nothing has come for `timeout_s`.
 
         A timeout or cancellation loses nothing, so the call may be repeated.
         """
-        while not self._frames.received:
-            async with asyncio.timeout(timeout_s):
-                self._frames.feed(await self._reader.read(_READ_BYTES))
-            self._heard_at = clock.now()
-        return self._frames.received.popleft()
+        began_at, received = self._loop.time(), self._frames.received
+        while not received:
+            if self._error:
+                raise self._error
+            if self._unread_bytes > _MAX_UNREAD_BYTES and not self.is_closing:
+                self._transport.resume_reading()
+            self._unread_bytes = 0
+            deadline = max(began_at, self._heard_at) + timeout_s
+            if self._rang_at >= deadline:
+                raise TimeoutError
+            if self._alarm is None or deadline < self._alarm.when():
+                if self._alarm:
+                    self._alarm.cancel()
+                self._alarm = self._loop.call_at(deadline, self._ring, deadline)
+            self._news = self._loop.create_future()
+            await self._news
+        return received.popleft()
 
     async def receive_scaled(self, least_s: float, work_s: Callable[[], float]) -> Incoming:
         """`receive`, with a timeout that grows with the work that giving up would lose."""
@@ -88,17 +164,47 @@ class Channel(Generic[Incoming]):
         while True:
             with suppress(TimeoutError):
                 return await self.receive(poll_s)
-            if gives_up(self.silent_s):
+            if not self.has_spoken_within(least_s / 2) and gives_up(self.silent_s):
                 raise TimeoutError(f"silent for {self.silent_s:.0f} s")
 
     def close(self) -> None:
         """Close after sending what is queued."""
-        if not self._writer.is_closing():
-            self._writer.close()
+        if not self.is_closing:
+            self._transport.close()
 
     def abort(self) -> None:
         """Close at once, for an end that may never read again."""
-        self._writer.transport.abort()
+        self._transport.abort()
+
+    def _tcp_info(self) -> TcpInfo | None:
+        line = None if self.is_closing else self._transport.get_extra_info("socket")
+        return tcp_info(line) if line else None
+
+    def _feed(self, data: bytes) -> None:
+        if not self._error:
+            try:
+                self._frames.feed(data)
+            except WireError as error:
+                self._error = error
+        self._wake()
+
+    def _ring(self, due_at: float) -> None:
+        self._alarm, self._rang_at = None, due_at
+        self._wake()
+
+    def _wake(self) -> None:
+        if self._news and not self._news.done():
+            self._news.set_result(None)
+
+
+def prepare_for_many_connections() -> None:
+    """Tune this whole process for thousands of channels.
+
+    asyncio would give each a buffer of 256 KiB, and Python would search all their objects for
+    garbage several times a second.
+    """
+    asyncio.sslproto.SSLProtocol.max_size = _TLS_BUFFER_BYTES
+    gc.set_threshold(_OBJECTS_PER_COLLECTION, 1, 1)
 
 
 async def connect(
@@ -108,10 +214,10 @@ async def connect(
     context = tls_context(key, label, is_server=False)
     with checking_the_secret():
         async with asyncio.timeout(timeout_s):
-            reader, writer = await asyncio.open_connection(
-                host, port, limit=_READ_BYTES, ssl=context, ssl_handshake_timeout=timeout_s
+            _, channel = await asyncio.get_running_loop().create_connection(
+                lambda: Channel[Any](kind), host, port, ssl=context, ssl_handshake_timeout=timeout_s
             )
-    return Channel(reader, writer, Frames(kind))
+    return channel
 
 
 async def listen(
@@ -128,11 +234,11 @@ async def listen(
 
     The channel is closed when `serve` returns, or raises an `OSError`.
     """
+    serving: set[asyncio.Task[None]] = set()
 
-    async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if writer.is_closing():  # The caller's time ran out just as its handshake ended.
+    async def accept(channel: Channel[Any]) -> None:
+        if channel.is_closing and not channel.has_messages:  # Its time ran out just now.
             return
-        channel: Channel[Any] = Channel(reader, writer, Frames(kind))
         try:
             await serve(channel)
         except (OSError, asyncio.CancelledError):
@@ -140,9 +246,11 @@ async def listen(
         finally:
             channel.close()
 
-    def make_protocol() -> asyncio.Protocol:
-        return asyncio.StreamReaderProtocol(asyncio.StreamReader(), accept)
+    def start(channel: Channel[Any]) -> None:
+        serving.add(task := asyncio.create_task(accept(channel)))
+        task.add_done_callback(serving.remove)
 
-    gate = CallerQueue(make_protocol, tls_context(key, label, is_server=True), timeout_s)
+    context = tls_context(key, label, is_server=True)
+    gate = CallerQueue(lambda: Channel(kind, start), context, timeout_s)
     bound = None if host == EVERY_ADDRESS else host  # asyncio would take it for IPv6 alone.
     return await asyncio.get_running_loop().create_server(gate, bound, port, backlog=4096)

@@ -4,12 +4,13 @@ import socket
 import struct
 from typing import NamedTuple
 
-_FIELDS = struct.Struct("=52xI12xI28xI16xQQ20xI8xQQ32xI")
+_FIELDS = struct.Struct("=52xII8xI28xI16xQQ20xI8xQQ32xI")
 
 
 class TcpInfo(NamedTuple):
     since_data_ms: int
     """Since data last arrived, whether or not the process has read it."""
+    since_ack_ms: int
     round_trip_us: int
     segments_resent: int
     bytes_acknowledged: int

@@ -12,7 +12,7 @@ _MACHINES_A_SECOND = 12
 
 def timeout_among_s(least_s: float, machines: int) -> float:
     """The more links a step needs, the longer the worst of them is silent with no fault."""
-    return max(least_s, machines / _MACHINES_A_SECOND)
+    return max(least_s, min(machines / _MACHINES_A_SECOND, LONGEST_TIMEOUT_S))
 
 
 def scaled_timeout_s(least_s: float, work_s: float) -> float:

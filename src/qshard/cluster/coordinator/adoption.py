@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.silence import Silence
-from qshard.cluster.protocol.orders import BegunStep, KeptRanks
+from qshard.cluster.protocol.orders import BegunStep, KeptRanks, Roster
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 from qshard.wire.timeouts import LONGEST_TIMEOUT_S
@@ -17,6 +17,7 @@ class Orphans(NamedTuple):
 
     by_machine: dict[Machine, KeptRanks]
     """In rank order."""
+    roster: Roster
 
     @property
     def first(self) -> KeptRanks:
@@ -65,8 +66,8 @@ async def find_orphans(job: str, membership: Membership, timeouts: Timeouts) -> 
     while clock.now() - began_at < LONGEST_TIMEOUT_S:
         machines = membership.machines
         found = {name: m.kept_ranks[job] for name, m in machines.items() if job in m.kept_ranks}
-        if found:
-            newest = max(found.values(), key=lambda kept: kept.epoch)
+        newest = max(found.values(), key=lambda kept: (kept.epoch, bool(kept.roster)), default=None)
+        if newest and newest.roster:
             names = newest.roster.counts
             missing = {
                 name: index
@@ -74,7 +75,7 @@ async def find_orphans(job: str, membership: Membership, timeouts: Timeouts) -> 
                 if name not in found or found[name].launch != newest.launch
             }
             if not missing:
-                return Orphans({machines[name]: found[name] for name in names})
+                return Orphans({machines[name]: found[name] for name in names}, newest.roster)
             work_s = max(newest.awaited_s, *(step.work_s for step in newest.steps))
             if not all(n not in machines and may_join(n, work_s, missing[n]) for n in missing):
                 return None

@@ -13,13 +13,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NoReturn
 
-from qshard import codec
-from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
-from qshard.cluster.protocol import orders
 from qshard.errors import QshardError
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import DamagedError, Ledger, Position, UnavailableError
@@ -34,7 +31,7 @@ class RolledBackError(QshardError):
 
 
 class Alarm:
-    """Compares what the witnesses show with the ledger, and tells them how far that has got.
+    """Compares what the witnesses show with the ledger, and keeps track of how far that has got.
 
     `read_record` reads the ledger's record of generations.
     """
@@ -113,14 +110,6 @@ class Alarm:
                     this_check.set()
                 except UnavailableError:
                     await asyncio.sleep(self._timeouts.heartbeat_s)
-
-    async def keep_telling(self, membership: Membership) -> NoReturn:
-        """Give the leader's machines the position at each heartbeat. Nothing waits for them."""
-        while True:
-            await asyncio.sleep(self._timeouts.heartbeat_s)
-            order = codec.encode(orders.Record(self.testimony))
-            for machine in membership.machines.values():
-                machine.channel.post(order)
 
     async def keep_obeying(self) -> NoReturn:
         """Silence all earlier testimony whenever this node's member has obeyed `sole-survivor`."""

@@ -309,7 +309,7 @@ class JobRunner:
             return
         if (begun := orphans.steps_after(job.step)) is None:
             return
-        roster, now = kept.roster, clock.now()
+        roster, now = orphans.roster, clock.now()
         counts = {machine: roster.counts[machine.name] for machine in machines}
         self.group = RankGroup(self.key, counts, roster.placed, self._membership, self._timeouts)
         self.group.adopt({machine: each.pids for machine, each in machines.items()}, begun)

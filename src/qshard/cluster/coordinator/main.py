@@ -7,6 +7,7 @@ import asyncio
 import logging
 import os
 import socket
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
@@ -34,7 +35,7 @@ from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError, is_of_one_file
 from qshard.storage.shard_owner import UNSHARED, find_owner
 from qshard.wire import clock
-from qshard.wire.channel import Channel, listen
+from qshard.wire.channel import Channel, listen, prepare_for_many_connections
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 
 _TERM_IS_OVER = 75
@@ -57,6 +58,8 @@ log = logging.getLogger(__name__)
 
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
+    if not settings.private:
+        prepare_for_many_connections()
     asyncio.run(CoordinatorProcess(settings).run(supervisor))
 
 
@@ -78,6 +81,9 @@ class CoordinatorProcess:
         """For each, what it last said of another coordinator's lead."""
         self._heard_at: dict[str, float] = {}
         """When each machine was last heard, other than as a follower of this coordinator."""
+        self._connections: Counter[str] = Counter()
+        """How many of `_agents` each machine has."""
+        self._work_s = clock.Throttled(self._longest_work_s, self._timeouts.heartbeat_s / 4)
         self._roll_call = RollCall(settings.name, self._agents, self._timeouts)
         self._callers: set[Channel[Any]] = set()
         self._term, self._started_at = 0, 0.0
@@ -168,7 +174,7 @@ class CoordinatorProcess:
         if ledger:
             duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
         if self._alarm:
-            duties += self._alarm.keep_checking(), self._alarm.keep_telling(membership)
+            duties.append(self._alarm.keep_checking())
         await self._exit_after_first(*duties)
 
     async def _schedule(self, term: int, membership: Membership, handler: CallHandler) -> None:
@@ -193,8 +199,13 @@ class CoordinatorProcess:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
             keep_alive = codec.encode(orders.KeepAlive(trouble=self._trouble))
-            for channel in *self._agents, *self._callers:
-                channel.post(keep_alive)
+            messages = dict.fromkeys([*self._agents, *self._callers], keep_alive)
+            if self._leading and self._alarm:  # Its machines are the ledger's witnesses.
+                position = codec.encode(orders.Record(self._alarm.testimony))
+                for machine in self._leading[0].machines.values():
+                    messages[machine.channel] = position
+            for channel, message in messages.items():
+                channel.post(message)
             if not self._leading:
                 self._tell_own_agent()
 
@@ -245,7 +256,10 @@ class CoordinatorProcess:
     async def _admits(self, witness: str, seen: Testimony) -> bool:
         return self._alarm is None or await self._alarm.admits(witness, seen)
 
-    async def _serve_agent(self, channel: Channel[Any], message: object) -> None:
+    async def _serve_agent(self, channel: Channel[Any], first: orders.KeepAlive) -> None:
+        name = first.name
+        message: object = first
+        self._connections[name] += 1
         try:
             if self._leading:
                 channel.post(self._welcome)
@@ -261,10 +275,12 @@ class CoordinatorProcess:
                         channel.post(orders.Record(self._alarm.testimony))
                     await self._leading[0].serve_agent(message, channel)
             elif isinstance(message, orders.Leaving):
-                self._roll_call.note_end(self._agents[channel].name)
+                self._roll_call.note_end(name)
         finally:
-            name = self._agents.pop(channel).name
-            if all(each.name != name for each in self._agents.values()):
+            del self._agents[channel]
+            self._connections[name] -= 1
+            if not self._connections[name]:
+                del self._connections[name]
                 self._heard_at.pop(name, None)
                 self._roll_call.note_loss(name)
 
@@ -281,7 +297,7 @@ class CoordinatorProcess:
         while True:
             await channel.receive(self._timeouts.silence_s)
 
-    def _work_s(self) -> float:
+    def _longest_work_s(self) -> float:
         """A machine that has done its part of a step is worth as long a wait as the others."""
         return max(each.work_s for each in self._agents.values())
 

@@ -7,16 +7,18 @@ import re
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Any, NoReturn
 from weakref import WeakValueDictionary
 
+import numpy as np
 from msgspec.structs import replace
 
 from qshard import codec
 from qshard.cluster.coordinator.silence import Silence
 from qshard.cluster.node.relay import OrderStore
 from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.peer_figures import unpack_figures
 from qshard.storage.ledger import FencedError
 from qshard.wire import clock
 from qshard.wire.channel import Channel
@@ -27,6 +29,8 @@ _LARGE_BYTES, _LARGE_TOTAL_BYTES = 2 << 10, 64 << 10
 ahead are not, so a job has only one large order of each kind on its way."""
 _ROOTS, _BRANCHES = 2, 4
 """So many machines get a large order from the leader, and so many from each other machine."""
+_SURVEYS_PER_HEARTBEAT = 4
+"""How often, at most, the evidence about silent machines is gathered from all the others."""
 
 log = logging.getLogger(__name__)
 
@@ -79,6 +83,10 @@ class Round:
         if not self.awaited:
             self.settled.set()
 
+    @cached_property
+    def places(self) -> dict[Machine, int]:
+        return {machine: place for place, machine in enumerate(self.answers)}
+
     def hear(self, machine: Machine, answer: orders.NodeAnswer) -> None:
         machine.rounds.pop(self.ticket, None)
         self.awaited.discard(machine)
@@ -93,6 +101,7 @@ class Round:
 
     def replace_machines(self, successors: Mapping[Machine, Machine]) -> None:
         """Expect these machines' answers from their successors."""
+        self.places = {successors.get(old, old): place for old, place in self.places.items()}
         self.answers = {successors.get(old, old): answer for old, answer in self.answers.items()}
         self.awaited = {successors.get(old, old) for old in self.awaited}
         for old, successor in successors.items():
@@ -112,7 +121,8 @@ class Membership:
     """The machines that are connected to this leader, and which jobs have servers on each."""
 
     def __init__(self, timeouts: Timeouts, heard_at: dict[str, float] | None = None) -> None:
-        self.machines: dict[str, Machine] = {}
+        self._machines: dict[str, Machine] = {}
+        self._is_sorted = True
         self.heard_at = {} if heard_at is None else heard_at
         """When any coordinator last heard each machine, apart from its heartbeats."""
         self.listening_since = clock.now()
@@ -140,6 +150,19 @@ class Membership:
         self._timeouts = timeouts
         self._unsettled_at = self.changed_at = clock.now()
         self._changed, self._has_successor = asyncio.Event(), asyncio.Event()
+        lasts_s = timeouts.heartbeat_s / _SURVEYS_PER_HEARTBEAT
+        self._overdue = clock.Throttled(self._find_overdue, lasts_s)
+        self._heard_by_peers = clock.Throttled(self._find_heard_by_peers, lasts_s)
+
+    @property
+    def machines(self) -> dict[str, Machine]:
+        """The connected machines, in the order of their names."""
+        if not self._is_sorted:
+            self._machines = {
+                name: self._machines[name] for name in sorted(self._machines, key=_natural)
+            }
+            self._is_sorted = True
+        return self._machines
 
     @property
     def quiet_s(self) -> float:
@@ -238,14 +261,14 @@ class Membership:
 
     async def serve_agent(self, hello: orders.Hello, channel: Channel[Any]) -> None:
         """Serve one agent for as long as it stays."""
-        if rival := self.machines.get(hello.name):
+        if rival := self._machines.get(hello.name):
             if rival.hello.instance != hello.instance and not self.is_overdue(rival):
                 log.error("two nodes are named %r. Give each its own --name", hello.name)
                 await asyncio.sleep(self._timeouts.heartbeat_s)
                 return None
             rival.drop("it connected again")
-        machine = self.machines[hello.name] = Machine(hello, channel)
-        self.machines = dict(sorted(self.machines.items(), key=lambda item: _natural(item[0])))
+        machine = self._machines[hello.name] = Machine(hello, channel)
+        self._is_sorted = False
         self.note_change()
         log.info("%s joined with %d slots", hello.name, hello.slots)
         for job in hello.plans:
@@ -275,13 +298,17 @@ class Membership:
             self.evict(machine, str(error), may_return_soon=not is_silent)
 
     def is_overdue(self, machine: Machine) -> bool:
-        return clock.now() - machine.heard_at > self._timeouts.silence_s / 2
+        """Tell whether a machine has been silent for long, and not just left unread."""
+        limit_s = self._timeouts.silence_s / 2
+        is_unheard = clock.now() - machine.heard_at > limit_s
+        return is_unheard and not machine.channel.has_spoken_within(limit_s)
 
     def evict(self, machine: Machine, reason: str, may_return_soon: bool = False) -> None:
         machine.drop(f"the machine is lost ({reason})")
-        if self.machines.get(machine.name) is machine:
+        if self._machines.get(machine.name) is machine:
             log.warning("%s is lost: %s", machine.name, reason)
-            del self.machines[machine.name]
+            del self._machines[machine.name]
+            self._overdue().discard(machine)
             self.note_change(may_return_soon and machine.ends_at == math.inf)
 
     def evict_overdue(self, machines: Iterable[Machine]) -> None:
@@ -293,13 +320,23 @@ class Membership:
 
     def silence_at_peers_s(self, job: str, index: int) -> float:
         """Since any rank got data from the machine that has this place in the job's roster."""
-        heard_at = -math.inf
-        for peer in self.machines.values():
-            activity = peer.heartbeat.jobs.get(job)
-            beats = activity.peer_silences[index : index + 1] if activity else b""
-            if beats and beats[0] < orders.NEVER_HEARD:
-                heard_at = max(heard_at, peer.heartbeat_at - beats[0] * self._timeouts.heartbeat_s)
-        return clock.now() - heard_at
+        heard_at = self._heard_by_peers().get(job, [])
+        return clock.now() - heard_at[index] if index < len(heard_at) else math.inf
+
+    def _find_heard_by_peers(self) -> dict[str, list[float]]:
+        """Return, for each job and each place in its roster, when a peer last heard the machine."""
+        said: defaultdict[str, dict[Machine, bytes]] = defaultdict(dict)
+        for machine in self._machines.values():
+            for job, activity in machine.heartbeat.jobs.items():
+                said[job][machine] = activity.peer_silences
+        found = {}
+        for job, silences in said.items():
+            reporters, peers, heartbeats = unpack_figures(list(silences.values()))
+            reported_at = np.array([machine.heartbeat_at for machine in silences])[reporters]
+            heard_at = np.full(peers.max(initial=0) + 1, -math.inf)
+            np.maximum.at(heard_at, peers, reported_at - heartbeats * self._timeouts.heartbeat_s)
+            found[job] = heard_at.tolist()
+        return found
 
     @property
     def is_lease_overdue(self) -> bool:
@@ -311,13 +348,17 @@ class Membership:
         return self.is_lease_overdue or self._are_most_overdue(but=silent)
 
     def _are_most_overdue(self, but: Machine) -> bool:
-        others = [each for each in self.machines.values() if each is not but]
-        return 2 * sum(map(self.is_overdue, others)) > len(others)
+        overdue = self._overdue()
+        others = len(self._machines) - (self._machines.get(but.name) is but)
+        return 2 * (len(overdue) - (but in overdue)) > others
+
+    def _find_overdue(self) -> set[Machine]:
+        return set(filter(self.is_overdue, self._machines.values()))
 
     def _silence_of(self, machine: Machine, silent_s: float) -> Silence:
         now = clock.now()
         at_peers = (
-            self.silence_at_peers_s(job, list(round_.answers).index(machine))
+            self.silence_at_peers_s(job, round_.places[machine])
             for job, round_ in self.in_flight.items()
             if machine in round_.answers
         )

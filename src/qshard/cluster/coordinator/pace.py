@@ -1,14 +1,20 @@
 """How quickly each machine computes and sends, compared with the others, from heartbeats. Pure."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.cluster.protocol.gauge import STEPS_PER_DOUBLING, Gauge, Totals
+from qshard.cluster.protocol.peer_figures import (
+    LARGEST_FIGURE,
+    MOST_PEERS,
+    PeerFigures,
+    unpack_figures,
+)
 from qshard.forecast.hardware import CORE_S_PER_BYTE
 
 _LEAST_BUSY_S = 0.02
@@ -52,35 +58,36 @@ class PaceMeter:
         self._usual_passes = np.full(machines, np.nan)
         self._usual_links = np.full((2, 2, machines), np.nan)
         """Outwards and inwards: the time for a byte on one connection, and all bytes a second."""
-        self._pair_samples = np.zeros((machines, machines), np.uint8)
-        self._pair_slowness: dict[tuple[int, int], float] = {}
+        self._slow_links: Counter[int] = Counter()
+        """How often in a row each was slow. A link is sender * machines + receiver."""
+        self._pair_slowness: dict[int, float] = {}
 
     @property
     def slow_pairs(self) -> dict[tuple[int, int], float]:
         """Two machines whose link to each other is slow though their others are not."""
         pairs = self._pair_slowness.items()
-        return {pair: each for pair, each in pairs if self._pair_samples[pair]}
+        return {divmod(link, len(self._totals)): slowness for link, slowness in pairs}
 
     def sample(self, gauges: Sequence[Gauge | None], loads: Floats) -> Sample:
         """`loads` counts the ranks of all jobs on each machine."""
         before, self._totals = self._totals, self._totals.copy()
         stopped_s = np.zeros(len(gauges))
-        times = np.zeros(self._pair_samples.shape, np.uint8)
+        times = [b""] * len(gauges)
         for index, gauge in enumerate(gauges):
             if gauge and gauge.totals.age_s > before[index, 0]:
                 self._totals[index] = gauge.totals
                 stopped_s[index] = gauge.stopped_s - self._stopped_s[index]
                 self._stopped_s[index] = gauge.stopped_s
-                times[index] = np.frombuffer(gauge.link_times, np.uint8)
+                if gauge.totals.age_s - before[index, 0] <= self._longest_gap_s:
+                    times[index] = gauge.link_times
         added = self._totals - before
-        is_stale = added[:, 0] > self._longest_gap_s
-        added[is_stale], times[is_stale] = 0, 0
+        added[added[:, 0] > self._longest_gap_s] = 0
         seconds, requests, passes_s, due_s, exchange_s, sending_s, *moved = added.T
         # Ranks share a machine's cores and link, so more of them excuse a longer time.
         crowding = np.maximum(1.0, loads / median_of_others(loads))
         arithmetic = self._arithmetic(passes_s, due_s) / crowding
         transfer_s = np.minimum(exchange_s, sending_s)
-        out, in_ = self._links(times, _ratio(np.array(moved), seconds), crowding)
+        out, in_ = self._links(unpack_figures(times), _ratio(np.array(moved), seconds), crowding)
         # Data waits for a machine that is late, so its link looks slow inwards and quick outwards.
         # An early machine's looks the reverse. Only a slow link is slow both ways.
         waiting = _ratio(exchange_s, seconds)
@@ -107,15 +114,18 @@ class PaceMeter:
         per_due[passes_s < _LEAST_BUSY_S] = np.nan
         return per_due / median_of_others(self._usual_passes)
 
-    def _links(self, times: NDArray[np.uint8], bytes_per_s: Floats, crowding: Floats) -> Floats:
+    def _links(self, times: PeerFigures, bytes_per_s: Floats, crowding: Floats) -> Floats:
         """A row for each direction. A machine is as slow as most of its links, of two at least."""
         slowness = np.empty_like(bytes_per_s)
-        for way, own in enumerate((times, times.T)):
-            usual, middle = self._usual_links[way], _middle_times(own)
+        senders, receivers, steps = times
+        for way, (own, other) in enumerate([(senders, receivers), (receivers, senders)]):
+            usual, middle = self._usual_links[way], _middle_times(own, steps, len(crowding))
             latest = np.where(np.isnan(middle), usual[0], middle)
             is_slow = middle > _EXPLAINS_ITS_LINKS * median_of_others(latest)
             if is_slow.any():
-                middle = np.where(is_slow, _middle_times(own * ~is_slow), middle)
+                is_fair = ~is_slow[other]
+                fair = _middle_times(own[is_fair], steps[is_fair], len(crowding))
+                middle = np.where(is_slow, fair, middle)
             np.copyto(usual, [middle, bytes_per_s[way]], where=~np.isnan(middle))
             # One that had more to move divided its link among more connections.
             load = np.fmax(crowding, _ratio(bytes_per_s[way], median_of_others(usual[1])))
@@ -123,25 +133,37 @@ class PaceMeter:
         self._count_slow_pairs(times)
         return slowness
 
-    def _count_slow_pairs(self, times: NDArray[np.uint8]) -> None:
-        senders, receivers = np.nonzero(times)
-        outwards, inwards = self._usual_links[:, 0]
+    def _count_slow_pairs(self, times: PeerFigures) -> None:
+        senders, receivers, steps = times
+        (outwards, inwards), machines = self._usual_links[:, 0], len(self._totals)
         usual = np.maximum(outwards[senders], inwards[receivers])
-        slowness = np.exp2(times[senders, receivers] / STEPS_PER_DOUBLING) / usual
-        counts = np.minimum(self._pair_samples[senders, receivers] + 1, _SLOW_PAIR_SAMPLES)
-        self._pair_samples[senders, receivers] = counts = counts * (slowness >= _SLOW_PAIR)
-        for at in np.flatnonzero(counts == _SLOW_PAIR_SAMPLES):
-            pair = int(senders[at]), int(receivers[at])
-            if self._pair_samples[pair[::-1]] == _SLOW_PAIR_SAMPLES and pair[0] < pair[1]:
-                self._pair_slowness[pair] = float(slowness[at])
+        slowness = np.exp2(steps / STEPS_PER_DOUBLING) / usual
+        links, is_slow = senders * machines + receivers, slowness >= _SLOW_PAIR
+        watched = np.fromiter(self._slow_links, np.int64)
+        for link in watched[np.isin(watched, links[~is_slow], assume_unique=True)].tolist():
+            del self._slow_links[link]
+            self._pair_slowness.pop(link, None)
+        slow = dict(zip(links[is_slow].tolist(), slowness[is_slow].tolist(), strict=True))
+        for link in slow:  # It moves to the end, and so is forgotten last.
+            self._slow_links[link] = self._slow_links.pop(link, 0) + 1
+        for link, found in slow.items():
+            sender, receiver = divmod(link, machines)
+            samples = min(self._slow_links[link], self._slow_links[receiver * machines + sender])
+            if samples >= _SLOW_PAIR_SAMPLES and sender < receiver:
+                self._pair_slowness[link] = found
+        for link in list(self._slow_links)[: -MOST_PEERS * machines]:
+            del self._slow_links[link]
+            self._pair_slowness.pop(link, None)
 
 
-def _middle_times(times: NDArray[np.uint8]) -> Floats:
-    """The median of each row's timed links. Of two in the middle it takes the quicker."""
-    counts = np.count_nonzero(times, axis=1)
-    places = np.minimum(len(times) - counts + (counts - 1) // 2, len(times) - 1)
-    middle = np.sort(times, kind="stable")[np.arange(len(times)), places]
-    return np.where(counts >= 2, np.exp2(middle / STEPS_PER_DOUBLING), np.nan)
+def _middle_times(owners: Ints, steps: Ints, machines: int) -> Floats:
+    """Return the median of each machine's timed links. Of two in the middle, the quicker."""
+    counts, span = np.bincount(owners, minlength=machines), LARGEST_FIGURE + 1
+    in_order = np.sort((owners * span + steps).astype(np.int32))
+    places = (np.cumsum(counts) - counts + (counts - 1) // 2)[counts >= 2]
+    middle = np.full(machines, np.nan)
+    middle[counts >= 2] = np.exp2(in_order[places] % span / STEPS_PER_DOUBLING)
+    return middle
 
 
 def _ratio(values: Floats, references: Floats) -> Floats:

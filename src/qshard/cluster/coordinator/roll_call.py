@@ -25,6 +25,7 @@ class RollCall:
         """For each other node that may be running. Infinite while it is connected."""
         self._order: orders.Shutdown | None = None
         """Once it is out, it also holds for those that come later."""
+        self._forget_expired = clock.Throttled(self._keep_awaited, timeouts.connect_s)
 
     def note_arrival(self, name: str, channel: Channel[Any]) -> None:
         if name != self._own_name:
@@ -33,10 +34,9 @@ class RollCall:
             channel.post(self._order)
 
     def note_loss(self, name: str) -> None:
-        now, awaited = clock.now(), self._awaited_until
-        if name in awaited:
-            awaited[name] = now + self._timeouts.connect_s
-        self._awaited_until = {node: until for node, until in awaited.items() if now < until}
+        if name in self._awaited_until:
+            self._awaited_until[name] = clock.now() + self._timeouts.connect_s
+        self._forget_expired()
 
     def note_end(self, name: str) -> None:
         self._awaited_until.pop(name, None)
@@ -51,6 +51,10 @@ class RollCall:
         self._order = order
         for channel in self._agents:
             channel.post(order)
+
+    def _keep_awaited(self) -> None:
+        now, awaited = clock.now(), self._awaited_until
+        self._awaited_until = {node: until for node, until in awaited.items() if now < until}
 
     def _is_any_missing(self, since: float) -> bool:
         """An agent may have died so lately that its connection still looks open."""

@@ -35,7 +35,12 @@ from qshard.wire import clock
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import Coordinator
 from qshard.wire.errors import AuthenticationError
-from qshard.wire.timeouts import LONG_STEP_FACTOR, LONGEST_TIMEOUT_S, congested_timeout_s
+from qshard.wire.timeouts import (
+    LONG_STEP_FACTOR,
+    LONGEST_TIMEOUT_S,
+    congested_timeout_s,
+    scaled_timeout_s,
+)
 
 T = TypeVar("T")
 
@@ -163,16 +168,15 @@ class Agent:
         channel.post(self._keep_alive_for_standbys())
         self._channels.add(channel)
 
-        def work_s() -> float:
-            return (
-                self._fork_server.work_before(self._heard_leader_at)
-                if channel is self._leader
-                else 0.0
-            )
+        def gives_up(silent_s: float) -> bool:
+            is_leader = channel is self._leader
+            work_s = self._fork_server.work_before(self._heard_leader_at) if is_leader else 0.0
+            worth_s = math.inf if self._gets_through(channel) else work_s
+            return silent_s >= scaled_timeout_s(self._timeouts.silence_s, worth_s)
 
         with suppress(OSError):
             while True:
-                order = await channel.receive_scaled(self._timeouts.silence_s, work_s)
+                order = await channel.receive_unless(gives_up, self._timeouts.silence_s)
                 if isinstance(order, orders.Shutdown):
                     self._in_background(self._end_node(coordinator))
                 elif isinstance(order, orders.Welcome):
@@ -192,6 +196,14 @@ class Agent:
         self._leader = None
         self._halt_unless_adoptable()
         return self._term
+
+    def _gets_through(self, channel: Channel[orders.Order]) -> bool:
+        """Tell whether a coordinator's machine receives this one's heartbeats.
+
+        If it is silent all the same, it is starved. Calling again would only add to its load, and
+        hanging up would cost the ranks. Standbys replace a starved leader as they do a dead one.
+        """
+        return channel.has_acknowledged_within(self._timeouts.silence_s / 2)
 
     def _lists_same_members(self, leader: orders.Welcome) -> bool:
         """Whether to follow. A machine that returns with its old file may lead an old ledger."""
@@ -384,7 +396,9 @@ class Agent:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
             leader, coordinator = self._leader, self._leading
-            if leader and coordinator and leader.silent_s > self._timeouts.silence_s / 2:
+            if not (leader and coordinator) or leader.silent_s <= self._timeouts.silence_s / 2:
+                continue
+            if not self._gets_through(leader):
                 with suppress(OSError):
                     channel = await self._dial(coordinator, self._timeouts.silence_s / 4)
                     channel.post(orders.StillAlive(self._settings.name))

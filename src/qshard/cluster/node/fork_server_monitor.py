@@ -73,7 +73,10 @@ class ForkServerMonitor:
 
     def kept_ranks_at(self, heard_leader_at: float) -> dict[str, orders.KeptRanks]:
         return {
-            job: replace(kept, awaited_s=self._jobs[job].work_before(heard_leader_at))
+            job: replace(
+                kept.as_told_by(self._settings.name),
+                awaited_s=self._jobs[job].work_before(heard_leader_at),
+            )
             for job, kept in self.kept_ranks.items()
         }
 
@@ -85,7 +88,8 @@ class ForkServerMonitor:
 
     def shared_work_before(self, moment: float, machine: str) -> float:
         """Of the training steps that have ranks on that machine too."""
-        jobs = (job for job, kept in self.kept_ranks.items() if machine in kept.roster.counts)
+        rosters = {job: kept.roster for job, kept in self.kept_ranks.items() if kept.roster}
+        jobs = (job for job, roster in rosters.items() if machine in roster.counts)
         return max((self._jobs[job].work_before(moment) for job in jobs), default=0.0)
 
     def request_work_before(self, moment: float) -> float:

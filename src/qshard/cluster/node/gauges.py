@@ -1,13 +1,14 @@
 """How a machine's ranks measure their speed while they work, and their job server reads it."""
 
 import mmap
+import random
 import threading
 import time
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.cluster.protocol.gauge import (
     QUICKEST_S_PER_BYTE,
     SAMPLE_S,
@@ -15,6 +16,7 @@ from qshard.cluster.protocol.gauge import (
     Gauge,
     Totals,
 )
+from qshard.cluster.protocol.peer_figures import MOST_PEERS, pack_figures
 from qshard.exchange.metered_links import MeteredLinks
 from qshard.rank.due_work import DueWork
 from qshard.rank.progress import Timeline
@@ -38,6 +40,7 @@ class Gauges:
         self._reported = np.zeros((2, len(counts)))
         self._launched_at = self._read_at = time.monotonic()
         self._gauge: Gauge | None = None
+        self._rng = random.Random()
         self.stopped_s = 0.0
         """The job server adds to it."""
 
@@ -67,12 +70,11 @@ class Gauges:
             sent, seconds = links - self._reported
             is_timed = (sent >= _FEWEST_BYTES) | ((sent > 0) & (seconds >= SAMPLE_S / 2))
             is_timed &= seconds > 0
+            timed = choose_links(np.flatnonzero(is_timed), self._rng)
             self._reported[:, is_timed] = links[:, is_timed]
-            doublings = np.log2(seconds[is_timed] / sent[is_timed] / QUICKEST_S_PER_BYTE)
-            times = np.zeros(len(sent), np.uint8)
-            times[is_timed] = np.rint(STEPS_PER_DOUBLING * doublings).clip(1, 255)
+            times = pack_link_times(timed, seconds[timed] / sent[timed])
             totals = Totals(*self._totals.mean(axis=0).tolist())
-            self._gauge = Gauge(pid, totals, times.tobytes(), self.stopped_s)
+            self._gauge = Gauge(pid, totals, times, self.stopped_s)
         return self._gauge
 
 
@@ -92,6 +94,16 @@ class GaugeWriter:
             if time.monotonic() - self._written_at >= _LEAST_WRITE_INTERVAL_S:
                 self._written_at = time.monotonic()
                 self._write()
+
+
+def choose_links(timed: Ints, rng: random.Random) -> Ints:
+    """Draw as many of these peers as a gauge has room for. Their median is that of all, nearly."""
+    return timed[sorted(rng.sample(range(len(timed)), min(len(timed), MOST_PEERS)))]
+
+
+def pack_link_times(peers: Ints, seconds_per_byte: Floats) -> bytes:
+    doublings = np.log2(seconds_per_byte / QUICKEST_S_PER_BYTE)
+    return pack_figures(peers, np.rint(STEPS_PER_DOUBLING * doublings).clip(1, 255))
 
 
 def _shared(*shape: int) -> Floats:

@@ -30,5 +30,6 @@ class Pipe(Generic[Incoming]):
 
 async def open_pipe(connection: socket.socket, kind: Any) -> Channel[Any]:
     """An end for an event loop."""
-    reader, writer = await asyncio.open_connection(sock=connection)
-    return Channel(reader, writer, Frames(kind))
+    loop = asyncio.get_running_loop()
+    _, channel = await loop.create_connection(lambda: Channel[Any](kind), sock=connection)
+    return channel

@@ -23,6 +23,7 @@ from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import PROGRESS_WORDS, Rank, RankOrder, RankSetup
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.gauge import REQUEST_SAMPLE_S
+from qshard.cluster.protocol.peer_figures import LARGEST_FIGURE, MOST_PEERS, pack_figures
 from qshard.rank.requests import Report
 
 SIGNAL_POLL_S = 0.007
@@ -215,7 +216,9 @@ class LocalRanks:
     def _peer_silences(self) -> bytes:
         silent_s = time.monotonic() - self._setup.heard_at.max(axis=0)
         heartbeats = np.ceil(silent_s / self._timeouts.heartbeat_s)
-        return bytes(heartbeats.clip(0, orders.NEVER_HEARD).astype(np.uint8))
+        latest = np.argsort(silent_s)[:MOST_PEERS]
+        latest = latest[heartbeats[latest] <= LARGEST_FIGURE]
+        return pack_figures(latest, heartbeats[latest].clip(0))
 
     def note_signals(self) -> None:
         """The kernel reports each stop once, which tells one long pause from many short ones."""

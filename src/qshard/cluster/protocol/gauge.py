@@ -35,7 +35,7 @@ class Gauge(Struct, frozen=True, array_like=True):
     """Of the first rank, which tells one launch from another."""
     totals: Totals
     link_times: bytes
-    """For each machine of the roster, the time that a byte to it took in the last sample: in
-    `STEPS_PER_DOUBLING` above `QUICKEST_S_PER_BYTE`, or 0 if too little was sent to tell."""
+    """Peer figures of machines to which enough was sent in the last sample: the time that a byte
+    took, in `STEPS_PER_DOUBLING` above `QUICKEST_S_PER_BYTE`."""
     stopped_s: float = 0.0
     """Since the launch, in which signals kept some rank stopped, briefly each time."""

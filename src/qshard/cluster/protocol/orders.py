@@ -5,9 +5,11 @@ Plans, placements and addresses are opaque here: only job servers decode them.
 """
 
 import math
+from itertools import islice
 from typing import Literal, TypeAlias
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.arrays import Floats
 from qshard.cluster.etcd.witness import Testimony
@@ -27,7 +29,7 @@ from qshard.storage.shard_owner import UNSHARED, ShardOwner
 from qshard.storage.state import StoredState
 
 LABEL = "control"
-NEVER_HEARD = 255
+_ROSTER_TELLERS = 16
 
 Endpoint: TypeAlias = tuple[str, int]
 """A host and a port."""
@@ -352,7 +354,7 @@ class JobActivity(_NodeMessage, frozen=True):
     progress: Progress | None = None
     """From the machine of rank 0."""
     peer_silences: bytes = b""
-    """For each machine of the roster: heartbeats since data came from it, or `NEVER_HEARD`."""
+    """Peer figures of the machines that data came from last: the heartbeats since then."""
     gauge: Gauge | None = None
     is_setting_up: bool = False
     """The job's server has computed, or a stored file was read."""
@@ -394,7 +396,7 @@ class KeptRanks(Struct, frozen=True):
     launch: int
     """Its ticket."""
     epoch: int
-    roster: Roster
+    roster: Roster | None
     pids: tuple[int, ...]
     steps: tuple[BegunStep, ...]
     """The last few, in order."""
@@ -402,6 +404,11 @@ class KeptRanks(Struct, frozen=True):
     """How long the newest had run when its leader was last heard, here or on other machines."""
     is_newcomer: bool = False
     """Whether they took the newest over from another machine, and so may be untested."""
+
+    def as_told_by(self, machine: str) -> "KeptRanks":
+        """Leave the roster out, except on its first few machines. All of them have the same."""
+        tellers = islice(self.roster.counts, _ROSTER_TELLERS) if self.roster else ()
+        return self if machine in tellers else replace(self, roster=None)
 
 
 class Hello(_NodeMessage, frozen=True):
