@@ -56,7 +56,7 @@ def measure(cluster, machines, jobs=100, old_runs=2000):
     old = Path(cluster.file.ledger.path, "runs", "old")
     for number in range(1, old_runs):
         shutil.copytree(old, old.with_name(f"old{number}"))
-    eventually(lambda: len(client.cluster_status().runs) >= old_runs)
+    eventually(lambda: len(client.cluster_status(every_run=True).runs) >= old_runs)
     report_load(f"{machines} idle machines")
     submit(range(jobs))
     eventually(lambda: min(steps()) > 1)

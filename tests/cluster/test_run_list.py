@@ -56,6 +56,24 @@ def test_a_run_is_read_once_for_each_change_and_no_caller_waits_for_a_slow_listi
     asyncio.run(check())
 
 
+def test_a_new_leader_answers_before_it_has_read_many_runs(tmp_path):
+    names = {f"run{number}" for number in range(20)}
+
+    async def check():
+        runs = RunList(ledger := WatchedLedger(tmp_path))
+        assert await runs.current(every_run=False) == []
+        assert (runs.left_out, ledger.opened) == (names, [])
+        reading = asyncio.create_task(runs.keep_reading())
+        while runs.left_out:
+            listed = {job.run for job in await runs.current(every_run=False)}
+            assert listed == names - runs.left_out
+        reading.cancel()
+
+    for name in names:
+        begun_run(DirectoryLedger(tmp_path).run_log(name))
+    asyncio.run(check())
+
+
 def test_what_a_deposed_leader_created_or_deleted_is_found(tmp_path, monkeypatch):
     monkeypatch.setattr("qshard.cluster.coordinator.run_list._QUICK_LISTING_S", 60)
 

@@ -8,10 +8,10 @@ from types import SimpleNamespace
 from qshard.cluster.protocol import calls
 from qshard.wire.errors import SilenceError
 from qshard.wire.frames import Frames
+from qshard.wire.tcp_info import _FIELDS, TcpInfo
 from tests.simulation.world import Process
 
 COORDINATOR_PORT = 1
-_SOCKET = SimpleNamespace(getsockopt=lambda *_: b"")
 
 
 class Host:
@@ -78,6 +78,7 @@ class End(asyncio.Transport):
     def __init__(self, process, protocol):
         self.process, self.protocol, self.other = process, protocol, None
         self._unsent, self._last_arrival, self._is_closing = deque(), 0.0, False
+        self._flushed_at = process.world.now
         self._rng = Random(process.world.rng.getrandbits(32))
         """Its own, so that the order in which a set of channels is written to decides nothing."""
         process.ends[self] = None
@@ -90,7 +91,13 @@ class End(asyncio.Transport):
         ends = {"sockname": self, "peername": self.other}
         if name in ends:
             return ends[name].process.host.address, 0
-        return _SOCKET if name == "socket" else default
+        return self if name == "socket" else default
+
+    def getsockopt(self, *_):
+        """The other host acknowledges all that reaches it, even if its process is paused."""
+        unknown = TcpInfo(*[0] * len(TcpInfo._fields))
+        held_s = self.process.world.now - self._flushed_at
+        return _FIELDS.pack(*unknown._replace(since_ack_ms=int(1e3 * held_s), bytes_acknowledged=1))
 
     def get_write_buffer_size(self):
         return 0
@@ -117,6 +124,7 @@ class End(asyncio.Transport):
         if here is not there and (here.is_cut_off or there.is_cut_off):
             (here if here.is_cut_off else there).held[self] = None
             return
+        self._flushed_at = world.now
         while self._unsent:
             arrival = world.now + 0.0002 + 0.05 * self._rng.random() ** 8
             self._last_arrival = max(self._last_arrival, arrival)

@@ -62,15 +62,25 @@ def cluster_down(cluster: FilePath = _DEFAULT_FILE) -> None:
 
 
 def cluster_status(
-    cluster: Connection | FilePath = _DEFAULT_FILE, *, wait_for: int = 0, timeout: float = 120
+    cluster: Connection | FilePath = _DEFAULT_FILE,
+    *,
+    wait_for: int = 0,
+    timeout: float = 120,
+    every_run: bool = False,
 ) -> ClusterStatus:
-    """The nodes, the runs and the ledger, once `wait_for` nodes have joined or time is up."""
+    """Describe the nodes, runs and ledger, once `wait_for` nodes have joined or time is up.
+
+    A new leader answers before it has read many old runs, and counts them in `unread_runs`.
+    `every_run` waits for them.
+    """
     deadline = time.monotonic() + timeout
     with connected(cluster) as connection:
         while True:
             try:
                 left_s = _time_until(deadline) if wait_for else math.inf
-                found = connection.client.cluster_status(with_runs=True, silence_s=left_s)
+                found = connection.client.cluster_status(
+                    with_runs=True, silence_s=left_s, every_run=every_run
+                )
                 if len(found.nodes) >= wait_for or time.monotonic() > deadline:
                     return found
             except QshardError as error:

@@ -90,7 +90,9 @@ def status(
     json: Json = False,
 ) -> None:
     """Show the leader, the ledger's health, the nodes and the runs."""
-    found = qshard.cluster_status(file or cluster, wait_for=wait_for, timeout=timeout)
+    found = qshard.cluster_status(
+        file or cluster, wait_for=wait_for, timeout=timeout, every_run=every_run
+    )
     _show(found, json, every_run)
     if len(found.nodes) < wait_for:
         raise RefusedError(f"only {len(found.nodes)} of {wait_for} nodes joined in {timeout:g} s")
@@ -225,6 +227,8 @@ def _show(cluster: "ClusterStatus", as_json: bool, every_run: bool = False) -> N
         if rest := Counter(job.state for job in cluster.jobs) - Counter(job.state for job in shown):
             states = ", ".join(f"{count:,} {state}" for state, count in rest.most_common())
             print(f"Not listed: {states}. --all lists every run.")
+    if cluster.unread_runs:
+        print(f"The leader has yet to read {counted(cluster.unread_runs, 'run')}. --all waits.")
 
 
 def _jobs_to_show(cluster: "ClusterStatus") -> list["JobStatus"]:

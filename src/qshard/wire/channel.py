@@ -45,7 +45,7 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
         self._news: asyncio.Future[None] | None = None
         self._alarm: asyncio.TimerHandle | None = None
         """It outlives the wait that set it, since a timer for each message is costly."""
-        self._rang_at = -math.inf
+        self._alarm_at, self._rang_at = math.inf, -math.inf
         self._has_room = asyncio.Event()
         self._has_room.set()
 
@@ -139,10 +139,10 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
             deadline = max(began_at, self._heard_at) + timeout_s
             if self._rang_at >= deadline:
                 raise TimeoutError
-            if self._alarm is None or deadline < self._alarm.when():
+            if deadline < self._alarm_at:
                 if self._alarm:
                     self._alarm.cancel()
-                self._alarm = self._loop.call_at(deadline, self._ring, deadline)
+                self._alarm, self._alarm_at = self._loop.call_at(deadline, self._ring), deadline
             self._news = self._loop.create_future()
             await self._news
         return received.popleft()
@@ -188,8 +188,8 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
                 self._error = error
         self._wake()
 
-    def _ring(self, due_at: float) -> None:
-        self._alarm, self._rang_at = None, due_at
+    def _ring(self) -> None:
+        self._alarm_at, self._rang_at = math.inf, self._alarm_at
         self._wake()
 
     def _wake(self) -> None:

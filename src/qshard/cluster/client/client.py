@@ -285,11 +285,15 @@ class Client:
             return with_setup_since(started, self._backend.leader().ask(call, Result, announce))
 
     def cluster_status(
-        self, settled: bool = False, with_runs: bool = False, silence_s: float = math.inf
+        self,
+        settled: bool = False,
+        with_runs: bool = False,
+        silence_s: float = math.inf,
+        every_run: bool = False,
     ) -> ClusterStatus:
         """`settled` first waits for joining machines. `with_runs` adds the runs at rest."""
         return self._backend.leader().ask(
-            calls.Survey(settled, with_runs), ClusterStatus, silence_s=silence_s
+            calls.Survey(settled, with_runs, every_run), ClusterStatus, silence_s=silence_s
         )
 
     def clear(self) -> list[str]:

@@ -88,7 +88,8 @@ class StandingBackend:
         self.leader().ask(calls.Stop(run), calls.Done)
 
     def delete(self, name: str) -> None:
-        if checked_name(name) not in self.leader().ask(calls.Survey(), ClusterStatus).runs:
+        survey = calls.Survey(every_run=True)
+        if checked_name(name) not in self.leader().ask(survey, ClusterStatus).runs:
             raise NoSuchRunError(f"the cluster has no run {name}. See: qshard cluster status")
         found = self.leader().ask(calls.Identify(name), calls.Identified)
         if spared := self.leader().ask(calls.Delete(found.run), calls.Done).spared:

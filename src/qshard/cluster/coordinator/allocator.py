@@ -42,7 +42,7 @@ class Allocator:
                 claim.size_again()
         capacity = {each.name: offer_of(each) for each in self._membership.having("ready")}
         strikes = {name: int(self._health.strikes(name)) for name in capacity}
-        slowness = {name: self._health.speeds.slowness(name, clock.now()) for name in capacity}
+        slowness = dict.fromkeys(capacity, 1.0) | self._health.speeds.slownesses(clock.now())
         allocate(self.claims, capacity, strikes, slowness)
         for callback in list(self.claims.values()):
             callback()

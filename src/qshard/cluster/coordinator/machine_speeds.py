@@ -1,10 +1,13 @@
 """What the cluster remembers of each machine's cores and link. Pure: the clock is passed in."""
 
 import math
-from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator, Sequence
 
+import numpy as np
 from msgspec import Struct
+from numpy.typing import ArrayLike
+
+from qshard.arrays import Floats
 
 _HALF_LIFE_S = 2 * 3600.0
 """Of a figure's logarithm. A machine that was five times slow counts as usual after ten hours."""
@@ -12,6 +15,7 @@ _AVERAGED_S = 300.0
 """A figure is the mean of about so many of the latest seconds of measurement."""
 _PRESUMED_S = 5.0
 """A new machine counts as measured at the usual speed for so long, so one sample decides little."""
+_ALL = slice(None)
 _MOST_STORED = 128
 """The lease is written at every heartbeat, so it holds only those furthest from the usual."""
 
@@ -24,26 +28,6 @@ class StoredSpeed(Struct, frozen=True, array_like=True):
     link: int
 
 
-class _Figure(NamedTuple):
-    """One slowness, with the seconds of measurement behind it."""
-
-    log_slowness: float = 0.0
-    measured_s: float = _PRESUMED_S
-    at: float = 0.0
-
-    def faded(self, now: float) -> "_Figure":
-        left = 0.5 ** (max(0.0, now - self.at) / _HALF_LIFE_S)
-        return _Figure(left * self.log_slowness, max(left * self.measured_s, _PRESUMED_S), now)
-
-    def with_sample(self, slowness: float, seconds: float, now: float) -> "_Figure":
-        old = self.faded(now)
-        if math.isnan(slowness):
-            return old
-        weight = seconds / (seconds + old.measured_s)
-        mean = old.log_slowness + weight * (math.log(slowness) - old.log_slowness)
-        return _Figure(mean, min(old.measured_s + seconds, _AVERAGED_S), now)
-
-
 class MachineSpeeds:
     """A *slowness* is a machine's time for the same work, where the others of its job take 1.
 
@@ -51,51 +35,84 @@ class MachineSpeeds:
     """
 
     def __init__(self) -> None:
-        self._figures: dict[str, tuple[_Figure, _Figure]] = {}
+        self._names: list[str] = []
+        self._columns: dict[str, int] = {}
+        self._figures: Floats = np.zeros((3, 2, 0))
+        """The logarithm of the slowness, the seconds of measurement behind it, and when both held.
+
+        Each has a row for arithmetic and one for the link, and a column for each of the names."""
 
     def __contains__(self, name: str) -> bool:
-        return name in self._figures
+        return name in self._columns
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._figures)
+        return iter(self._names)
+
+    def by_name(self, now: float) -> dict[str, list[float]]:
+        """Return the slowness of each measured machine's arithmetic and link."""
+        return dict(zip(self._names, np.exp(self._faded(now)[0]).T.tolist(), strict=True))
+
+    def slownesses(self, now: float) -> dict[str, float]:
+        """Return the worse of the two for each measured machine."""
+        worse = np.exp(self._faded(now)[0].max(axis=0))
+        return dict(zip(self._names, worse.tolist(), strict=True))
 
     def of(self, name: str, now: float) -> tuple[float, float]:
-        """The slowness of its arithmetic and of its link. 1 for what was never measured."""
-        cores, link = self._figures.get(name, (_Figure(), _Figure()))
-        return math.exp(cores.faded(now).log_slowness), math.exp(link.faded(now).log_slowness)
+        """Return one machine's two slownesses. They are 1 if it was never measured."""
+        if name not in self:
+            return 1.0, 1.0
+        arithmetic, link = np.exp(self._faded(now, self._columns[name])[0]).tolist()
+        return arithmetic, link
 
     def slowness(self, name: str, now: float) -> float:
-        """The worse of the two."""
-        return max(self.of(name, now)) if name in self._figures else 1.0
+        return max(self.of(name, now))
 
-    def record(self, name: str, arithmetic: float, link: float, seconds: float, now: float) -> None:
-        """NaN stands for a slowness that these `seconds` did not show."""
-        old = self._figures.get(name, (_Figure(), _Figure()))
-        self._figures[name] = (
-            old[0].with_sample(arithmetic, seconds, now),
-            old[1].with_sample(link, seconds, now),
-        )
+    def record(
+        self, names: Sequence[str], slowness: ArrayLike, seconds: ArrayLike, now: float
+    ) -> None:
+        """Add a sample, which has the same rows. NaN is a slowness that it did not show."""
+        columns, sample = self._columns_of(names), np.log(slowness)
+        mean, measured_s = self._faded(now, columns)
+        added_s = np.where(np.isnan(sample), 0.0, seconds)
+        mean += added_s / (added_s + measured_s) * np.nan_to_num(sample - mean)
+        self._figures[:2, :, columns] = mean, np.minimum(measured_s + added_s, _AVERAGED_S)
+        self._figures[2][:, columns] = now
 
     def found_slow(self, name: str, is_link: bool, slowness: float, now: float) -> None:
-        """It has turned so slow, whatever it was before."""
-        cores, link = self._figures.get(name, (_Figure(), _Figure()))
-        figure = _Figure(math.log(slowness), at=now)
-        self._figures[name] = (cores, figure) if is_link else (figure, link)
+        """Note that a machine has turned so slow, whatever it was before."""
+        (column,) = self._columns_of([name])
+        self._figures[:, int(is_link), column] = math.log(slowness), _PRESUMED_S, now
 
     def slower_than(self, slowness: float, now: float) -> set[str]:
-        return {name for name in self._figures if self.slowness(name, now) > slowness}
+        return {name for name, found in self.slownesses(now).items() if found > slowness}
 
     def forget(self, name: str) -> None:
-        self._figures.pop(name, None)
+        if (column := self._columns.pop(name, None)) is None:
+            return
+        if (last := self._names.pop()) != name:
+            self._names[column], self._columns[last] = last, column
+            self._figures[:, :, column] = self._figures[:, :, -1]
+        self._figures = self._figures[:, :, :-1]
 
     def stored(self, now: float) -> tuple[StoredSpeed, ...]:
-        names = sorted(self._figures, key=lambda name: -abs(math.log(self.slowness(name, now))))
-        return tuple(
-            StoredSpeed(name, *(max(1, round(100 * each)) for each in self.of(name, now)))
-            for name in names[:_MOST_STORED]
-        )
+        logarithms, _ = self._faded(now)
+        furthest = np.argsort(-abs(logarithms.max(axis=0)), kind="stable")[:_MOST_STORED]
+        percents = np.rint(100 * np.exp(logarithms)).clip(1).astype(int)
+        return tuple(StoredSpeed(self._names[at], *percents[:, at].tolist()) for at in furthest)
 
     def inherit(self, stored: Iterable[StoredSpeed], now: float) -> None:
-        for each in stored:
-            cores, link = (_Figure(math.log(p / 100), at=now) for p in (each.arithmetic, each.link))
-            self._figures[each.name] = cores, link
+        for speed in stored:
+            self.found_slow(speed.name, False, speed.arithmetic / 100, now)
+            self.found_slow(speed.name, True, speed.link / 100, now)
+
+    def _faded(self, now: float, columns: list[int] | int | slice = _ALL) -> tuple[Floats, Floats]:
+        logarithms, measured_s, held_at = self._figures[:, :, columns]
+        left = 0.5 ** (np.maximum(0.0, now - held_at) / _HALF_LIFE_S)
+        return left * logarithms, np.maximum(left * measured_s, _PRESUMED_S)
+
+    def _columns_of(self, names: Sequence[str]) -> list[int]:
+        if new := [name for name in names if name not in self._columns]:
+            self._columns |= {name: at for at, name in enumerate(new, len(self._names))}
+            self._names += new
+            self._figures = np.pad(self._figures, [(0, 0), (0, 0), (0, len(new))])
+        return [self._columns[name] for name in names]

@@ -384,8 +384,8 @@ class Membership:
             machine.heartbeat_at = machine.heard_at
             for name, silent_s in message.standby_silences.items():
                 self.heard_at[name] = max(self.heard_at.get(name, 0.0), machine.heard_at - silent_s)
-            for round_ in machine.rounds.values():
-                if activity := message.jobs.get(round_.job):
+            for reference in machine.rounds.valuerefs():  # Far quicker than `values`.
+                if (round_ := reference()) and (activity := message.jobs.get(round_.job)):
                     round_.advanced |= activity.advanced
                     round_.busy |= activity.busy
                     round_.is_setting_up |= activity.is_setting_up

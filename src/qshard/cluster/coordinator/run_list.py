@@ -15,6 +15,8 @@ from qshard.wire import clock
 _QUICK_LISTING_S = 0.05
 """A listing that takes longer goes on in the background, and is not repeated for a while."""
 _SLOW_LISTING_SERVES_S = 30
+_MOST_AWAITED_READS = 16
+"""A caller that can do without some runs waits for no more reads than these."""
 
 
 class RunList:
@@ -26,11 +28,14 @@ class RunList:
     def __init__(self, ledger: Ledger) -> None:
         self.listing_s: float | None = None
         """How long the last listing took. None before the first."""
+        self.left_out: set[str] = set()
+        """The names that the last answer of `current` did not wait for."""
         self._ledger = ledger
         self._runs: dict[str, JobStatus] = {}
         self._newest_entries: dict[str, int] = {}
         """Of each name's log, when it was read."""
         self._changed: set[str] = set()
+        self._being_read: set[str] = set()
         self._deleting: list[str] = []
         self._has_changed, self._reading = asyncio.Event(), asyncio.Lock()
         self._listing: asyncio.Task[Exception | None] | None = None
@@ -58,16 +63,24 @@ class RunList:
             await self._has_changed.wait()
             self._has_changed.clear()
 
-    async def current(self) -> list[JobStatus]:
-        """By name, each in the state that it has without a job."""
+    async def current(self, every_run: bool = True) -> list[JobStatus]:
+        """List the runs by name, each in the state that it has without a job.
+
+        Without `every_run`, it leaves the unread ones out if they are many.
+        """
         if self._listing is None or (self._listing.done() and clock.now() >= self._list_again_at):
             self._listing = asyncio.create_task(self._list())
         listing = self._listing
         await asyncio.wait([listing], timeout=None if self.listing_s is None else _QUICK_LISTING_S)
         if listing.done() and (error := listing.result()):
             raise error
-        await self._read_changed()
-        return [self._runs[name] for name in sorted(self._runs)]
+        if every_run or len(self._changed) <= _MOST_AWAITED_READS:
+            await self._read_changed()
+            self.left_out = set()
+        else:
+            self._has_changed.set()
+            self.left_out = self._changed | self._being_read
+        return [self._runs[name] for name in sorted(self._runs.keys() - self.left_out)]
 
     async def _list(self) -> Exception | None:
         began = clock.now()
@@ -85,11 +98,14 @@ class RunList:
         async with self._reading:
             for name in sorted(self._changed):
                 self._changed.remove(name)
+                self._being_read = {name}
                 try:
                     newest, status = await asyncio.to_thread(self._read, name)
                 except BaseException:
                     self._changed.add(name)
                     raise
+                finally:
+                    self._being_read = set()
                 self._newest_entries.pop(name, None)
                 self._runs.pop(name, None)
                 if newest is not None:

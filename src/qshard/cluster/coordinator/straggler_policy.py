@@ -158,10 +158,9 @@ class StragglerPolicy:
         return True
 
     def _remember(self, sample: Sample) -> None:
-        now, columns = clock.now(), (*sample.slowness.tolist(), sample.seconds.tolist())
-        for index in np.flatnonzero(~np.isnan(sample.slowness).all(axis=0)):
-            cores, link, seconds = (each[index] for each in columns)
-            self._health.speeds.record(self._names[index], cores, link, seconds, now)
+        shown = np.flatnonzero(~np.isnan(sample.slowness).all(axis=0))
+        names, slowness = [self._names[at] for at in shown.tolist()], sample.slowness[:, shown]
+        self._health.speeds.record(names, slowness, sample.seconds[shown], clock.now())
 
     def _judge(self, job: Job, group: RankGroup, healthy_s: float) -> _Verdict | None:
         proven: dict[str, Straggler] = {}

@@ -63,7 +63,7 @@ class Surveyor:
             await self._membership.await_quiet()
             while self._membership.adopting:  # Until then it is not known where jobs have ranks.
                 await asyncio.sleep(self._settings.cluster.timeouts.heartbeat_s / 10)
-        runs, ledger = await self._read_ledger(call.with_runs)
+        runs, unread, ledger = await self._read_ledger(call.with_runs, call.every_run)
         queue = [self._describe(job) for job in self._scheduler.jobs]
         queue += [JobStatus(name, "queued") for name in sorted(self._scheduler.unreadable)]
         queued = {job.run for job in queue}
@@ -79,7 +79,8 @@ class Surveyor:
             term=self._election.lease.term,
             nodes=self._nodes(),
             queue=tuple(job.run or "(request)" for job in queue),
-            runs=tuple(each.run for each in runs),
+            runs=tuple(sorted({job.run for job in runs} | (unread & queued))),
+            unread_runs=len(unread - queued),
             jobs=(*queue, *sorted(resting, key=lambda each: -(each.committed_at or 0))),
             ledger=ledger,
             drained=tuple(sorted(self._membership.drained)),
@@ -104,23 +105,25 @@ class Surveyor:
         )
         return sum(room_on(offer, group.placed) for offer in offers)
 
-    async def _read_ledger(self, with_runs: bool) -> tuple[list[JobStatus], LedgerStatus]:
+    async def _read_ledger(
+        self, with_runs: bool, every_run: bool
+    ) -> tuple[list[JobStatus], set[str], LedgerStatus]:
         if self.runs is None:
-            return [], LedgerStatus("none")
+            return [], set(), LedgerStatus("none")
         place, (members, trouble) = self._settings.cluster.ledger, self._ledger_news()
         is_folder = isinstance(place, SharedDirectory)
         health = LedgerStatus("directory" if is_folder else "etcd", None, members, None, trouble)
         try:
-            runs = await self.runs.current()
+            runs, unread = await self.runs.current(every_run), self.runs.left_out
             health = replace(health, read_s=self.runs.listing_s)
             if with_runs and isinstance(place, SharedDirectory):
                 disk = await asyncio.to_thread(shutil.disk_usage, place.path)
                 health = replace(health, free_bytes=disk.free)
-            return runs, health
+            return runs, unread, health
         except (UnavailableError, OSError) as error:
             if not with_runs:
                 raise
-            return [], replace(health, trouble=trouble or str(error))
+            return [], set(), replace(health, trouble=trouble or str(error))
 
     def _describe(self, job: Job) -> JobStatus:
         group = self._scheduler.runners[job].group
@@ -143,8 +146,7 @@ class Surveyor:
                 reserved[machine] += group.bytes_on(machine)
         health = self._scheduler.health
         quarantined, slow = health.quarantined(clock.now()), health.slow
-        measured = filter(health.speeds.__contains__, self._membership.machines)
-        figures = {name: health.speeds.of(name, clock.now()) for name in measured}
+        figures = health.speeds.by_name(clock.now())
         speeds = {name: 1 / arithmetic for name, (arithmetic, _) in figures.items()}
         link_speeds = {name: 1 / link for name, (_, link) in figures.items()}
         return tuple(

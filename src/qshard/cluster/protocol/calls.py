@@ -180,6 +180,8 @@ class Survey(_ClientMessage, frozen=True):
     """First wait for machines that are still joining."""
     with_runs: bool = False
     """Also describe the runs that are not in the queue, and answer even if the ledger fails."""
+    every_run: bool = False
+    """Wait until a new leader has read them all, however many they are."""
 
 
 class ListQueue(_ClientMessage, frozen=True):

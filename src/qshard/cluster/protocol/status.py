@@ -81,3 +81,5 @@ class ClusterStatus(Struct, frozen=True, tag=True):
     ledger: LedgerStatus
     drained: tuple[str, ...]
     """Also those that are not connected."""
+    unread_runs: int = 0
+    """At most so many are missing from `runs` and `jobs`, since a new leader still reads them."""
