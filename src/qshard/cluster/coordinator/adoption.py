@@ -17,11 +17,15 @@ class Orphans(NamedTuple):
 
     by_machine: dict[Machine, KeptRanks]
     """In rank order."""
-    roster: Roster
 
     @property
     def first(self) -> KeptRanks:
         return next(iter(self.by_machine.values()))
+
+    @property
+    def roster(self) -> Roster:
+        assert self.first.roster
+        return self.first.roster
 
     @property
     def attempts(self) -> set[str]:
@@ -75,7 +79,7 @@ async def find_orphans(job: str, membership: Membership, timeouts: Timeouts) -> 
                 if name not in found or found[name].launch != newest.launch
             }
             if not missing:
-                return Orphans({machines[name]: found[name] for name in names}, newest.roster)
+                return Orphans({machines[name]: found[name] for name in names})
             work_s = max(newest.awaited_s, *(step.work_s for step in newest.steps))
             if not all(n not in machines and may_join(n, work_s, missing[n]) for n in missing):
                 return None
