@@ -61,7 +61,17 @@ class HardwareOptions:
     core_speed: Annotated[
         float | None, _machines("Relative to the manual's reference core.", 1)
     ] = None
-    failures_per_day: Annotated[float | None, _machines("In the whole cluster.", 0)] = None
+    failures_per_day: Annotated[
+        float | None, _machines("In the whole cluster, without notice.", 0)
+    ] = None
+    losses_per_hour: Annotated[
+        float | None, _machines("Machines that the cloud withdraws from the whole cluster.", 0)
+    ] = None
+    notice: Annotated[float | None, _machines("Seconds of warning before each.", 30)] = None
+    burst: Annotated[int | None, _machines("So many are withdrawn at once.", 1)] = None
+    replacement_seconds: Annotated[
+        float | None, _machines("Until a new machine has joined for a lost one.", 180)
+    ] = None
     slow_machines_per_day: Annotated[
         float | None, _machines("Each turns three times slower, until a spare replaces it.", 0)
     ] = None
@@ -75,6 +85,10 @@ class HardwareOptions:
             "network_bytes_per_s": self.network_gbit and self.network_gbit * 1e9 / 8,
             "core_speed": self.core_speed,
             "failures_per_day": self.failures_per_day,
+            "losses_per_hour": self.losses_per_hour,
+            "notice_s": self.notice,
+            "burst": self.burst,
+            "replacement_s": self.replacement_seconds,
             "slow_machines_per_day": self.slow_machines_per_day,
             "cores_per_machine": self.cores_per_machine,
             "round_trip_s": self.round_trip_ms and self.round_trip_ms / 1000,
@@ -158,6 +172,23 @@ def describe_machine(hardware: "Hardware") -> str:
     )
 
 
+def _churn_rows(found: "Forecast") -> list[tuple[str, str]]:
+    hardware, useful = found.hardware, f"about {found.useful_share:.0%}"
+    if found.positions_per_step:
+        useful += f", with {counted(found.positions_per_step, 'position')} saved in each step"
+    slots = found.spare_machines * min(hardware.ranks_per_machine, found.active_ranks)
+    rows = [
+        ("useful time", useful),
+        ("spares to keep", f"{counted(found.spare_machines, 'machine')} (--spares {slots})"),
+    ]
+    if hardware.losses_per_hour:
+        needed = f"about {duration(found.notice_needed_seconds)}"
+        if hardware.notice_s < found.notice_needed_seconds:
+            needed += f"; with {hardware.notice_s:g} s, each withdrawal loses work"
+        rows.append(("notice needed", needed))
+    return rows
+
+
 def _print_forecast(
     found: "Forecast", ranks: int | None, steps: int | None, step_seconds: float | None
 ) -> None:
@@ -165,6 +196,7 @@ def _print_forecast(
     idle = (ranks or 0) - found.active_ranks
     spares = f", the most that the plan allows; the other {idle} are spares" * (idle > 0)
     failures, slow = found.hardware.failures_per_day, found.hardware.slow_machines_per_day
+    losses = found.hardware.losses_per_hour
     storage = "half" if found.half_storage else found.storage
     rows = [
         ("state", f"{counted(found.qubits, 'qubit')}, {vectors}, {storage} storage"),
@@ -200,9 +232,12 @@ def _print_forecast(
             "steps per hour",
             f"about {figures(found.steps_per_hour)} committed, "
             + (f"with failures {failures:g} times a day" if failures else "without failures")
+            + f", with {losses:g} withdrawals an hour" * (losses > 0)
             + f", and a slow machine {slow:g} times a day" * (slow > 0),
         ),
     ]
+    if found.spare_machines:
+        rows += _churn_rows(found)
     if steps is not None and found.days is not None:
         rows.append((f"time for {counted(steps, 'step')}", f"about {duration(found.days * 86400)}"))
     print_table(rows)

@@ -1,6 +1,5 @@
 """Will it fit, and how long will it take? A model of a placed plan on described machines."""
 
-import math
 from typing import Literal
 
 import numpy as np
@@ -8,6 +7,7 @@ from msgspec import Struct
 
 from qshard.arithmetic.plan import STEP_PHASES, Plan
 from qshard.compiler.sector.subgroups import saving_of
+from qshard.forecast.churn import forecast_churn
 from qshard.forecast.early_zeros import early_shares
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import Memory
@@ -16,8 +16,6 @@ from qshard.placement.moves import PassRange, Remap
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.traffic import Traffic
 
-_RECOVERY_S = 14.0
-"""To give up a silent machine, and launch the ranks again."""
 _SPARE_START_STEPS = 0.25
 """A spare builds its tables, touches its memory and proves itself in a forward pass."""
 _SLOW_STEPS, _SLOWDOWN = 0.5, 3
@@ -74,6 +72,14 @@ class Forecast(Struct, frozen=True):
     """Those for which a full vector leaves out a qubit each, such as "X0 X1 X2 = +1"."""
     half_storage: bool = False
     """Whether a step holds only the state before the circuit's last singles."""
+    useful_share: float = 1.0
+    """Of the time: what is left by lost machines and slow ones, with enough spares."""
+    spare_machines: int = 0
+    """With so many, 99 losses in 100 find a spare."""
+    notice_needed_seconds: float = 0.0
+    """For a machine to leave without the loss of any work."""
+    positions_per_step: int = 0
+    """How many the run would save inside each step, against losses with too little notice."""
 
 
 def forecast(
@@ -113,7 +119,8 @@ def forecast(
     memory = needs.fullest_machine(together)
     seconds = step_time(plan, placement, hardware)
     step_s = sum(seconds)
-    committed_s = _with_failures(step_s, hardware) * _slowdown(step_s, hardware)
+    churn = forecast_churn(step_s, together * rank_bytes, plan.vectors, hardware)
+    committed_s = churn.committed_s * _slowdown(step_s, hardware)
     return Forecast(
         qubits=plan.qubits,
         real=plan.shape.real,
@@ -142,16 +149,10 @@ def forecast(
         steps_per_hour=3600 / committed_s,
         days=None if steps is None else steps * committed_s / _DAY_S,
         hardware=hardware,
-    )
-
-
-def _with_failures(step_s: float, hardware: Hardware) -> float:
-    """The expected time until one attempt at a step gets through, for failures at random."""
-    rate = hardware.failures_per_day / _DAY_S
-    if not rate:
-        return step_s
-    return math.expm1(min(rate * step_s, 100)) * (
-        1 / rate + _RECOVERY_S + _SPARE_START_STEPS * step_s
+        useful_share=step_s / committed_s,
+        spare_machines=churn.spares,
+        notice_needed_seconds=churn.notice_needed_s,
+        positions_per_step=churn.positions,
     )
 
 

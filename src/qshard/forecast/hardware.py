@@ -1,5 +1,7 @@
 """The description of a cluster that a forecast is made for."""
 
+import math
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -46,16 +48,25 @@ class Hardware(Struct, frozen=True):
     """Of the packets, when every connection sends all that it can."""
     link_growth: float = 0.0
     """Where machines differ in cores: 0 if their links are alike, 1 if those grow in proportion."""
+    losses_per_hour: float = 0.0
+    """How many machines the cloud withdraws from the whole cluster."""
+    notice_s: float = 30.0
+    """That it gives for each. Failures have none."""
+    burst: int = 1
+    """So many are withdrawn at once."""
+    replacement_s: float = 180.0
+    """From a machine's notice, or its failure, until a new one has joined."""
 
     def __post_init__(self) -> None:
         positive = "cores_per_rank", "ranks_per_machine", "cores_per_machine"
-        for name in *positive, "network_bytes_per_s", "core_speed":
+        for name in *positive, "network_bytes_per_s", "core_speed", "burst":
             if (value := getattr(self, name)) is not None and not value > 0:
                 raise InputError(f"{name} must be above 0, not {value}")
         costs = "round_trip_s", "core_s_per_byte", "core_s_per_message", "link_s_per_message"
-        for name in *costs, "lost_share", "failures_per_day", "slow_machines_per_day":
-            if not getattr(self, name) >= 0:
-                raise InputError(f"{name} must be at least 0, not {getattr(self, name)}")
+        losses = "failures_per_day", "losses_per_hour", "notice_s", "replacement_s"
+        for name in *costs, *losses, "lost_share", "slow_machines_per_day":
+            if not 0 <= getattr(self, name) < math.inf:
+                raise InputError(f"{name} must be at least 0 and finite, not {getattr(self, name)}")
 
     @property
     def costs(self) -> Costs:
