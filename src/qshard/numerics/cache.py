@@ -6,36 +6,38 @@ a file cut short by a power loss makes every later start fail. Here each result 
 by all that it depends on and checked when it is read.
 """
 
-import hashlib
 import inspect
 import io
 import os
 import pickle
 import re
-import secrets
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import llvmlite
 import numba
+import numpy as np
 from llvmlite import binding as llvm
 from numba.core import caching, compiler, environment, serialize
+from numba.core.registry import cpu_target
 from numba.core.runtime import rtsys
 
 from qshard.errors import InputError
 from qshard.import_time import IMPORTED_AT
+from qshard.numerics.code_files import CodeSet, digest, private_folder, read_code, write_code
 
 PACKAGE = Path(__file__).parent.parent
-_DIGEST_BYTES = 16
 _IMPORT = re.compile(r"\n *(?:from|import) qshard((?:\.\w+)*)(?: import (\([^)]*|.*))?")
 """Finds a module and the names taken from it. Parsing the files would slow every start."""
 _MACHINERY = PACKAGE / "numerics/jit.py", PACKAGE / "numerics/cache.py"
 """They decide how code is compiled and stored, but nothing that they import enters it."""
+_sources_in_use: set[str] = set()
 
 
 class CodeCache(caching.Cache):  # type: ignore[misc]
@@ -46,6 +48,7 @@ class CodeCache(caching.Cache):  # type: ignore[misc]
         self._name = f"{function.__module__}.{function.__name__}"
         self._sources = _sources_digest(Path(inspect.getfile(function)))
         self._cache_path = ""
+        _sources_in_use.add(self._sources)
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         """Load a function's machine code, or return None if it is not stored.
@@ -75,31 +78,29 @@ class CodeCache(caching.Cache):  # type: ignore[misc]
         with suppress(OSError):
             if any(map(_may_differ_in_memory, sources_of(Path(inspect.getfile(self._py_func))))):
                 return
-            cache_root().mkdir(0o700, parents=True, exist_ok=True)  # It may have been deleted.
-            with _private(cache_root()) as root:
-                (path := root / name).parent.mkdir(exist_ok=True)
-                draft = path.with_suffix(f".{secrets.token_hex(8)}")
-                try:
-                    draft.write_bytes(digest(data) + data)
-                    draft.replace(path)
-                finally:
-                    draft.unlink(missing_ok=True)
+            write_code(cache_root(), name, data)
 
     def read(self, signature: Any, codegen: Any) -> bytes | None:
-        try:
-            with _private(cache_root()) as root:
-                stored = (root / self._file(signature, codegen)).read_bytes()
-        except OSError:
-            return None
-        data = stored[_DIGEST_BYTES:]
-        return data if stored[:_DIGEST_BYTES] == digest(data) else None
+        with suppress(OSError):
+            return read_code(cache_root(), self._file(signature, codegen))
+        return None
 
-    def _file(self, signature: Any, codegen: Any) -> Path:
-        """Numba's key holds the signature, the CPU, and the function's bytecode and closure."""
-        versions = numba.__version__, sys.implementation.cache_tag
+    def _file(self, signature: Any, codegen: Any) -> str:
+        """Numba's key holds the signature, and the function's bytecode and closure."""
         line = self._py_func.__code__.co_firstlineno
-        key = digest(repr((versions, line, self._index_key(signature, codegen))).encode())
-        return Path(self._sources, f"{self._name}-{key.hex()}.code")
+        key = digest(repr((line, self._index_key(signature, codegen))).encode())
+        return f"{self._sources}/{self._name}-{key.hex()}-{_platform(codegen)}.code"
+
+
+def imported_code_set() -> CodeSet:
+    """Describe the files that this machine has, or would have, for all imported functions."""
+    platform = _platform(cpu_target.target_context.codegen())
+    return CodeSet(str(cache_root()), platform, frozenset(_sources_in_use))
+
+
+def _platform(codegen: Any) -> str:
+    versions = numba.__version__, llvmlite.__version__, np.__version__, sys.implementation.cache_tag
+    return digest(repr((versions, codegen.magic_tuple())).encode()).hex()
 
 
 class _Unpickler(pickle.Unpickler):
@@ -124,39 +125,19 @@ def cache_root() -> Path:
         caches = numba.config.CACHE_DIR or os.environ.get("XDG_CACHE_HOME")
         root = Path(caches or Path.home() / ".cache", "qshard", f"user-{os.geteuid()}")
         root.mkdir(0o700, parents=True, exist_ok=True)
-        with _private(root):
+        with private_folder(root):
             if os.access(root, os.W_OK):
                 return root
     root = Path(tempfile.gettempdir(), f"qshard-cache-{os.geteuid()}")
     root.mkdir(0o700, exist_ok=True)
     try:
-        with _private(root):
+        with private_folder(root):
             return root
     except (PermissionError, NotADirectoryError):
         raise InputError(
             f"compiled code cannot be kept in the home folder, and others have access to {root}. "
             "Set XDG_CACHE_HOME to a folder of your own"
         ) from None
-
-
-@contextmanager
-def _private(folder: Path) -> Iterator[Path]:
-    """The cache holds code, so its folder must be closed to all other users.
-
-    The path that is yielded stays with that folder, whatever is done to the folders above it.
-    """
-    descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY | os.O_NOFOLLOW)
-    try:
-        found = os.fstat(descriptor)
-        if found.st_uid != os.geteuid() or found.st_mode & 0o077:
-            raise PermissionError(f"others have access to {folder}")
-        yield Path(f"/proc/self/fd/{descriptor}")
-    finally:
-        os.close(descriptor)
-
-
-def digest(data: bytes) -> bytes:
-    return hashlib.sha256(data).digest()[:_DIGEST_BYTES]
 
 
 def sources_of(file: Path) -> set[Path]:

@@ -19,7 +19,8 @@ from numba.core.registry import CPUDispatcher
 
 from qshard.fork_guard import hold_across_forks
 from qshard.lifeline import die_with
-from qshard.numerics.cache import PACKAGE, CodeCache, cache_root, digest
+from qshard.numerics.cache import PACKAGE, CodeCache, cache_root
+from qshard.numerics.code_files import digest
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -88,6 +89,11 @@ def load_entries(
     for name in wanted:
         _load(name)
     return bool(wanted)
+
+
+def lacks_entries() -> bool:
+    """Tell whether `load_entries` would have to compile."""
+    return not all(map(_is_cached, _unloaded))
 
 
 def load_a_cached_entry() -> bool:

@@ -110,6 +110,8 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     That saves 15 to 45% of the processor time of an exchange, but whoever is on the network can
     read and alter them. Use it only on a network of the cluster's own (journal/encryption.md).
     """
+    share_kernels: bool = True
+    """Whether a node takes compiled kernels from the others, and gives them its own."""
     coordinators: Annotated[tuple[Coordinator, ...], Meta(min_length=1)]
     ledger: LedgerChoice
     timeouts: Timeouts = field(default_factory=Timeouts)

@@ -28,6 +28,7 @@ from qshard.cluster.etcd.witness import POSITION_FILE, Testimony, recall
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders
+from qshard.cluster.protocol.kernels import KernelHolders, KernelRequest
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
@@ -49,7 +50,7 @@ _FROM_AGENTS = (
     | orders.Leaving
     | orders.NodeAnswer
 )
-_INCOMING = calls.Call | calls.PositionReport | Challenge | _FROM_AGENTS
+_INCOMING = calls.Call | calls.PositionReport | Challenge | KernelRequest | _FROM_AGENTS
 _FOR_EVER_S = 1e6
 _GATHERING_S = 1.5
 """For the nodes to reach a coordinator that has just started. They dial twice a second."""
@@ -231,6 +232,9 @@ class CoordinatorProcess:
         elif isinstance(first, orders.Relayed):
             if self._leading:
                 await self._leading[0].large_orders.serve(channel, first)
+        elif isinstance(first, KernelRequest):
+            if self._leading:
+                channel.post(KernelHolders(self._leading[0].kernel_holders(first.fingerprint)))
         elif isinstance(first, Challenge):
             if self._proof:
                 await self._proof.answer(first, channel)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import random
 import re
 import secrets
 from collections import defaultdict
@@ -29,6 +30,7 @@ _LARGE_BYTES, _LARGE_TOTAL_BYTES = 2 << 10, 64 << 10
 ahead are not, so a job has only one large order of each kind on its way."""
 _ROOTS, _BRANCHES = 2, 4
 """So many machines get a large order from the leader, and so many from each other machine."""
+_KERNEL_HOLDERS = 3
 _SURVEYS_PER_HEARTBEAT = 4
 """How often, at most, the evidence about silent machines is gathered from all the others."""
 
@@ -199,6 +201,15 @@ class Membership:
         return [
             each for each in machines if each.hello.slots and each.heartbeat.readiness == readiness
         ]
+
+    def kernel_holders(self, fingerprint: str) -> tuple[orders.Endpoint, ...]:
+        """Draw a few machines that have these kernels, so that many callers spread over many."""
+        holders = [
+            machine.hello.relay
+            for machine in self._machines.values()
+            if machine.heartbeat.kernels == fingerprint and machine.hello.relay
+        ]
+        return tuple(random.sample(holders, min(len(holders), _KERNEL_HOLDERS)))
 
     def upload(self, job: str, load: orders.Load, machines: Iterable[Machine]) -> None:
         """Give the plan to those that lack it."""

@@ -91,7 +91,7 @@ class Agent:
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
         if self._settings.slots and not self._settings.private:
-            await self._relay.open_port()
+            await self._relay.open_port(lambda: self._fork_server.kernels)
         jobs = [
             *([self._fork_server.keep_running()] if self._settings.slots else []),
             *map(self._follow, self._settings.cluster.coordinators),

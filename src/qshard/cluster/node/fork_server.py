@@ -21,9 +21,11 @@ from qshard.cluster.node.limits import ForkError, KilledForkerError
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.kernels import KernelsLoaded
 from qshard.faults import fault_point
 from qshard.lifeline import die_with
-from qshard.numerics.jit import load_a_cached_entry, load_entries
+from qshard.numerics.cache import imported_code_set
+from qshard.numerics.jit import lacks_entries, load_a_cached_entry, load_entries
 
 
 def main(settings: NodeSettings, agent: socket.socket) -> None:
@@ -31,7 +33,16 @@ def main(settings: NodeSettings, agent: socket.socket) -> None:
     fault_point("fork_server.loading")
     replies: Pipe[None] = Pipe(agent, None)
     tell_once = cache(partial(replies.send, orders.Compiling()))
-    load_entries(LARGE_KERNELS if settings.private else (), tell_once)
+    if settings.private or not settings.cluster.share_kernels:
+        load_entries(LARGE_KERNELS if settings.private else (), tell_once)
+    else:
+        files = imported_code_set()
+        if lacks_entries():
+            from qshard.cluster.node.kernel_sharing import fetch_kernels  # Ranks need no TLS.
+
+            fetch_kernels(settings.cluster, files, lacks_entries)
+        load_entries((), tell_once)
+        replies.send(KernelsLoaded(files))
     agent.settimeout(settings.cluster.timeouts.heartbeat_s / 2)
     requests = select.poll()
     requests.register(agent, select.POLLIN)

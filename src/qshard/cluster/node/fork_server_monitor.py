@@ -17,8 +17,10 @@ from qshard.cluster.node.pipe import open_pipe
 from qshard.cluster.node.resources import available_memory_bytes, memory_size_bytes, usable_cores
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.kernels import KernelsLoaded
 from qshard.forecast.machines import share_for_jobs
 from qshard.lifeline import adopt_orphans
+from qshard.numerics.code_files import CodeSet
 
 _FALSE_STARTS = 4
 """A fork server that dies this often in a row before it is ready makes the machine "broken"."""
@@ -26,7 +28,7 @@ _KEPT_SERVER_S = 30
 _REPLACING = orders.Failed(0, "crash", "the fork server is being replaced")
 
 _ForkResult: TypeAlias = orders.Forked | orders.Failed
-_FromForkServer: TypeAlias = orders.KeepAlive | orders.Compiling | _ForkResult
+_FromForkServer: TypeAlias = orders.KeepAlive | orders.Compiling | KernelsLoaded | _ForkResult
 
 log = logging.getLogger(__name__)
 
@@ -40,6 +42,8 @@ class ForkServerMonitor:
         self, settings: NodeSettings, tell: Callable[[orders.NodeAnswer | orders.Heartbeat], None]
     ) -> None:
         self.cores = settings.cores or usable_cores()
+        self.kernels: CodeSet | None = None
+        """Those that other machines may be given."""
         self._settings, self._tell = settings, tell
         self._jobs: dict[str, JobServerMonitor] = {}
         self._monitors: dict[JobServerMonitor, asyncio.Task[None]] = {}
@@ -124,7 +128,10 @@ class ForkServerMonitor:
             readiness = "stuck"
         jobs = {job: monitor.take_activity() for job, monitor in self._jobs.items()}
         is_compiling = self._is_compiling or any(each.is_compiling for each in self._jobs.values())
-        return orders.Heartbeat(readiness, self._memory_bytes(), jobs, is_compiling=is_compiling)
+        kernels = self.kernels.fingerprint if self.kernels else ""
+        return orders.Heartbeat(
+            readiness, self._memory_bytes(), jobs, is_compiling=is_compiling, kernels=kernels
+        )
 
     async def keep_running(self) -> None:
         adopt_orphans()
@@ -148,6 +155,8 @@ class ForkServerMonitor:
             self._is_compiling = isinstance(message, orders.Compiling)
             if isinstance(message, _ForkResult):
                 self._forking.popleft().set_result(message)
+            elif isinstance(message, KernelsLoaded):
+                self.kernels = message.files
             elif self._line is None and not self._is_compiling:
                 self._line = line
                 self._tell(self.heartbeat())

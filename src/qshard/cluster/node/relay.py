@@ -15,9 +15,12 @@ from typing import Any
 from msgspec.structs import replace
 
 from qshard import codec
+from qshard.cluster.node.kernel_sharing import serve_kernels
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.kernels import KernelRequest
 from qshard.faults import fault_point
+from qshard.numerics.code_files import CodeSet
 from qshard.wire import clock
 from qshard.wire.channel import Channel, connect, listen
 from qshard.wire.cluster_file import Timeouts
@@ -92,9 +95,15 @@ class Relay:
     def jobs_that_wait(self) -> list[str]:
         return [job for job, queue in self._waiting.items() if queue]
 
-    async def open_port(self) -> None:
-        async def serve(channel: Channel[orders.Relayed]) -> None:
-            await self._store.serve(channel, await channel.receive(self._timeouts.silence_s))
+    async def open_port(self, kernels: Callable[[], CodeSet | None] = lambda: None) -> None:
+        """Serve the machines that ask for an order, or for the `kernels`."""
+
+        async def serve(channel: Channel[orders.Relayed | KernelRequest]) -> None:
+            wanted = await channel.receive(self._timeouts.silence_s)
+            if isinstance(wanted, KernelRequest):
+                await serve_kernels(kernels(), wanted, channel, self._timeouts.silence_s)
+            else:
+                await self._store.serve(channel, wanted)
 
         cluster, ports = self._settings.cluster, self._settings.rank_ports
         try:
@@ -104,7 +113,7 @@ class Relay:
                 ports[-1] if ports else 0,
                 key=cluster.key,
                 label=orders.LABEL,
-                kind=orders.Relayed,
+                kind=orders.Relayed | KernelRequest,
                 timeout_s=self._timeouts.connect_s,
             )
         except OSError as error:

@@ -376,6 +376,8 @@ class Heartbeat(_NodeMessage, frozen=True):
     is_compiling: bool = False
     leaves_in_s: float = math.inf
     """What is left of its notice, once its node has had SIGTERM."""
+    kernels: str = ""
+    """The fingerprint of the compiled kernels that it can give to others."""
 
 
 class BegunStep(Struct, frozen=True):

@@ -1,0 +1,36 @@
+"""The messages by which compiled kernels pass from one machine to another."""
+
+from msgspec import Struct
+
+from qshard.cluster.protocol.orders import Endpoint
+from qshard.numerics.code_files import CodeSet
+
+
+class KernelRequest(Struct, frozen=True, tag=True):
+    """From a machine that lacks compiled kernels. The leader names peers, and those send files."""
+
+    fingerprint: str
+
+
+class KernelHolders(Struct, frozen=True, tag=True):
+    """Where a few machines listen that have those kernels."""
+
+    endpoints: tuple[Endpoint, ...]
+
+
+class KernelFile(Struct, frozen=True, tag=True):
+    """One file of the cache of compiled code."""
+
+    name: str
+    code: bytes
+    digest: bytes
+
+
+class KernelsSent(Struct, frozen=True, tag=True):
+    """No more files follow."""
+
+
+class KernelsLoaded(Struct, frozen=True, tag=True):
+    """From the fork server to its agent: other machines may be given these."""
+
+    files: CodeSet
