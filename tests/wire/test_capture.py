@@ -20,7 +20,7 @@ from tests.support.programs import require_programs
 QUBITS, RELAY_PORT = 10, 9999
 WITHOUT_TLS = {
     "wire/channel.py": {
-        "_READ_BYTES, ssl=context, ssl_handshake_timeout=timeout_s": "_READ_BYTES",
+        "port, ssl=context, ssl_handshake_timeout=timeout_s": "port",
     },
     "wire/gate.py": {"ssl=self._context,": "", "ssl_handshake_timeout=self._timeout_s,": ""},
     "wire/blocking.py": {"context.wrap_socket(plain)": "plain.dup()"},
