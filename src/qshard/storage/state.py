@@ -103,9 +103,11 @@ class StoredState(Struct, frozen=True):
     def records(self) -> list[ShardRecord]:
         return [self.record(shard) for shard in range(self.shards)]
 
-    def shards_on(self, node: str) -> list[int]:
-        owners = (owner for owner, name in enumerate(self.nodes) if name == node)
-        return [shard for owner in owners for shard in self.ownership.shards_of(owner)]
+    def shards_by_node(self) -> dict[str, list[int]]:
+        shards: dict[str, list[int]] = {}
+        for owner, node in enumerate(self.nodes):
+            shards.setdefault(node, []).extend(self.ownership.shards_of(owner))
+        return shards
 
     def _digest_of(self, shard: int) -> int:
         start = shard * _DIGEST_BYTES

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -32,6 +33,7 @@ _LOST_PER_STOP = 0.5
 """A stopped rank's sockets go on sending and receiving, so not all of that time is lost."""
 _SLOW_PAIR, _SLOW_PAIR_SAMPLES = 4.0, 8
 """A pair is slow if its link is so much slower than either end's others, so often in a row."""
+_NO_GAUGE = Gauge(0, Totals(*[0.0] * len(Totals._fields)), b"")
 
 
 class Sample(NamedTuple):
@@ -70,24 +72,13 @@ class PaceMeter:
 
     def sample(self, gauges: Sequence[Gauge | None], loads: Floats) -> Sample:
         """`loads` counts the ranks of all jobs on each machine."""
-        before, self._totals = self._totals, self._totals.copy()
-        stopped_s = np.zeros(len(gauges))
-        times = [b""] * len(gauges)
-        for index, gauge in enumerate(gauges):
-            if gauge and gauge.totals.age_s > before[index, 0]:
-                self._totals[index] = gauge.totals
-                stopped_s[index] = gauge.stopped_s - self._stopped_s[index]
-                self._stopped_s[index] = gauge.stopped_s
-                if gauge.totals.age_s - before[index, 0] <= self._longest_gap_s:
-                    times[index] = gauge.link_times
-        added = self._totals - before
-        added[added[:, 0] > self._longest_gap_s] = 0
+        added, stopped_s, times = self._news_in(gauges)
         seconds, requests, passes_s, due_s, exchange_s, sending_s, *moved = added.T
         # Ranks share a machine's cores and link, so more of them excuse a longer time.
         crowding = np.maximum(1.0, loads / median_of_others(loads))
         arithmetic = self._arithmetic(passes_s, due_s) / crowding
         transfer_s = np.minimum(exchange_s, sending_s)
-        out, in_ = self._links(unpack_figures(times), _ratio(np.array(moved), seconds), crowding)
+        out, in_ = self._links(times, _ratio(np.array(moved), seconds), crowding)
         # Data waits for a machine that is late, so its link looks slow inwards and quick outwards.
         # An early machine's looks the reverse. Only a slow link is slow both ways.
         waiting = _ratio(exchange_s, seconds)
@@ -107,6 +98,21 @@ class PaceMeter:
             arithmetic[stutters] = np.fmax(arithmetic, slowness)[stutters]
             cores_s[stutters] = np.maximum(cores_s, _LOST_PER_STOP * stopped_s)[stutters]
         return Sample(seconds, np.array([arithmetic, link]), np.array([cores_s, transfer_s]))
+
+    def _news_in(self, gauges: Sequence[Gauge | None]) -> tuple[Floats, Floats, PeerFigures]:
+        """Return what the totals and the stopped times have gained, and the links timed since."""
+        known = [gauge or _NO_GAUGE for gauge in gauges]
+        totals = np.fromiter(chain.from_iterable([gauge.totals for gauge in known]), float)
+        totals = totals.reshape(self._totals.shape)
+        stopped_s = np.array([gauge.stopped_s for gauge in known])
+        is_new = totals[:, 0] > self._totals[:, 0]
+        is_sample = is_new & (totals[:, 0] - self._totals[:, 0] <= self._longest_gap_s)
+        added = np.where(is_sample[:, None], totals - self._totals, 0.0)
+        added_stopped_s = np.where(is_new, stopped_s - self._stopped_s, 0.0)
+        self._totals[is_new], self._stopped_s[is_new] = totals[is_new], stopped_s[is_new]
+        counted = zip(known, is_sample.tolist(), strict=True)
+        times = unpack_figures([gauge.link_times if counts else b"" for gauge, counts in counted])
+        return added, added_stopped_s, times
 
     def _arithmetic(self, passes_s: Floats, due_s: Floats) -> Floats:
         per_due = _ratio(passes_s, due_s)

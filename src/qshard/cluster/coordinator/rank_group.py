@@ -354,9 +354,12 @@ class RankGroup:
         latest = []
         for machine, answered in zip(self._machines, self._answered_gauges, strict=True):
             activity = machine.heartbeat.jobs.get(self.job)
-            both = filter(None, [answered, activity.gauge if activity else None])
-            own = (gauge for gauge in both if gauge.pid in self.pids[machine])
-            latest.append(max(own, key=lambda gauge: gauge.totals.age_s, default=None))
+            gauge = activity.gauge if activity else None
+            if gauge is None or gauge.pid not in self.pids[machine]:
+                latest.append(answered)
+            else:
+                is_older = answered and gauge.totals.age_s <= answered.totals.age_s
+                latest.append(answered if is_older else gauge)
         return latest
 
     async def ask(self, request: Request) -> Reports:

@@ -184,7 +184,7 @@ class ShardStore:
                 turn = shard + (readers[shard % len(readers)].name == writer)
                 shares.setdefault(readers[turn % len(readers)], []).append(shard)
             return shares, []
-        holders = {name: state.shards_on(name) for name in dict.fromkeys(state.nodes)}
+        holders = state.shards_by_node()
         missing = [
             f"{name}: {state.record(shard).file} is missing, as "
             + (_HUNG if name in present else "that node is not in the cluster")
