@@ -21,7 +21,7 @@ from tests.support.clusters import ADAM, ENDLESS, StandingCluster, until_step
 
 def measure(folder, name, storage, cache):
     given, shares = workload(name, storage), "--compile" not in sys.argv
-    start = Problem(given.circuit, given.hamiltonian), given.params, ADAM, ENDLESS, "never"
+    start = Problem(given.circuit, given.hamiltonian), given.params(0), ADAM, ENDLESS, "never"
     with closing(StandingCluster(folder, timeouts=Timeouts(), share_kernels=shares)) as cluster:
         cluster.start(0, slots=2)
         options = Options(ranks=4, threads=1, storage=storage, transport="tcp")
