@@ -55,8 +55,8 @@ def inputs_of(problem):
     [
         ((31, (30, 1)), "auto", 1),
         ((31, (2, 1), "interleaved", False), "sector", 3),
-        ((31, (2, 1), "blocked"), "irrep", 3),
-        ((31, (1, 2)), "half", 1),
+        pytest.param((31, (2, 1), "blocked"), "irrep", 3, marks=pytest.mark.slow),
+        pytest.param((31, (1, 2)), "half", 1, marks=pytest.mark.slow),
         pytest.param((31, (2, 2)), "auto", 16, marks=pytest.mark.slow),
     ],
 )

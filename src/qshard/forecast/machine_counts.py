@@ -91,7 +91,7 @@ class MachineSearch:
         raise RefusedError(
             f"the state vectors take {size(state_bytes)}, and no number of machines of "
             f"{size(self._memory_bytes)} up to {self._most:,} holds them. Describe larger ones "
-            "with --memory-gib, or use --optimizer spsa for one vector"
+            "with --memory-gib, or use --optimizer spsa for one vector, or a smaller active space"
         )
 
     def fewest_that_reach(self, step_s: float, fewest: int) -> tuple[int, bool]:

@@ -139,13 +139,13 @@ def _find_part(
     return Excitations(spin_up, (Moves(doubles, hops),), rest, residue + dropped)
 
 
-def without_residue(values: Floats, unit: float) -> tuple[Floats, float]:
-    """The values with zeros in place of rounding residues, and the sum of those."""
-    small = np.flatnonzero((values != 0) & (np.abs(values) <= _NEGLIGIBLE * unit))
+def remove_residue(values: Floats, unit: float) -> float:
+    """Set the rounding residues among the values to zero, and return the sum of their sizes."""
+    present = np.flatnonzero(values != 0)
+    small = present[np.abs(values.flat[present]) <= _NEGLIGIBLE * unit]
     negligible, dropped = _within_budget(np.abs(values.flat[small]), _NEGLIGIBLE, unit)
-    cleaned = values.copy()
-    cleaned.flat[small[negligible]] = 0.0
-    return cleaned, dropped
+    values.flat[small[negligible]] = 0.0
+    return dropped
 
 
 def usual_spins(terms: Terms) -> list[int]:

@@ -10,7 +10,7 @@ from qshard.compiler.operators.excitations import (
     Excitations,
     find_excitations,
     lowest_members,
-    without_residue,
+    remove_residue,
 )
 from qshard.numerics.bit_tables import bit_counts
 from qshard.state.layout import Shape
@@ -47,9 +47,8 @@ def integrals_in(found: Excitations, shape: Shape, unit: float) -> Integrals:
         _add_doubles(two, part.doubles, symmetry)
         _add_hops(one, two, part.hops[bit_counts(part.hops.x) == 2], symmetry)
     constant = _add_diagonal(one_body[0], two_body[0], diagonal.joined(_z_terms(parts[0].hops)))
-    two_body, residue = without_residue(two_body, unit)
-    two_body = two_body - two_body.swapaxes(1, 2)
-    two_body = two_body - two_body.swapaxes(3, 4)
+    residue = remove_residue(two_body, unit)
+    _antisymmetrise(two_body)
     return Integrals(constant, one_body, two_body, rest, residue + found.cleanup)
 
 
@@ -61,6 +60,14 @@ def spread_over_pairs(one_body: Floats, p: Ints, q: Ints) -> Floats:
         return part
 
     return moved(p, p, q, q) + moved(q, q, p, p) - moved(p, q, q, p) - moved(q, p, p, q)
+
+
+def _antisymmetrise(two_body: Floats) -> None:
+    """Subtract the exchanged elements in place, since a copy takes 118 MB at 62 qubits."""
+    for p in range(two_body.shape[1]):
+        row, column = two_body[:, p, p:], two_body[:, p:, p]
+        row[:], column[:] = row - column, column - row
+        two_body[:, p] = two_body[:, p] - two_body[:, p].swapaxes(2, 3)
 
 
 def _add_doubles(two_body: Floats, doubles: Doubles, symmetry: int) -> None:
