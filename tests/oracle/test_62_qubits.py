@@ -57,7 +57,7 @@ def inputs_of(problem):
         ((31, (2, 1), "interleaved", False), "sector", 3),
         pytest.param((31, (2, 1), "blocked"), "irrep", 3, marks=pytest.mark.slow),
         pytest.param((31, (1, 2)), "half", 1, marks=pytest.mark.slow),
-        pytest.param((31, (2, 2)), "auto", 16, marks=pytest.mark.slow),
+        pytest.param((31, (2, 1)), "auto", 16, marks=pytest.mark.slow),
     ],
 )
 def test_gradients_amplitudes_and_density_matrices(shape, storage, ranks, cluster):
