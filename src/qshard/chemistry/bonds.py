@@ -14,7 +14,7 @@ from qshard.model.pauli import MAX_QUBITS
 
 Bond: TypeAlias = tuple[int, int]
 """Two sites, the lower first."""
-Couplings: TypeAlias = dict[Bond, float]
+BondStrengths: TypeAlias = dict[Bond, float]
 BondsLike: TypeAlias = Iterable[Iterable[Any]] | Mapping[Any, Any]
 """Rows (p, q) or (p, q, strength), a mapping {(p, q): strength}, or a NetworkX graph's `edges`."""
 
@@ -48,14 +48,14 @@ def grid_bonds(shape: int | Iterable[int], periodic: bool) -> tuple[int, list[Bo
     return len(sites), first, second
 
 
-def listed_bonds(bonds: BondsLike, sites: object = None) -> tuple[int, Couplings]:
+def listed_bonds(bonds: BondsLike, sites: object = None) -> tuple[int, BondStrengths]:
     """Check a user's bonds, and return the number of sites and each bond's strength, in order.
 
     Unless `sites` gives their number, every site from 0 to the highest must have a bond.
     """
     if isinstance(bonds, str | PathLike) or not np.iterable(bonds):
         raise InputError("bonds are a list like [(0, 1), (1, 2, 0.5)]; read_bonds reads a file")
-    strengths: Couplings = {}
+    strengths: BondStrengths = {}
     for row in bonds:
         fields = list(row) if np.iterable(row) else [row]
         if isinstance(bonds, Mapping):
@@ -78,7 +78,7 @@ def listed_bonds(bonds: BondsLike, sites: object = None) -> tuple[int, Couplings
     return count, dict(sorted(strengths.items()))
 
 
-def add_bond(strengths: Couplings, fields: list[Any]) -> None:
+def add_bond(strengths: BondStrengths, fields: list[Any]) -> None:
     """Add the bond that has these two sites and perhaps a strength, or raise `InputError`."""
     if len(fields) not in (2, 3):
         raise InputError(f"a bond is two sites and perhaps a strength, not {fields!r:.60}")
@@ -103,7 +103,7 @@ def finite_coupling(value: object, what: str) -> float:
     return number
 
 
-def neel_order(count: int, couplings: Couplings, down: int) -> list[int]:
+def neel_order(count: int, couplings: BondStrengths, down: int) -> list[int]:
     """Order the sites so that, with the first `down` spins down, Σ J Sz Sz is low.
 
     The strongest bonds that form a tree set the two sublattices, which is exact without
@@ -133,7 +133,7 @@ def neel_order(count: int, couplings: Couplings, down: int) -> list[int]:
     return sorted(lower) + sorted(upper)
 
 
-def dimers(count: int, couplings: Couplings) -> list[Bond]:
+def dimers(count: int, couplings: BondStrengths) -> list[Bond]:
     """Pair the sites along strong bonds, the strongest pair first. An odd site is left out.
 
     The pairs are chosen greedily, and two of them then trade partners while that adds strength.
@@ -160,5 +160,5 @@ def dimers(count: int, couplings: Couplings) -> list[Bond]:
     return sorted(kept, key=strength, reverse=True)
 
 
-def _least_gain(couplings: Couplings) -> float:
+def _least_gain(couplings: BondStrengths) -> float:
     return _LEAST_GAIN * max(map(abs, couplings.values()), default=0.0)

@@ -10,7 +10,7 @@ from qshard.arrays import Numbers
 from qshard.chemistry.bonds import (
     Bond,
     BondsLike,
-    Couplings,
+    BondStrengths,
     finite_coupling,
     grid_bonds,
     listed_bonds,
@@ -40,7 +40,7 @@ class SpinLattice(Struct, frozen=True):
     """Each bond's coupling, in place of `j`. Empty for a grid with only nearest neighbours."""
 
     @property
-    def couplings(self) -> Couplings:
+    def couplings(self) -> BondStrengths:
         """The coupling of each bond."""
         return dict(zip(self.bonds, self.j_by_bond or [self.j] * len(self.bonds), strict=True))
 
@@ -176,7 +176,7 @@ def _couplings(
     bonds: BondsLike | None,
     first: float,
     second: float,
-) -> tuple[int, Couplings]:
+) -> tuple[int, BondStrengths]:
     """Return the number of sites and each bond's coupling, from those of the neighbours."""
     if bonds is not None:
         if periodic or second:

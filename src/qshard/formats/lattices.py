@@ -4,7 +4,7 @@ import re
 import shlex
 from typing import Any
 
-from qshard.chemistry.bonds import Couplings, add_bond
+from qshard.chemistry.bonds import BondStrengths, add_bond
 from qshard.chemistry.lattices import SpinLattice, heisenberg, hubbard
 from qshard.chemistry.molecule import Molecule
 from qshard.errors import InputError
@@ -86,7 +86,7 @@ def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
     has_header = has_index or (
         header[0][0].isalpha() and sum(cell[:1].isalpha() for cell in header) > 1
     )
-    strengths: Couplings = {}
+    strengths: BondStrengths = {}
     for number, cells in rows[has_header:]:
         try:
             if _DECIMAL_COMMA.search(lines[number - 1]):
