@@ -1,5 +1,7 @@
 """Sets out for several states at once: their starts, and the penalties that keep others above."""
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -25,6 +27,8 @@ from qshard.units import counted
 MOST_STATES = 32
 _CLEARANCE = 0.1
 """In hartree, between the highest wanted state and the lowest that a penalty raises."""
+_LEAST_MOMENTUM_SHIFT = 0.08
+"""A penalty on Lz is costly, and bars optimised orbitals. So a fifth of the clearance will do."""
 
 
 def state_count(
@@ -74,7 +78,7 @@ def aim_at_target(wanted: Molecule, count: int, ansatz: str, spin_order: SpinOrd
         state_name(wanted), occupied, wanted.target.multiplicity, *evidence, starts=starts
     )
     return Aim(
-        replace(wanted, occupied=occupied), state, _penalties_for(wanted, guesses[count - 1])
+        replace(wanted, occupied=occupied), state, _penalties_for(wanted, guesses, count, spin_order)
     )
 
 
@@ -89,29 +93,37 @@ def _guesses_for(molecule: Molecule, count: int, spin_order: SpinOrder) -> list[
     return guesses
 
 
-def _penalties_for(molecule: Molecule, highest: Guess) -> Penalties:
+def _penalties_for(
+    molecule: Molecule, guesses: list[Guess], count: int, spin_order: SpinOrder
+) -> Penalties:
     """Choose weights that raise every other spin and momentum above the highest wanted state."""
-    unit, target, (alpha, beta) = molecule.energy_unit, molecule.target, molecule.electrons
+    unit, target, (fewer, more) = molecule.energy_unit, molecule.target, sorted(molecule.electrons)
+    group, irrep = molecule.point_group, target.irrep and target.irrep % 10
+    abelian = replace(molecule, occupied=None, point_group=group and group.abelian)
 
-    def shift(electrons: tuple[int, int]) -> float:
-        if min(electrons) < 0 or max(electrons) > molecule.orbitals:
-            return 0.0
-        rivals = replace(
-            molecule,
-            electrons=electrons,
-            occupied=None,
-            point_group=molecule.point_group and molecule.point_group.abelian,
-            target=Target(irrep=target.irrep and target.irrep % 10),
-        )
-        floors = (guess.estimate for guess in lowest_guesses(rivals, 1, "blocked"))
-        height = (highest.estimate - min(floors, default=np.inf)) / unit
-        return unit * round(max(height + _CLEARANCE, 0.0), 3)
+    def shift(rivals: list[Guess]) -> float:
+        lowest = min((rival.estimate for rival in rivals), default=np.inf)
+        return unit * round(max((guesses[count - 1].estimate - lowest) / unit + _CLEARANCE, 0.0), 3)
 
-    higher = max(alpha, beta) + 1, min(alpha, beta) - 1
-    return Penalties(
-        spin_squared=shift(higher) * spin_weight(molecule) if target.multiplicity else 0.0,
-        lz=shift(molecule.electrons) if axial_momentum(molecule) else 0.0,
-    )
+    spin = momentum = 0.0
+    if target.multiplicity and fewer > 0 and more < molecule.orbitals:
+        higher = replace(abelian, electrons=(more + 1, fewer - 1), target=Target(irrep=irrep))
+        spin = shift(lowest_guesses(higher, 1, spin_order)) * spin_weight(molecule)
+    if axial_momentum(molecule):
+        alike = replace(abelian, target=Target(target.multiplicity, irrep))
+        found = lowest_guesses(alike, count, spin_order)
+        momentum = shift([rival for rival in found if _weight_in(guesses, rival) < 0.5])
+    return Penalties(spin_squared=spin, lz=momentum * (momentum > _LEAST_MOMENTUM_SHIFT * unit))
+
+
+def _weight_in(guesses: list[Guess], other: Guess) -> float:
+    """Add up the squared overlaps of a state with orthogonal guesses."""
+    weight = 0.0
+    for guess in guesses:
+        _, own, others = np.intersect1d(guess.states, other.states, return_indices=True)
+        overlap = math.fsum(guess.amplitudes[own] * other.amplitudes[others])
+        weight += overlap * overlap
+    return weight
 
 
 def with_starts(problem: Problem, params: Floats, starts: StartVectors) -> tuple[Problem, Floats]:
