@@ -28,3 +28,9 @@ def counted(count: int, noun: str) -> str:
 
 def figures(value: float) -> str:
     return f"{value:.3g}" if value < 100 else f"{value:,.0f}"
+
+
+def several_of(name: str, count: int) -> str:
+    """Count a name whose first word is its noun, as in "3 singlets of symmetry A1"."""
+    noun, space, rest = name.partition(" ")
+    return f"{counted(count, noun)}{space}{rest}"

@@ -19,8 +19,14 @@ def test_a_handover_a_position_and_damage_in_the_middle_start_change_no_bit(rela
     options = {"ranks": 2, "threads": 1, "exact": False, "cluster": spot.cluster.path}
 
     def bits(run):
-        found = qshard.solve(molecule, run=run, states=3, steps=4, optimize_orbitals=relaxes, **options)
-        return found.energies.tobytes(), found.transition_dipoles_au.tobytes(), bits_of(spot.client, run)
+        found = qshard.solve(
+            molecule, run=run, states=3, steps=4, optimize_orbitals=relaxes, **options
+        )
+        return (
+            found.energies.tobytes(),
+            found.transition_dipoles_au.tobytes(),
+            bits_of(spot.client, run),
+        )
 
     twin, middle = bits("twin"), {"step": 3, "start": 1, "phase": "backward"}
     held = arm("rank.pause_point", "pause", rank=0, **middle)

@@ -13,6 +13,7 @@ from qshard.api.subspace import diagonalised
 from qshard.api.targets import Aim
 from qshard.arrays import Floats
 from qshard.chemistry import Ansatz, Molecule, jordan_wigner
+from qshard.chemistry.fci import is_cheap, target_energies
 from qshard.chemistry.states.start import with_random_gates, without_forbidden_gates
 from qshard.chemistry.states.survey import with_multiplicity
 from qshard.model.pauli import PauliSum
@@ -27,7 +28,7 @@ def lowest_states(
     aim = aim_at_target(molecule, count, search.ansatz.name, order)
     spin_weight = max(aim.penalties.spin_squared, search.least_spin_penalty)
     penalty = structs.replace(aim.penalties, spin_squared=spin_weight).operator(molecule, order)
-    exact = exact_roots(search, molecule, count)
+    exact = target_energies(molecule, count) if is_cheap(molecule) else None
     ends = []
     for own, found in _attempts(search, aim, jordan_wigner(molecule, order) + penalty, earlier):
         states = _eigenstates(own, molecule, found, penalty)
@@ -106,14 +107,3 @@ def _doubt(
     spins = np.array([found.sector and found.sector.spin_squared for found in analyses])
     held = spins if molecule.target.multiplicity else None
     return next(doubts_about(molecule, energies, held, variances, exact, tolerance), None)
-
-
-def exact_roots(search: StateSearch, molecule: Molecule, count: int) -> Floats | None:
-    from qshard.chemistry.states.guesses import lowest_guesses
-
-    guesses = lowest_guesses(molecule, count, "blocked")
-    return (
-        None
-        if any(g.doubt for g in guesses[:count])
-        else np.array([g.energy for g in guesses[:count]])
-    )

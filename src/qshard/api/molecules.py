@@ -69,7 +69,7 @@ from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.paths import FilePath
 from qshard.storage.ledger import DamagedError
-from qshard.units import UNLIMITED_STEPS, counted
+from qshard.units import UNLIMITED_STEPS, counted, several_of
 
 DEFAULT_STEPS = 200
 _GRADIENT_TOLERANCE = 1e-5
@@ -387,8 +387,8 @@ def _reference_of(
     show_reference(system)
     if state:
         held = f", held by a spin penalty of {weights.spin_squared:g}" * bool(weights.spin_squared)
-        many = f"{len(state.starts.amplitudes)} states, each a " if state.starts else ""
-        log.info("Target: the lowest %s%s%s", many, state.name, held)
+        name = several_of(state.name, len(state.starts.amplitudes)) if state.starts else state.name
+        log.info("Target: the lowest %s%s", name, held)
     return chemistry.reference_energy(system)
 
 

@@ -22,7 +22,7 @@ from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts
 from qshard.paths import FilePath
-from qshard.units import counted
+from qshard.units import counted, several_of
 
 MOST_STATES = 32
 _CLEARANCE = 0.1
@@ -50,7 +50,10 @@ def state_count(
 def aim_at_several(
     system: Molecule | SpinLattice, count: int, ansatz: str, spin_order: SpinOrder
 ) -> Aim:
-    """Aim at the `count` lowest states of the least spin that Sz allows, and of any given irrep."""
+    """Aim at the `count` lowest states of the least spin that Sz allows, and of any given irrep.
+
+    A Hubbard lattice's may have any spin, unless it has a multiplicity.
+    """
     if isinstance(system, SpinLattice) or system.spinors or system.is_complex:
         raise InputError(
             "one circuit is trained on several states only for electrons with real integrals that "
@@ -59,7 +62,8 @@ def aim_at_several(
     if system.target.unmet:
         raise InputError(system.target.unmet)
     alpha, beta = system.electrons
-    multiplicity = abs(alpha - beta) + 1 if system.restricted else None
+    has_spin = system.restricted and (system.target.multiplicity or not system.on_sites)
+    multiplicity = abs(alpha - beta) + 1 if has_spin else None
     wanted = replace(system, roots=1, target=replace(system.target, multiplicity=multiplicity))
     return aim_at_target(wanted, count, ansatz, spin_order)
 
@@ -69,7 +73,7 @@ def aim_at_target(wanted: Molecule, count: int, ansatz: str, spin_order: SpinOrd
     if ansatz == "hva":
         raise InputError("hva prepares its own start, so it cannot take several. Use adapt")
     guesses = _guesses_for(wanted, count, spin_order)
-    starts = leading_configurations(guesses[:count], wanted.orbitals, spin_order)
+    starts = leading_configurations(guesses[:count], wanted.orbitals, spin_order, wanted.on_sites)
     starts = replace(starts, has_phases=ansatz == "lucj")
     occupied = Determinants(starts.states, (), ()).occupation(wanted.orbitals, spin_order)
     ceiling = mean_over_starts([guess.energy for guess in guesses[:count]])
@@ -78,7 +82,9 @@ def aim_at_target(wanted: Molecule, count: int, ansatz: str, spin_order: SpinOrd
         state_name(wanted), occupied, wanted.target.multiplicity, *evidence, starts=starts
     )
     return Aim(
-        replace(wanted, occupied=occupied), state, _penalties_for(wanted, guesses, count, spin_order)
+        replace(wanted, occupied=occupied),
+        state,
+        _penalties_for(wanted, guesses, count, spin_order),
     )
 
 
@@ -87,7 +93,7 @@ def _guesses_for(molecule: Molecule, count: int, spin_order: SpinOrder) -> list[
     guesses = lowest_guesses(molecule, count, spin_order)
     if len(guesses) < count:
         raise InputError(
-            f"{count} states are asked for, each a {state_name(molecule)}, but there are only "
+            f"{several_of(state_name(molecule), count)} are asked for, but there are only "
             f"{len(guesses)}. Ask for fewer, or enlarge the active space"
         )
     return guesses

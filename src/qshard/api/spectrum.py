@@ -17,7 +17,7 @@ from qshard.chemistry import Molecule, OrbitalBasis, SpinLattice
 from qshard.chemistry.states.guesses import lowest_guesses
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
-from qshard.units import CHEMICAL_ACCURACY
+from qshard.units import CHEMICAL_ACCURACY, several_of
 
 
 def solution_of_several(
@@ -84,8 +84,8 @@ def _judged(
         doubt = next(doubts_about(asked, energies, spins, known_variances, exact, tolerance), None)
     if doubt and status.converged:
         log.warning(
-            "warning: the run has not converged to the %d lowest states, each a %s: %s.",
-            *(len(energies), notes.state.name, doubt),
+            "warning: the run has not converged to the lowest %s: %s.",
+            *(several_of(notes.state.name, len(energies)), doubt),
         )
     elif spins is not None and (impure := next(_spin_doubts(asked, spins), None)):
         log.warning("warning: spin contamination: %s.", impure)

@@ -75,7 +75,7 @@ class Aim(NamedTuple):
             state and state.starts and state.multiplicity == 1 and isinstance(system, Molecule)
         ):
             return system
-        return replace(system, occupied=(state.occupied[0],) * 2)
+        return system if system.on_sites else replace(system, occupied=(state.occupied[0],) * 2)
 
     def ways_on_from(self, circuit: Circuit, spin_order: SpinOrder) -> list[Circuit]:
         """Those from which training may go on, as far as their symmetry tells.

@@ -6,7 +6,7 @@ PySCF is quicker, and takes over where that is worth its import and it accepts t
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import combinations
 from typing import Any, TypeAlias
@@ -103,7 +103,16 @@ def target_energy(molecule: Molecule) -> float:
     return _lowest_state(molecule)[0]
 
 
-def _lowest_state(molecule: Molecule) -> _Eigenpair:
+def target_energies(molecule: Molecule, count: int) -> Floats:
+    """Find the target's `count` lowest energies, from random starts that avoid the others."""
+    found = list[_Eigenpair]()
+    for _ in range(count):
+        found.append(_lowest_state(molecule, [state for _, state in found]))
+    return np.sort([energy for energy, _ in found])
+
+
+def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpair:
+    """Find the target's lowest state that is orthogonal to the eigenstates `below`."""
     require_within_limit(molecule)
     size, most = determinant_count(molecule), most_determinants(molecule)
     if molecule.spinors:
@@ -129,7 +138,8 @@ def _lowest_state(molecule: Molecule) -> _Eigenpair:
 
     def lowest(solve: _Solver, apply: _Operator) -> _Eigenpair:
         """Projections cost more than the Hamiltonian, and the target is often lowest without."""
-        for keep in (lambda vector: vector * project.allowed), project:
+        for onto_target in (lambda vector: vector * project.allowed), project:
+            keep = partial(_orthogonal_part, below, onto_target)
             energy, state = solve(partial(_within, keep, apply, top), diagonal, keep)
             if np.linalg.norm(project(state) - state) < _PURITY:
                 break
@@ -157,6 +167,12 @@ def usual_unit(largest: float, hopping: float) -> float:
     """
     size = max(min(largest, 1.0), hopping, largest / _LARGEST_COUPLING)
     return 1.0 if not size or 1 / 8 < size < 256 else math.ldexp(1.0, math.frexp(size)[1] - 1)
+
+
+def _orthogonal_part(states: Sequence[Numbers], project: _Operator, vector: Numbers) -> Numbers:
+    for state in states:
+        vector = vector - np.vdot(state, vector) * state
+    return project(vector)
 
 
 def _within(project: _Operator, apply: _Operator, top: float, vector: Numbers) -> Numbers:

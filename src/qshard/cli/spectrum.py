@@ -3,6 +3,7 @@
 from typing import TYPE_CHECKING, Any
 
 from qshard.cli.output import print_table
+from qshard.units import several_of
 
 if TYPE_CHECKING:
     from qshard.api.solution import Solution
@@ -35,7 +36,7 @@ def print_spectrum(solution: "Solution", on_lattice: bool) -> None:
         if values is not None
     ]
     reached = "converged" if solution.converged else "not converged"
-    print(f"\nThe lowest {len(energies)} states, each a {solution.state}: {reached}\n")
+    print(f"\nThe lowest {several_of(solution.state or 'state', len(energies))}: {reached}\n")
     print_table(zip(*cells, strict=True))
     if solution.nuclear_gradient is not None:
         print("\nThe gradient of their mean energy, in Ha/bohr:")

@@ -12,6 +12,7 @@ from qshard.compiler.planner import Planner
 from qshard.compiler.storage import sector_of, with_group, worthwhile_sector
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
+from qshard.model.starts import opening_of
 from qshard.state.layout import Shape, members_of
 from qshard.units import counted, size
 
@@ -63,7 +64,10 @@ def _review_symmetry(planner: Planner, warn: bool) -> None:
     )
     if meant.order > kept.order:
         cost = _cost(replace(full, sector=kept), replace(full, sector=meant), planner.vectors)
-        advice = f"{_cause_of_breach(problem.circuit, breach, meant.order)} {cost}"
+        cause = _cause_of_breach(problem.circuit, breach, meant.order)
+        if problem.starts and (breach.gate or 0) < len(opening_of(problem.circuit)):
+            cause = "the states differ in their irreps; --irrep takes those of one."
+        advice = f"{cause} {cost}"
         _advise(planner, advice, planner.storage == "irrep" and not kept.labels, warn)
 
 

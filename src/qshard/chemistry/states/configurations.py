@@ -43,12 +43,15 @@ class StartVectors(Struct, frozen=True):
 
 
 def leading_configurations(
-    guesses: Sequence[Guess], orbitals: int, spin_order: SpinOrder
+    guesses: Sequence[Guess], orbitals: int, spin_order: SpinOrder, on_sites: bool = False
 ) -> StartVectors:
     """Choose a spin function of one configuration for each guess, so that they cover the guesses.
 
     Each has the most weight in the part of the guesses' span that is orthogonal to earlier ones.
     So two states with one leading configuration get different starts, and neither is left out.
+
+    On a lattice's sites, a hop has opposite slopes in a determinant and in its mirror image. So
+    there the starts are single determinants, and those near the heaviest are preferred.
     """
     states = np.unique(np.concatenate([guess.states for guess in guesses]))
     span = np.zeros((len(states), len(guesses)))
@@ -56,6 +59,9 @@ def leading_configurations(
         column[states.searchsorted(guess.states)] = guess.amplitudes
     up, down = (extract_bits(states, qubits) for qubits in qubit_map(orbitals, spin_order).tolist())
     configurations = np.unique((up & down) << orbitals | up ^ down, return_inverse=True)[1]
+    if on_sites:
+        moved = np.bitwise_count(states ^ states[abs(span[:, 0]).argmax()]) // 2
+        configurations, span = np.arange(len(states)), np.ldexp(span, -2 * moved.astype(int)[:, None])
     lowest, starts = span[:, :1], np.zeros((len(guesses), len(states)))
     for start in starts:
         members, start_part = _heaviest_function(span, configurations)
