@@ -37,6 +37,7 @@ nav:
       - guide/multireference.md
       - guide/accuracy.md
       - guide/adapt.md
+      - guide/excited-states.md
       - guide/exact.md
       - guide/materials.md
       - guide/python.md

@@ -50,7 +50,22 @@ much for C2, and too little once the wanted states span over half a hartree abov
 Two roots can share their leading configuration, and a degenerate pair comes in any mixture. So a start is not taken root by root. It is the function of one configuration with the most weight in
 what is left of the roots' span.
 
+On a Hubbard lattice's sites these starts failed. A hop has opposite slopes in a determinant and in its mirror image, and a spin function has both. Errors of the lowest root at U = 4, after at most 300 steps:
+
+| Starts | 3x2, 3 states | 3x2, 2 singlets | A chain of 6, 2 states |
+| --- | --- | --- | --- |
+| Spin functions | 0.18 | 0.21 | |
+| The heaviest determinants | 0.014 | 3e-7 | 3.1: the two Néel states, with no slope at all |
+| **Determinants, with amplitudes divided by 4 for each electron moved from the heaviest** | 1e-4 | 8e-4 | 0.002 |
+
+Three of the four states of two sites still stop at a saddle, and the run says that it has not converged.
+
 Four roots of any spin of CH2 (4,4) stayed on a plateau, 0.07 mHa high. `FciSolver` leaves it by random gates, as it does for one state.
+
+## Results
+
+In `benchmarks/several_states.py`, 18 cases of 12 to 20 qubits ran to their end, in 38 to 274 steps. They have up to six roots, with open shells, degenerate levels and mixed irreps. No root was skipped, and the worst was 0.35 mHa high.
+Three states of water in 32 qubits, on four busy cores, took 0.48 to 0.92 s a step, and one state 0.21 to 0.38 s. The floor is three times one.
 
 ## Optimised orbitals
 

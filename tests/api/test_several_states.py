@@ -113,6 +113,11 @@ def test_averaged_orbitals_reach_pyscf_s_and_go_back_to_it(cluster, tmp_path):
     assert_allclose(*gradients, atol=5e-5, rtol=0)
 
 
+def test_the_starts_on_a_lattice_do_not_cancel_each_other_s_slopes(cluster, tmp_path):
+    options = {"states": 2, "steps": 5, "exact": False, "cluster": cluster}
+    assert qshard.solve("hubbard 4 u=4", run=tmp_path / "run", **options).energies[0] < -1
+
+
 def test_a_skipped_root_is_not_converged(cluster, tmp_path, monkeypatch):
     def without_the_second(*arguments):
         first, _, *others = guesses.lowest_guesses(*arguments)

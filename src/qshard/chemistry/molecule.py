@@ -144,8 +144,8 @@ class Molecule(Struct, frozen=True, eq=False):
         if self.roots == 1:
             return self.target.unmet
         return (
-            "the CAS object asks for an excited root or for several, and qshard finds only the "
-            "lowest state of a spin and symmetry. For that state in the same orbitals, give "
+            "the CAS object asks for an excited root or for several. Give solve their number as "
+            "states=. For the lowest state alone, in the same orbitals, give "
             "mcscf.CASCI(cas._scf, cas.ncas, cas.nelecas).set(mo_coeff=cas.mo_coeff)"
         )
 

@@ -3,7 +3,6 @@
 from pathlib import Path
 from typing import Annotated
 
-from msgspec.structs import asdict, replace
 from typer import Argument, Option
 
 import qshard
@@ -40,8 +39,7 @@ def transition(
     )
     length = None if found.dipole_au is None else float((abs(found.dipole_au) ** 2).sum() ** 0.5)
     if json:
-        numbers = replace(found, one_rdm=None, two_rdm=None, orbital_basis=None)
-        shown = {name: value for name, value in asdict(numbers).items() if value is not None}
+        shown = {name: getattr(found, name) for name in ("overlap", "operators", "dipole_au")}
         print_json(shown | {"transition_dipole_au": length})
     else:
         rows = [

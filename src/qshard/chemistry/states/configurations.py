@@ -61,7 +61,10 @@ def leading_configurations(
     configurations = np.unique((up & down) << orbitals | up ^ down, return_inverse=True)[1]
     if on_sites:
         moved = np.bitwise_count(states ^ states[abs(span[:, 0]).argmax()]) // 2
-        configurations, span = np.arange(len(states)), np.ldexp(span, -2 * moved.astype(int)[:, None])
+        configurations, span = (
+            np.arange(len(states)),
+            np.ldexp(span, -2 * moved.astype(int)[:, None]),
+        )
     lowest, starts = span[:, :1], np.zeros((len(guesses), len(states)))
     for start in starts:
         members, start_part = _heaviest_function(span, configurations)
