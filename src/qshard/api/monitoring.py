@@ -12,7 +12,7 @@ from prometheus_client.registry import Collector
 from qshard.api.connection import Cluster, connected, log, run_name
 from qshard.cluster.client.leader import UnreachableError
 from qshard.cluster.client.trouble import in_haste
-from qshard.cluster.protocol.events import RunState, RunStatus
+from qshard.cluster.protocol.events import JobState, RunStatus
 from qshard.errors import InputError, QshardError
 from qshard.paths import FilePath
 from qshard.units import UNLIMITED_STEPS
@@ -105,7 +105,7 @@ def _families(runs: Mapping[str, RunStatus | None]) -> Iterator[Metric]:
         up.add_metric([name], run is not None)
         if run is None:
             continue
-        for each in get_args(RunState):
+        for each in get_args(JobState):
             state.add_metric([name, each], run.state == each)
         failures.add_metric([name], run.failures)
         for gauge, figure_of in gauges:

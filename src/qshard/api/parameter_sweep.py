@@ -41,7 +41,7 @@ from qshard.chemistry import AnsatzName, Molecule, SpinLattice, SpinOrder
 from qshard.cluster.client.cancellation import cancelled
 from qshard.cluster.client.leader import UnreachableError
 from qshard.cluster.node.resources import usable_cores
-from qshard.cluster.protocol.events import Committed, RunState, RunStatus
+from qshard.cluster.protocol.events import Committed, JobState, RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.model.circuit import Circuit
@@ -63,7 +63,7 @@ class SweepPoint(Struct, frozen=True, eq=False):
 
     point: str
     run: str
-    state: RunState
+    state: JobState
     step: int = 0
     converged: bool = False
     """For a molecule without a circuit, as in `Solution`. Otherwise the optimizer's."""
@@ -307,7 +307,7 @@ class _Sweeping:
         try:
             found = task.call(run=run, on_step=partial(self._hear, task.label), **self._settings)
         except QshardError as error:
-            state: RunState = "refused" if isinstance(error, RefusedError) else "failed"
+            state: JobState = "refused" if isinstance(error, RefusedError) else "failed"
             row = SweepPoint(task.label, run, state, message=str(error))
         else:
             status, solved = (found.status, found) if isinstance(found, Solution) else (found, None)

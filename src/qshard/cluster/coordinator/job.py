@@ -12,7 +12,7 @@ from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.protocol import calls, orders
-from qshard.cluster.protocol.events import Event, Notice, NoticeKind, Result, RunState
+from qshard.cluster.protocol.events import Event, JobState, Notice, NoticeKind, Result
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
 from qshard.forecast.measured import Speeds
@@ -69,7 +69,7 @@ class Job:
         self.problem_bytes = 0
         """Of a run whose ranks plan its next round."""
         self.placements: dict[tuple[object, ...], orders.Placed] = {}
-        self.state: RunState = "queued"
+        self.state: JobState = "queued"
         self.has_started = self.has_waited = self.has_finished = self.is_ending = False
         self.has_client = False
         """Whether a client waits for its `result`, so that it ends when that client leaves."""
@@ -206,13 +206,13 @@ class Job:
     async def record_notices(self) -> None:
         """Keep the notices of a job that is dropped without an end."""
 
-    async def enter(self, state: RunState, message: str = "") -> None:
+    async def enter(self, state: JobState, message: str = "") -> None:
         self.state = state
 
     async def record_refusal(self, message: str) -> None:
         """Keep the reason why a job waits for more machines."""
 
-    async def conclude(self, state: RunState, message: str) -> None:
+    async def conclude(self, state: JobState, message: str) -> None:
         self.state = state
 
     def launched(self, message: str) -> None:

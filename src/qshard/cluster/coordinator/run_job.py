@@ -13,7 +13,7 @@ from qshard.cluster.coordinator.membership import Machine, Round
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
-from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
+from qshard.cluster.protocol.events import JobState, Notice, NoticeKind
 from qshard.compiler.miscompiled import may_be_miscompiled, refuse_miscompiled
 from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
@@ -130,7 +130,7 @@ class RunJob(Job):
         old.successor = self
         self.has_started, self.has_waited = old.has_started, old.has_waited
 
-    def activity(self, state: RunState, message: str = "") -> Activity:
+    def activity(self, state: JobState, message: str = "") -> Activity:
         steps, job = self.goal.steps, codec.encode(self.goal)
         return Activity(state=state, message=message, total_steps=steps, job=job)
 
@@ -295,7 +295,7 @@ class RunJob(Job):
         if self.entry.activity.state != "refused":
             await self.enter("refused", message)
 
-    async def enter(self, state: RunState, message: str = "") -> None:
+    async def enter(self, state: JobState, message: str = "") -> None:
         await self.record(self.activity(state, message))
         self.state = state
 
@@ -312,7 +312,7 @@ class RunJob(Job):
         retention, store = await self.read(Run.retention), self.context.store
         return store.prune(self.run, retention, self._file_holders, self.inode, self.entry.saved)
 
-    async def conclude(self, state: RunState, message: str) -> None:
+    async def conclude(self, state: JobState, message: str) -> None:
         """Record the end, and remove the files that only older entries name.
 
         A plan or options that no ranks could run give way to the old ones.

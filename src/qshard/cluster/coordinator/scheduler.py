@@ -21,7 +21,7 @@ from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls
-from qshard.cluster.protocol.events import RunState
+from qshard.cluster.protocol.events import JobState
 from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.orders import Load, NoteDrain
 from qshard.errors import InputError, QshardError, RefusedError
@@ -203,7 +203,7 @@ class Scheduler:
                 return self._discard(runner)
         return None
 
-    async def end(self, job: Job, state: RunState, error: QshardError | None = None) -> None:
+    async def end(self, job: Job, state: JobState, error: QshardError | None = None) -> None:
         """Record the end, then tell the clients."""
         if job.ended.is_set():
             return
@@ -307,7 +307,7 @@ class Scheduler:
             raise error
         if error and self.health.blame_job(job.key):
             self._membership.note_change(unsettling=False)
-        state: RunState = "done" if job.is_complete else "stopped"
+        state: JobState = "done" if job.is_complete else "stopped"
         return await self.end(job, "failed" if error else state, error)
 
     async def _attempt(self, job: Job, runner: JobRunner) -> QshardError | None:
@@ -333,7 +333,7 @@ class Scheduler:
             job.forget_limits()  # On other machines the shards are of another size.
         job.forget_old_limits(self._timeouts.refuse_s)
 
-    async def _conclude(self, job: Job, state: RunState, message: str) -> None:
+    async def _conclude(self, job: Job, state: JobState, message: str) -> None:
         for _ in range(_CONCLUDE_TRIES - 1):
             with suppress(UnavailableError):
                 return await job.conclude(state, message)

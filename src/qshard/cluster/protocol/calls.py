@@ -10,7 +10,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct, field
 
 from qshard.cluster.etcd.witness import Testimony
-from qshard.cluster.protocol.events import Event, Process, Result, RunState, Verdict
+from qshard.cluster.protocol.events import Event, JobState, Process, Result, Verdict
 from qshard.cluster.protocol.options import JobOptions, Options, SaveState
 from qshard.cluster.protocol.orders import KeepAlive, Shutdown
 from qshard.cluster.protocol.status import ClusterStatus
@@ -232,7 +232,7 @@ class Description(_ClientMessage, frozen=True):
     """A run's newest entry, or None if there is no such run, and what works on it."""
 
     entry: RunEntry | None
-    state: RunState | None = None
+    state: JobState | None = None
     """Set if the run is in the queue."""
     coordinator: Process | None = None
     ranks: tuple[Process, ...] = ()

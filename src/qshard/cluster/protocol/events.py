@@ -36,7 +36,7 @@ NoticeKind: TypeAlias = Literal[
     "ended",
 ]
 
-RunState: TypeAlias = Literal["queued", "running", "refused", "stopped", "failed", "done"]
+JobState: TypeAlias = Literal["queued", "running", "refused", "stopped", "failed", "done"]
 """A run that was interrupted, and that no live coordinator has, is "stopped"."""
 
 
@@ -77,7 +77,7 @@ Event: TypeAlias = Committed | Notice
 class RunStatus(Struct, frozen=True, eq=False):
     """Where a run stands, and its result so far."""
 
-    state: RunState
+    state: JobState
     step: int
     """The last committed step. 0 before the first."""
     steps: int

@@ -16,9 +16,9 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import (
     Committed,
     Event,
+    JobState,
     Notice,
     NoticeKind,
-    RunState,
     RunStatus,
     Verdict,
 )
@@ -257,10 +257,10 @@ def stop_at_rest(run: Run, request: str, term: int = 0) -> None:
         run.begin_epoch(stopped, (), term)
 
 
-def resting_state(entry: RunEntry) -> RunState:
+def resting_state(entry: RunEntry) -> JobState:
     """The state of a run that no coordinator is working on."""
     state = entry.activity.state
-    return cast(RunState, state) if state in _FINAL_STATES else "stopped"
+    return cast(JobState, state) if state in _FINAL_STATES else "stopped"
 
 
 def committed_at(entry: RunEntry) -> float | None:

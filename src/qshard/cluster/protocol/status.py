@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from qshard.cluster.protocol.events import Process, RunState
+from qshard.cluster.protocol.events import JobState, Process
 from qshard.progress import Progress
 
 
@@ -41,7 +41,7 @@ class JobStatus(Struct, frozen=True):
 
     run: str
     """Empty for a request."""
-    state: RunState
+    state: JobState
     step: int = 0
     steps: int = 0
     priority: int = 0
