@@ -62,11 +62,19 @@ def test_a_new_leader_does_not_settle_a_run_on_the_machines_that_are_left():
 
 @pytest.mark.parametrize(
     ("asked", "least", "machines", "taken"),
-    [(8, 1, 5, 4), (8, 5, 5, 5), (8, 1, 7, 7), (5, 1, 5, 5), (None, 1, 9, 8), (16, 1, 16, 16)],
+    [
+        (8, 1, 5, 4),
+        (8, 5, 5, 5),
+        (8, 1, 7, 7),
+        (5, 1, 5, 5),
+        (None, 1, 9, 8),
+        (None, 1, 16, 16),
+        (9, 1, 9, 9),
+    ],
 )
 def test_ranks_that_would_clearly_lengthen_a_step_stay_idle(asked, least, machines, taken):
     options = replace(DEFAULTS, ranks=asked, min_ranks=least, ranks_by_forecast=False)
     sizing = sized(job := Job("a", options), machines, PlannedForEight)
     assert sizing.demand.ranks == taken
-    assert ("by the forecast" in str(sizing.notice)) == (taken < machines)
+    assert ("is forecast" in str(sizing.notice)) == (taken < machines or taken == 9)
     assert sized(job, 8, PlannedForEight).demand.ranks == min(asked or 8, 8)

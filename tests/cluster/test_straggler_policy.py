@@ -7,6 +7,7 @@ import pytest
 
 from qshard.cluster.coordinator.claim import Claim, ClaimState
 from qshard.cluster.coordinator.node_health import NodeHealth
+from qshard.cluster.coordinator.pace import PaceMeter, Sample
 from qshard.cluster.coordinator.straggler_policy import StragglerPolicy
 from qshard.cluster.protocol.gauge import Gauge, Totals
 from qshard.wire import clock
@@ -75,3 +76,21 @@ def test_slow_cores_are_judged_by_how_much_longer_the_steps_take(monkeypatch, st
         if steps.policy.should_move(steps.job, group):
             break
     assert step in slow_steps and steps.health.quarantined(steps.now).keys() == {"c"}
+
+
+@pytest.mark.parametrize(("part", "stays"), [(0.1, True), (0.4, False)])
+def test_a_smaller_share_excuses_a_slower_link(monkeypatch, part, stays):
+    def sample(*_):
+        slowness, busy_s = [[1, 1, 1], [1, 1, 4.0]], [[0.1] * 3, [0.9] * 3]
+        return Sample(np.ones(3), np.array(slowness), np.array(busy_s))
+
+    monkeypatch.setattr(PaceMeter, "sample", sample)
+    steps, machines = Steps(monkeypatch), [*map(Machine, "abc")]
+    group = SimpleNamespace(counts=dict.fromkeys(machines, 1), names=set("abc"), ranks=3)
+    group.placed, group.parts = SimpleNamespace(shares=True), [0.4, 0.4, part]
+    group.worked_s, group.gauges = 1.0, list
+    steps.policy.launched(machines, launch_s=0.1)
+    for _ in range(40):
+        steps.now += 1
+        steps.policy.should_move(steps.job, group)
+    assert ("c" not in steps.health.quarantined(steps.now)) == stays

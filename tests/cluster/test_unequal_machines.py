@@ -10,6 +10,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
 from qshard.model.problem import Problem
+from tests.cluster.test_durable_jobs import new_kind  # noqa: F401
 from tests.cluster.test_replacing import EAGER
 from tests.support.clusters import ADAM, LENIENT, descendant, fingerprint, said, steps_in
 from tests.support.etcd import eventually
@@ -20,12 +21,15 @@ SMALL, LARGE = 475 * MIB, 590 * MIB
 """Each machine needs 378 MiB beside its share of vectors of 256 MiB."""
 
 
-def train(client, run, qubits, steps, **options):
+def inputs(qubits):
     gates = [Gate("ry", (qubit,), (parameter(qubit % 2),)) for qubit in range(qubits)]
     gates += [Gate("cx", (qubit, qubit + 1)) for qubit in range(qubits - 1)]
     hamiltonian = random_pauli_sum(np.random.default_rng(0), qubits, 6, True, 3)
-    problem, options = Problem(Circuit(qubits, ["a", "b"], gates), hamiltonian), Options(**options)
-    return list(client.train(run, problem, np.array([0.3, 0.7]), ADAM, steps, 1, options))
+    return Problem(Circuit(qubits, ["a", "b"], gates), hamiltonian), np.array([0.3, 0.7])
+
+
+def train(client, run, qubits, steps, **options):
+    return list(client.train(run, *inputs(qubits), ADAM, steps, 1, Options(**options)))
 
 
 def test_a_state_that_fits_only_in_sum_is_saved_and_handed_to_a_spare_that_holds_its_share(
@@ -60,6 +64,18 @@ def test_a_state_that_fits_only_in_sum_is_saved_and_handed_to_a_spare_that_holds
     train(client, "until-all-are-ready", 10, 2, ranks=4, min_ranks=4, threads=1)
     assert "Machines hold" not in said(train(client, "even", 24, 2, **options), "started")[0]
     assert fingerprint(client, "run") == fingerprint(client, "twin") == fingerprint(client, "even")
+
+
+def test_unequal_shares_are_loaded_from_each_machine_s_own_disk(new_kind, standing, arm):  # noqa: F811
+    cluster = standing(timeouts=replace(LENIENT, refuse_s=600))
+    cluster.start(0, memory_bytes=SMALL)
+    cluster.start(1, memory_bytes=LARGE)
+    killed = arm("rank.request", "kill", rank=1, step=3)
+    from_scratch = arm("rank.request", "damage", times=9, rank=0, request="prepare")  # Only counts.
+    options = Options(ranks=2, min_ranks=2, threads=1)
+    events = list(cluster.client.train("a", *inputs(24), None, 3, 2, options, kind="recurrence"))
+    assert all("Machines hold" in message for message in said(events, "started"))
+    assert killed.firings and len(from_scratch.firings) == 1 and not said(events, "damaged")
 
 
 def test_a_large_state_is_placed_for_the_cores_of_its_machines_and_takes_the_largest(standing):

@@ -36,8 +36,8 @@ class Assignment(NamedTuple):
     """The most for a rank, for which memory is allowed."""
     is_enough: bool = False
     """Whether more could have run, and by the forecast would not have shortened a step."""
-    avoided: Placed | None = None
-    """The placement on all ranks that the job wanted and could have, if that is slower."""
+    rival: Placed | None = None
+    """On more ranks, which would be slower, or on fewer than were asked for, which are quicker."""
 
 
 async def assign(
@@ -110,7 +110,7 @@ async def without_harmful_ranks(
     saved_s = most.placed.seconds - best.placed.seconds
     if saved_s < max(_LEAST_SAVED_S, _LEAST_SAVED_SHARE * most.placed.seconds):
         return most
-    return best._replace(offered=most.offered, is_enough=True, avoided=most.placed)
+    return best._replace(offered=most.offered, is_enough=True, rival=most.placed)
 
 
 def _hold(offers: Sequence[Offer], placed: Placed) -> bool:

@@ -401,8 +401,7 @@ class JobRunner:
         storage = ", with half storage" if group.placed.shape.is_half else ""
         shares = ""
         if len(set(group.placed.shares)) > 1 or group.placed.ownership.cores:
-            parts = list(map(group.part_on, group.counts))
-            least, most = min(parts), max(parts)
+            least, most = min(group.parts), max(group.parts)
             shares = f". Machines hold {100 * least:.3g}% to {100 * most:.3g}% of the state"
         job.launched(f"{ranks} started on {machines}{storage}{shares}")
 

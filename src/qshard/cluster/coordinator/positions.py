@@ -126,7 +126,7 @@ class Positions:
         """Return how long the last save took, or forecast the first."""
         if self._save_s is not None:
             return self._save_s
-        machine_bytes = group.placed.state_bytes * group.largest_part
+        machine_bytes = group.placed.state_bytes * max(group.parts)
         return save_seconds(machine_bytes, group.bytes_per_s)
 
     def unsaved_s(self, group: RankGroup) -> float:

@@ -7,7 +7,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from statistics import median
 from typing import Any
 
@@ -190,14 +190,14 @@ class RankGroup:
         return Share(self.counts[machine], self.bytes_on(machine))
 
     @cached_property
-    def largest_part(self) -> float:
-        return max(map(self.part_on, self.counts))
+    def parts(self) -> list[float]:
+        """List the fraction of the state that each of the machines holds."""
+        ownership = self.placed.ownership
+        ranges = (range(first, end) for first, end in pairwise(self._bounds))
+        return [sum(map(ownership.doubles_of, own)) / ownership.stored_doubles for own in ranges]
 
     def part_on(self, machine: Machine) -> float:
-        """Return the fraction of the state that one of the machines holds."""
-        first, ownership = self.first_rank_of(machine), self.placed.ownership
-        ranks = range(first, first + self.counts[machine])
-        return sum(map(ownership.doubles_of, ranks)) / ownership.stored_doubles
+        return self.parts[self._machines.index(machine)]
 
     def replace_machines(
         self, successors: Mapping[Machine, Machine], pids: Mapping[Machine, tuple[int, ...]]

@@ -221,13 +221,11 @@ class Sizer:
         ranks = most_ranks = found.placed.ranks
         spares = found.offered - ranks
         notice: tuple[NoticeKind, str] | None = None
-        if slower := found.avoided:
-            times = f"{found.placed.seconds:.3g} s, and {slower.seconds:.3g} s on {slower.ranks}"
-            reason = (
-                f"going on with {ranks} of {wanted} ranks: by the forecast a step takes {times}"
-            )
-            advice = f"Spares: {spares}. resume --replan plans for another number of ranks"
-            notice = "spares" if found.offered >= wanted else "degraded", f"{reason}. {advice}"
+        if rival := found.rival:
+            times = f"{found.placed.seconds:.3g} s, and {rival.seconds:.3g} s on {rival.ranks}"
+            reason = f"going on with {ranks} of {wanted} ranks. A step is forecast to take {times}"
+            kind: NoticeKind = "spares" if spares and found.offered >= wanted else "degraded"
+            notice = kind, f"{reason}. resume --replan plans for another number of ranks"
         elif found.is_enough:
             job.most_wanted = ranks
             reason = f"by the forecast, more ranks than {ranks} would not shorten a step"
@@ -244,7 +242,7 @@ class Sizer:
     async def _assign(
         self, job: Job, offers: dict[Machine, Offer], wanted: int, forecast: bool
     ) -> Assignment:
-        """Take the most ranks that fit, but none that would lengthen a step.
+        """Take the most ranks that fit, but none that would slow a step, unless `--ranks` is met.
 
         With `forecast`, also take none that would not shorten it.
         """
@@ -257,7 +255,10 @@ class Sizer:
         is_large = any(known.state_bytes >= LARGE_STATE_BYTES for known in job.placements.values())
         found = await self._assign_up_to(job, offers, is_short and is_large, wanted)
         if fewer := _rival_counts(job, found.placed):
-            found = await without_harmful_ranks(await timed(wanted), fewer, timed)
+            most = await timed(wanted)
+            found = await without_harmful_ranks(most, fewer, timed)
+            if found.rival and most.placed.ranks == job.options.ranks:
+                return most._replace(rival=found.placed)
         return found
 
     async def _assign_up_to(

@@ -3,7 +3,7 @@
 import math
 from collections import Counter, deque
 from collections.abc import Callable, Sequence, Set
-from statistics import median
+from statistics import median, median_high
 from typing import NamedTuple
 
 import numpy as np
@@ -151,6 +151,9 @@ class StragglerPolicy:
         counts = [max(count, loads[machine.name]) for machine, count in group.counts.items()]
         sample = self._meter.sample(group.gauges(), np.array(counts, float))
         self._remember(sample)
+        if not np.isnan(sample.slowness[1]).all() and group.placed.shares:
+            # A machine with a smaller share may have a link that is as much slower.
+            sample.slowness[1] *= np.minimum(1, np.array(group.parts) / median_high(group.parts))
         self._name_pairs(job)
         self._suspects = self._detector.observe(sample)
         if not self._suspects:
