@@ -85,15 +85,17 @@ def test_positions_are_saved_only_once_machines_are_lost_and_do_not_pile_up(tmp_
     with training(tmp_path) as scene:
         let_pass(scene.world, 100)
         assert not scene.world.counts["saved position"]
-        scene.nodes[2].halt()
+        for node in scene.nodes[2:4]:
+            node.halt()
+        scene.until("2 ranks started on n4, n5")
+        for node in scene.nodes[2:4]:  # By name alone, the next leader would take these two.
+            node.boot()
         for _ in range(5):
             scene.until("s of a step, in")
         let_pass(scene.world, 1)
         assert len(list(tmp_path.glob("shards/a/position-*"))) == 1
-        scene.cluster.disks.wipe(scene.nodes[3])
-        scene.nodes[3].halt()
-        for node in scene.nodes[2:4]:  # By name alone, the next leader would take these two.
-            node.boot()
+        scene.cluster.disks.wipe(scene.nodes[4])
+        scene.nodes[4].halt()
         scene.cluster.leader.restart_coordinator()
         scene.until("goes on from a saved position", within_s=30)
         scene.until("s of a step, in", within_s=60)
