@@ -11,7 +11,7 @@ from faultlab.rig.cluster import Cluster, Setup
 from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Lab
 from faultlab.rig.sandbox import send
-from faultlab.trials.handovers import MBIT_S, RANKS, TIMEOUTS, Party, strike_at
+from faultlab.trials.handovers import RANKS, TIMEOUTS, Party, strike_at
 from qshard.faults import Fault, arm
 
 _SAVING = {
@@ -29,6 +29,7 @@ _RESTORING = {
     "fetch": ("handover.rank", {"stage": "fetch"}),
     "load": ("handover.rank", {"stage": "load"}),
 }
+_MBIT_S = 1
 _SETUP = Setup(
     nodes=3 + RANKS + 1,
     slots=1,
@@ -42,7 +43,7 @@ def strike_each_stage(lab: Lab, party: Party, blow: str) -> None:
     compile_kernels(lab)
     cluster = Cluster(lab, _SETUP)
     for name in filter(cluster.slots_of, cluster.names):
-        shape(cluster, name, MBIT_S)
+        shape(cluster, name, _MBIT_S)
     job = Job("run", ranks=RANKS, min_ranks=RANKS, save_state="final", cluster=cluster.file)
     trainer = job.train(lab, demand=STOPPED)
     for stage in *_SAVING, *_RESTORING:

@@ -33,7 +33,9 @@ class PartnerStore(PositionStore):
         assert not self._copy_all(copies, files, "copy")
 
     def rebuild(self, files):
-        assert not self._fetch_missing(files, range(self._rank, self._rank + 1))
+        assert not self._fetch_missing(
+            SimpleNamespace(files=files, machines=dict.fromkeys(range(RANKS), 1)), ()
+        )
 
 
 class ParityStore(PositionStore):

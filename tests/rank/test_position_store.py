@@ -1,8 +1,6 @@
 """Ranks on unequal machines go on from their files after the loss of any machine's disk."""
 
-import shutil
 import tracemalloc
-from itertools import accumulate
 
 import numpy as np
 import pytest
@@ -27,12 +25,12 @@ def test_no_rank_is_on_its_partner_s_machine(counts):
 
 
 @pytest.mark.parametrize(("name", "counts"), [("small irrep", [2, 1]), ("tapered", [1, 2, 1])])
-def test_other_threads_go_on_without_any_one_disk(name, counts, tmp_path, monkeypatch):
+def test_other_threads_go_on_without_one_disk_after_another(name, counts, tmp_path, monkeypatch):
     for module in "qshard.storage.position_files", "qshard.rank.position_store":
         monkeypatch.setattr(f"{module}.PIECE_BYTES", 4096)
     problem, plan, params = planned(name)
     program, (request, _) = Program(plan, place(plan, sum(counts))), steps(problem, params)
-    machines, firsts = np.repeat(range(len(counts)), counts), [0, *accumulate(counts)]
+    machines = np.repeat(range(len(counts)), counts)
 
     def bits_of(worker):
         return codec.encode(replace(worker.handle(request), seconds={}, bytes_sent=0))
@@ -52,7 +50,7 @@ def test_other_threads_go_on_without_any_one_disk(name, counts, tmp_path, monkey
             machines[mesh.rank],
         )
         store = PositionStore(worker, mesh, disks / str(machine))
-        problem = store.restore(saved, range(*firsts[machine : machine + 2])).problem
+        problem = store.restore(saved, partners_of(counts)).problem
         return bits_of(worker), problem
 
     wanted, reports = zip(*run_on_mesh(save, counts), strict=True)
@@ -60,19 +58,19 @@ def test_other_threads_go_on_without_any_one_disk(name, counts, tmp_path, monkey
         folder="",
         inputs="",
         arrangement=reports[0].arrangement,
-        machines={},
+        machines=dict(enumerate(counts)),
         files=tuple(report.file for report in reports),
         attempts=(),
         work_seconds=0,
         save_seconds=0,
     )
-    for lost in [*map(str, range(len(counts))), "01"]:
-        disks = shutil.copytree(tmp_path / "saved", tmp_path / f"without {lost}")
-        for machine in lost:
-            shutil.rmtree(disks / machine)
+    disks = tmp_path / "saved"
+    for lost in [*map(str, range(len(counts))), "*"]:
+        for path in disks.glob("*/000001.position" if lost == "*" else f"{lost}/*"):
+            path.unlink()
         found, problems = zip(*run_on_mesh(go_on, counts), strict=True)
-        assert found == wanted and {*map(bool, problems)} == {lost == "01"}
-    disks, saved = tmp_path / "saved", replace(saved, arrangement="of another release")
+        assert found == wanted and {*map(bool, problems)} == {lost == "*"}
+    saved = replace(saved, arrangement="of another release")
     found, problems = zip(*run_on_mesh(go_on, counts), strict=True)
     assert found == wanted and all("another release" in problem for problem in problems)
 

@@ -4,7 +4,7 @@ A disk that fails, or a file that is lost, does not fail the request. The ranks 
 without the position.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -68,19 +68,16 @@ class PositionStore:
             return PositionReply(own.problem)
         files = [codec.decode(encoded, PositionFile) for encoded in written]
         copies = [_Copy(rank, rank, partner) for rank, partner in enumerate(partners)]
-        problem = self._copy_all(copies, files, "copy")
+        problem = "; ".join(self._copy_all(copies, files, "copy").values())
         return PositionReply(problem, own.so_far, worker.arrangement, worker.written_attempts)
 
-    def restore(self, saved: SavedPosition, neighbours: range) -> PositionReply:
-        """Make the next request skip to the position, if every rank can have its file intact.
-
-        `neighbours` are the ranks of this machine.
-        """
+    def restore(self, saved: SavedPosition, partners: Sequence[int]) -> PositionReply:
+        """Make the next request skip to the position, if every rank can have its file intact."""
         self._mesh.replay.end()
         self._mesh.step = 0
         fits = saved.arrangement == self._worker.arrangement
         problem = self._first_of_all("" if fits else "another release or placement saved it")
-        if problem := problem or self._fetch_missing(saved.files, neighbours):
+        if problem := problem or self._fetch_missing(saved, partners):
             return PositionReply(problem)
         worker, reader = self._worker, self._reader_of(self._rank)
         header = codec.decode(reader.read_header(), _Header)
@@ -100,32 +97,44 @@ class PositionStore:
         worker.take_over(header.position, arrive)
         return PositionReply(request=header.request)
 
-    def _fetch_missing(self, files: Sequence[PositionFile], neighbours: range) -> str:
-        """Give each rank that lacks its file a copy from another machine. Return any problem."""
+    def _fetch_missing(self, saved: SavedPosition, partners: Sequence[int]) -> str:
+        """Give each rank its file, and each file a second copy. Return why a rank lacks its own."""
+        files, counts = saved.files, list(saved.machines.values())
+        machine_of = np.repeat(range(len(counts)), counts).tolist()
         problems = self._gather_text(self._reader_of(self._rank).check(files[self._rank]))
-        missing = [rank for rank, problem in enumerate(problems) if problem]
-        searched = missing[neighbours.index(self._rank) :: len(neighbours)]
+        missing = {rank for rank, problem in enumerate(problems) if problem}
+        machine = machine_of[self._rank]
+        sought = range(len(files)) if partners else sorted(missing)
         held = [
-            rank
-            for rank in searched
-            if self._path_of(rank).exists() and not self._reader_of(rank).check(files[rank])
+            owner
+            for owner in sought[self._rank - machine_of.index(machine) :: counts[machine]]
+            if machine_of[owner] != machine and self._path_of(owner).exists()
+            if not (owner in missing and self._reader_of(owner).check(files[owner]))
         ]
-        sources = {
-            owner: source
-            for source, encoded in enumerate(self._mesh.all_gather(codec.encode(held)))
+        keepers = {
+            owner: keeper
+            for keeper, encoded in enumerate(self._mesh.all_gather(codec.encode(held)))
             for owner in codec.decode(encoded, list[int])
         }
-        if lost := [rank for rank in missing if rank not in sources]:
-            return f"{problems[lost[0]]}, and no other machine has an intact copy"
-        copies = [_Copy(rank, sources[rank], rank) for rank in missing]
-        return self._first_of_all(self._copy_all(copies, files, "fetch"))
+        if lost := missing - keepers.keys():
+            return f"{problems[min(lost)]}, and no other machine has an intact copy"
+        copies = [_Copy(owner, keepers[owner], owner) for owner in sorted(missing)]
+        lone = {owner: partner for owner, partner in enumerate(partners) if owner not in keepers}
+        copies += _second_copies(lone, machine_of, missing)
+        return self._first_of_all(self._copy_all(copies, files, "fetch").get(self._rank, ""))
 
-    def _copy_all(self, copies: Iterable[_Copy], files: Sequence[PositionFile], stage: str) -> str:
-        """Return what went wrong with the files that this rank received."""
-        problems = [self._copy(turn, files, stage) for turn in _in_turns(copies)]
-        return next(filter(None, problems), "")
+    def _copy_all(
+        self, copies: Iterable[_Copy], files: Sequence[PositionFile], stage: str
+    ) -> dict[int, str]:
+        """Return what went wrong with the files that this rank received, by their owners."""
+        problems: dict[int, str] = {}
+        for turn in _in_turns(copies):
+            problems |= self._copy(turn, files, stage)
+        return problems
 
-    def _copy(self, turn: Sequence[_Copy], files: Sequence[PositionFile], stage: str) -> str:
+    def _copy(
+        self, turn: Sequence[_Copy], files: Sequence[PositionFile], stage: str
+    ) -> dict[int, str]:
         note_progress = self._worker.note_file_progress
         readers = {copy: self._reader_of(copy.owner) for copy in turn if copy.source == self._rank}
         sizes = {copy: files[copy.owner].size_bytes for copy in turn}
@@ -146,7 +155,7 @@ class PositionStore:
                 writer.move_all([receives[copy.source]])
         for copy, writer in writers.items():
             writer.require(files[copy.owner])
-        return "".join(writer.problem for writer in writers.values())
+        return {copy.owner: writer.problem for copy, writer in writers.items() if writer.problem}
 
     def _path_of(self, rank: int) -> Path:
         return self._folder / f"{rank:06d}.position"
@@ -159,6 +168,19 @@ class PositionStore:
 
     def _first_of_all(self, problem: str) -> str:
         return next(filter(None, self._gather_text(problem)), "")
+
+
+def _second_copies(
+    partners: Mapping[int, int], machine_of: Sequence[int], receiving: Iterable[int]
+) -> Iterator[_Copy]:
+    """Send these ranks' files to their partners, or past them to machines whose links are idle."""
+    busy, ranks = {machine_of[rank] for rank in receiving}, len(machine_of)
+    for owner, partner in partners.items():
+        unfit = busy | {machine_of[owner]}
+        following = ((partner + offset) % ranks for offset in range(ranks))
+        target = next((rank for rank in following if machine_of[rank] not in unfit), partner)
+        busy.add(machine_of[target])
+        yield _Copy(owner, owner, target)
 
 
 def _in_turns(copies: Iterable[_Copy]) -> Iterator[list[_Copy]]:

@@ -261,9 +261,11 @@ class _AllocationPass:
         in_use = (self._capacity - room + self._sum(self._idle))[SLOTS]
         slow = np.floor(self._log_slowness / math.log(_WORTH_A_MOVE)).clip(0)
         steps = np.trunc(self._log_slowness / math.log(_SPEED_STEP))
-        is_new &= ~np.isin(self._names, list(claim.position_holders))
+        lacks_position = ~np.isin(self._names, list(claim.position_holders))
         is_cold = ~np.isin(self._names, list(claim.ready_spares))
-        order = np.lexsort((steps, -self._cores, in_use, is_cold, is_new, slow, self._strikes))
+        order = np.lexsort(
+            (steps, -self._cores, in_use, is_cold, is_new, slow, self._strikes, lacks_position)
+        )
         if demand.shares:
             at_home = sorted(order, key=lambda index: self._names[index] not in claim.home)
             return self._matched(demand, room, np.array(at_home))

@@ -115,7 +115,7 @@ class Claim:
     home: Counter[str] = field(default_factory=Counter)
     """The ranks that it wants on each machine, because their files are there."""
     position_holders: set[str] = field(default_factory=set)
-    """The machines that have its saved position. They count as its own."""
+    """The machines that have its saved position. It takes them even if they are slow."""
     ready_spares: set[str] = field(default_factory=set)
     """The idle machines that have its tables. It takes them before any others."""
 

@@ -148,8 +148,7 @@ class Positions:
         job, awaited, began_at = self._job, self._awaited, clock.now()
         if not (awaited and awaited.round_.ticket == group.paused_work.ticket and group.is_trusted):
             return None
-        partners = () if job.context.store.is_shared else partners_of(group.counts.values())
-        order = orders.SavePosition(0, job.new_position_folder(), partners)
+        order = orders.SavePosition(0, job.new_position_folder(), self._partners_in(group))
         reports = _reports_in(await handover.ask_ranks(list(group.counts), order))
         now = clock.now()
         if problem := self._problem_in(reports, group):
@@ -191,7 +190,8 @@ class Positions:
         if list(saved.machines.values()) == list(group.counts.values()):
             self._uses += 1
             fault_point("handover.order", order="RestorePosition")
-            answers = await group.ask_idle(list(group.counts), orders.RestorePosition(0, saved))
+            order = orders.RestorePosition(0, saved, self._partners_in(group))
+            answers = await group.ask_idle(list(group.counts), order)
             problem, request = (report := _reports_in(answers)[0]).problem, report.request
             if request:
                 kept = duration(saved.work_seconds)
@@ -199,6 +199,9 @@ class Positions:
                 return without_saves(request)
         job.announce("position", f"the step starts again without its saved position: {problem}")
         return None
+
+    def _partners_in(self, group: RankGroup) -> tuple[int, ...]:
+        return () if self._job.context.store.is_shared else partners_of(group.counts.values())
 
     def _problem_in(self, reports: Sequence[PositionReply], group: RankGroup) -> str:
         for rank, report in enumerate(reports):
@@ -241,12 +244,13 @@ def has_files_from_before_a_loss(before: RunEntry, after: RunEntry) -> bool:
 def partners_of(counts: Iterable[int]) -> tuple[int, ...]:
     """Choose the rank that keeps a copy of each rank's file. A lone machine has no partner.
 
-    It is on the machine halfway round the roster, since neighbours are often withdrawn together.
+    It is almost halfway round the roster, since neighbours are often withdrawn together. Two
+    machines that kept each other's files would leave both files of a lost one behind a single link.
     """
     counts = list(counts)
     firsts, partners = [0, *accumulate(counts)], []
     for machine, count in enumerate(counts):
-        other = (machine + len(counts) // 2) % len(counts)
+        other = (machine + max(1, (len(counts) - 1) // 2)) % len(counts)
         partners += [firsts[other] + slot % counts[other] for slot in range(count)]
     return tuple(partners) if len(counts) > 1 else ()
 

@@ -146,10 +146,8 @@ class Rank:
                 self._mesh.relink(addresses_in(order), order.ticket)
             case orders.SavePosition(_, folder, partners):
                 return self._store_in(folder).save(self._request, partners)
-            case orders.RestorePosition(_, saved):
-                first = self._launch.first_rank
-                neighbours = range(first, first + self._setup.fabric.count)
-                return self._store_in(saved.folder).restore(saved, neighbours)
+            case orders.RestorePosition(_, saved, partners):
+                return self._store_in(saved.folder).restore(saved, partners)
         return None
 
     def _store_in(self, folder: str) -> PositionStore:

@@ -234,6 +234,7 @@ class RestorePosition(_HandoverMessage, frozen=True):
     """Have idle ranks fetch and check their files. If all can, the next `Work` uses them."""
 
     saved: SavedPosition
+    partners: tuple[int, ...]
 
 
 class GoOn(_HandoverMessage, frozen=True):
