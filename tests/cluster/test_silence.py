@@ -37,6 +37,10 @@ DEAD = Silence(12, 12, 12, round_trip_s=0.001, is_widespread=False, work_s=50)
         ({"round_trip_s": 1.2}, True),
         ({"round_trip_s": 1.5, "work_s": 0.1}, True),
         ({"is_widespread": True}, False),
+        ({"at_leader_s": 8, "do_machines_vanish": True}, True),
+        ({"at_leader_s": 7.9, "do_machines_vanish": True}, False),
+        ({"at_coordinators_s": 1, "do_machines_vanish": True}, False),
+        ({"is_widespread": True, "do_machines_vanish": True}, False),
         ({"is_widespread": True, "work_s": 8}, True),
     ],
 )

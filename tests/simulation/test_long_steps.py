@@ -101,6 +101,23 @@ def test_positions_are_saved_only_once_machines_are_lost_and_do_not_pile_up(tmp_
         scene.until("s of a step, in", within_s=60)
 
 
+def test_the_leader_waits_less_for_as_long_as_silent_machines_stay_away(tmp_path):
+    with training(tmp_path) as scene:
+
+        def seconds_to_give_up(node):
+            let_pass(scene.world, 30)
+            assert node.servers
+            node.host.is_cut_off, began = True, scene.world.now
+            scene.until(f"{node.host.name} is lost")
+            return scene.world.now - began
+
+        assert min(map(seconds_to_give_up, scene.nodes[2:4])) > 11
+        assert seconds_to_give_up(scene.nodes[4]) < 10
+        scene.nodes[4].host.reconnect()
+        scene.until("2 ranks started")
+        assert seconds_to_give_up(scene.nodes[5]) > 11
+
+
 def test_idle_coordinators_stay_until_the_ranks_of_an_ending_allocation_have_saved(tmp_path):
     with training(tmp_path) as scene:
         for node in scene.nodes:

@@ -6,7 +6,7 @@ import math
 import random
 import re
 import secrets
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Container, Iterable, Mapping
 from functools import cached_property, lru_cache
 from typing import Any, NoReturn
@@ -33,6 +33,8 @@ _ROOTS, _BRANCHES = 2, 4
 _KERNEL_HOLDERS = 3
 _SURVEYS_PER_HEARTBEAT = 4
 """How often, at most, the evidence about silent machines is gathered from all the others."""
+_VANISHINGS = 2
+"""After so many in a row, a machine that falls silent is not expected back."""
 
 log = logging.getLogger(__name__)
 
@@ -147,6 +149,8 @@ class Membership:
         """Infinite where there is no lease."""
         self.excused: set[str] = set()
         """The machines that are lost by a silence while this leader may itself be cut off."""
+        self._vanished: deque[str] = deque(maxlen=_VANISHINGS)
+        """The nodes that were given up for their silence since one last came back, by instance."""
         self.large_orders = OrderStore(timeouts)
         self._servers: defaultdict[str, set[Machine]] = defaultdict(set)
         self._timeouts = timeouts
@@ -290,6 +294,8 @@ class Membership:
             if not self.is_known_job(job):
                 self.release(job)
         self.excused.discard(hello.name)
+        if hello.instance in self._vanished:
+            self._vanished.clear()
         if hello.drained_s or hello.name in self.drained:
             channel.post(orders.NoteDrain(hello.name in self.drained))
 
@@ -304,8 +310,8 @@ class Membership:
                 self._hear(machine, message)
         except OSError as error:
             is_silent = isinstance(error, TimeoutError)
-            if is_silent and self._may_be_cut_off(machine):
-                self.excused.add(machine.name)
+            if is_silent:
+                self._note_silent(machine)
             self.evict(machine, str(error), may_return_soon=not is_silent)
 
     def is_overdue(self, machine: Machine) -> bool:
@@ -325,7 +331,8 @@ class Membership:
     def evict_overdue(self, machines: Iterable[Machine]) -> None:
         """The neighbours of a silent machine may notice it first."""
         silent = [each for each in machines if self.is_overdue(each) and not each.lost]
-        self.excused.update(each.name for each in silent if self._may_be_cut_off(each))
+        for machine in silent:
+            self._note_silent(machine)
         for machine in silent:
             self.evict(machine, "silent, and its neighbours have lost it too")
 
@@ -354,6 +361,12 @@ class Membership:
         """This leader may have been paused or cut off."""
         return clock.now() - self.lease_renewed_at > self._timeouts.silence_s / 2
 
+    def _note_silent(self, machine: Machine) -> None:
+        if self._may_be_cut_off(machine):
+            self.excused.add(machine.name)
+        else:
+            self._vanished.append(machine.hello.instance)
+
     def _may_be_cut_off(self, silent: Machine) -> bool:
         """Whether this leader misses the ledger too, or most other machines."""
         return self.is_lease_overdue or self._are_most_overdue(but=silent)
@@ -380,12 +393,14 @@ class Membership:
             round_trip_s=machine.channel.round_trip_s,
             is_widespread=self._are_most_overdue(but=machine),
             work_s=self.work_before(machine.heard_at, machine),
+            do_machines_vanish=len(self._vanished) == _VANISHINGS,
         )
 
     def _hear(self, machine: Machine, message: object) -> None:
         heard_before, machine.heard_at = machine.heard_at, clock.now()
         if (silent_s := machine.heard_at - heard_before) > self._timeouts.silence_s:
             log.warning("%s was silent for %.0f s, and was waited for", machine.name, silent_s)
+            self._vanished.clear()
         if isinstance(message, orders.Failed):  # Also if its attempt has been given up already.
             log.warning(
                 "%s reports a failure (%s): %s", machine.name, message.cause, message.message

@@ -24,6 +24,8 @@ class Silence(NamedTuple):
     """Whether most other machines are overdue too, so that no witness could be heard."""
     work_s: float
     """What giving it up would throw away."""
+    do_machines_vanish: bool = False
+    """Whether the last machines that fell silent have stayed away. Then patience gains little."""
 
     def is_fatal(self, silence_s: float) -> bool:
         """Congestion is traffic, so somebody hears a congested machine. Nobody hears a dead one."""
@@ -32,7 +34,8 @@ class Silence(NamedTuple):
         if self.at_peers_s < silence_s:  # The step goes on, so waiting costs nothing.
             return self.at_leader_s >= max(silence_s, LONGEST_TIMEOUT_S)
         unheard_s = min(self.at_leader_s, self.at_coordinators_s, self.at_peers_s)
-        limit_s = congested_timeout_s(LONG_STEP_FACTOR * silence_s, self.round_trip_s)
+        factor = 1 if self.do_machines_vanish else LONG_STEP_FACTOR
+        limit_s = congested_timeout_s(factor * silence_s, self.round_trip_s)
         if unheard_s >= limit_s and not self.is_widespread:
             return True
         return min(self.at_leader_s, self.at_peers_s) >= scaled_timeout_s(silence_s, self.work_s)
