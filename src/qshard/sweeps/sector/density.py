@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arrays import Floats, Ints
-from qshard.kernels.sector import density as kernel
-from qshard.kernels.sector.outer_products import LINE_BITS
+from qshard.kernels.sector import density_tables as at
+from qshard.kernels.sector.density import add_densities
 from qshard.kernels.strings.tables import Labels, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import deposit_bits
@@ -23,14 +23,13 @@ from qshard.sweeps.binding import Binding
 from qshard.sweeps.density_totals import DensityTotals, check_added
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
-_TICKET_LINES = 512
-"""Without excitations. With them a ticket has all lines."""
-_CHUNK_DOUBLES = 1 << 12
-_EXCITED_CHUNK_LINES = 512
+_BAND_ROWS = 1024
+"""Without excitations. With them a ticket has all rows, and one core."""
 _MOST_TICKET_CORES = 32
-"""For each class."""
 _FEWEST_TICKETS = 64
 _PRODUCTS_A_THREAD = 1 << 19
+_PLANE_PRODUCTS = (0, 0, 1.0), (0, 1, 1.0), (1, 0, -1.0), (1, 1, 1.0)
+"""The bra's plane, the ket's, and the sign of their product. A real state has only the first."""
 
 
 class SideStrings(NamedTuple):
@@ -102,30 +101,45 @@ class SectorDensitySweep:
                 each.measure(work, work.densities, bra, sides)
 
 
+class _ListedLines(NamedTuple):
+    """The kernel's tables of the other side, which consecutive matrices often share."""
+
+    lines: Ints
+    first_lines: Ints
+    first_rows: Ints
+    entries: NDArray[np.uint32]
+    bounds: Ints
+
+
+def _masks(binding: Binding, on_rows: bool, orbitals: Ints) -> tuple[Ints, Ints, Ints]:
+    """Return the local bits of each row of orbitals, its axes, and the axes of its sign."""
+    axes = np.array(members_of(binding.shape.sides[on_rows].axes), np.int64)[orbitals]
+    bits = np.argsort(binding.layout)[axes] - on_rows * binding.format.column_bits
+    below = np.bitwise_xor.reduce((1 << axes) - 1, axis=1)
+    return (1 << bits).sum(axis=1), (1 << axes).sum(axis=1), below
+
+
 class _BoundPass:
-    def __init__(self, each: SectorDensityPass, binding: Binding) -> None:
+    def __init__(self, stored: SectorDensityPass, binding: Binding) -> None:
         assert binding.shape.sector
         self._planes, self._order = binding.format.planes, binding.shape.sector.order
-        axes, bits = self._masks(binding, each.on_rows, each.members)
-        below = np.bitwise_xor.reduce(axes - 1, axis=1)
-        self._members = np.stack([bits.sum(axis=1), axes.sum(axis=1), below], axis=1)
-        self._wanted = np.ascontiguousarray(each.wanted, np.int64)
-        axes, bits = self._masks(binding, not each.on_rows, each.excitations)
-        between = np.abs(axes[:, 0] - axes[:, 1]) & ~(axes[:, 0] | axes[:, 1])
-        labels = labels_of(axes[:, 0] ^ axes[:, 1], binding.format.labels)
-        by_label = np.argsort(labels, kind="stable")
-        self._pass = replace(each, excitations=each.excitations[by_label])
-        self._excitations = np.ascontiguousarray(np.column_stack([bits, between])[by_label])
-        sorted_labels = labels[by_label] if len(labels) else np.zeros(1, np.int64)
-        self._first_excitations = sorted_labels.searchsorted(np.arange(self._order + 1))
-        """Of each label. If there are none, the identity counts as one."""
-
-    @staticmethod
-    def _masks(binding: Binding, on_rows: bool, orbitals: Ints) -> tuple[Ints, Ints]:
-        """Of their axes, and of their bits in the side's local strings."""
-        axes = np.array(members_of(binding.shape.sides[on_rows].axes))[orbitals]
-        bits = np.argsort(binding.layout)[axes] - on_rows * binding.format.column_bits
-        return 1 << axes, 1 << bits
+        self._labels, masks = binding.format.labels, _masks(binding, stored.on_rows, stored.members)
+        labels = labels_of(masks[at.AXES], self._labels)
+        order, self._first_members = self._sorted_by_label(labels)
+        wanted, labels = stored.wanted[np.ix_(order, order)], labels[order]
+        self._pass = replace(stored, members=stored.members[order], wanted=wanted)
+        first_partners = (wanted & (labels[:, None] == labels)).argmax(axis=1)
+        roles = first_partners, wanted.any(axis=1), wanted.any(axis=0)
+        self._members = np.column_stack([*(mask[order] for mask in masks), *roles])
+        orbitals, places = np.unique(-stored.excitations, return_inverse=True)
+        self._excitation_numbers = np.full((max(len(orbitals), 1),) * 2, -bool(len(orbitals)))
+        self._excitation_numbers[*places.reshape(-1, 2).T] = np.arange(len(stored.excitations))
+        is_listed = np.pad(self._excitation_numbers >= 0, ((0, 0), (0, 1)), constant_values=True)
+        bits, axes, below = _masks(binding, not stored.on_rows, -orbitals[:, None])
+        partners = is_listed.argmax(axis=1)[: len(orbitals)]
+        self._orbitals = np.column_stack(
+            [bits, axes, below, partners, labels_of(axes, self._labels)]
+        )
 
     def measure(
         self,
@@ -135,53 +149,41 @@ class _BoundPass:
         matrices: Sequence[tuple[Matrix, tuple[SideStrings, SideStrings]]],
     ) -> None:
         """Vector number `bra` is the bra, and the other one, if any, the ket."""
-        each, vectors = self._pass, len(totals.bounds)
+        stored, vectors = self._pass, len(totals.bounds)
         order = bra, vectors - 1 - bra
         values = [work.psi] if work.lam is None or vectors == 1 else [work.lam, work.psi]
-        excitations, members = max(1, len(each.excitations)), len(each.members)
-        found = np.zeros((work.team.size, self._planes, excitations, members, members, 2), np.int64)
+        excitations, members = max(1, len(stored.excitations)), len(stored.members)
+        found = np.zeros((self._planes, work.team.size, excitations, members, members, 2), np.int64)
         used, added = 0, np.zeros(1, np.int64)
+        listed: dict[tuple[int, int], _ListedLines] = {}
         for matrix, sides in matrices:
-            side, other = sides[each.on_rows], sides[not each.on_rows]
-            if side.ones < each.members.shape[1] or (len(each.excitations) and not other.ones):
+            side, other = sides[stored.on_rows], sides[not stored.on_rows]
+            if side.ones < stored.members.shape[1] or (len(stored.excitations) and not other.ones):
                 continue
             if not len(cores := self._cores(totals, side)):
                 continue
-            by_class = np.argsort(other.labels.astype(np.uint8), kind="stable")
-            first_lines = other.labels[by_class].searchsorted(np.arange(self._order + 1))
-            sizes = self._sizes(matrix, side, first_lines, len(cores))
-            entries, bounds = self._entries(other, by_class, first_lines, sizes)
-            tables = kernel.DensityTables(
-                sizes,
-                cores,
-                self._members,
-                self._wanted,
-                string_table((0,) * side.bits, 1),
-                np.column_stack([side.occupied, side.offsets, side.other_labels]),
-                np.stack([self._scales(totals, vector, side) for vector in order]),
-                np.column_stack([other.occupied, other.offsets])[by_class],
-                first_lines,
-                self._first_excitations,
-                entries,
-                bounds,
-            )
-            stride = int(sizes[kernel.PANEL_STRIDE])
-            products = len(cores) * max(len(entries), len(by_class)) * stride**2 // self._order
+            scales = np.stack([self._scales(totals, vector, side) for vector in order])
+            if (key := (other.ones, other.global_ones)) not in listed:
+                listed = {key: self._list_lines(other)}
+            tables = self._tables(side, listed[key], cores, scales)
+            products = len(cores) * int(tables.first_rows[-1] * tables.sizes[at.MOST_SLOTS] ** 2)
             threads = min(work.team.size, 1 + products // _PRODUCTS_A_THREAD)
-            alike = int(np.diff(self._first_excitations).max())
-            work.team.run(
-                kernel.add_densities,
-                work.team.scratch(kernel.lay_out_scratch(sizes, alike, vectors)),
-                tuple(tables),
-                *(values[vector][matrix.offset :] for vector in order),
-                vectors == 2,
-                totals.bounds[0],
-                found,
-                added,
-                threads=threads,
-            )
+            plane = matrix.height * matrix.width
+            for bra_plane, ket_plane, sign in _PLANE_PRODUCTS[: self._planes**2]:
+                differ = vectors == 2 or bra_plane != ket_plane
+                work.team.run(
+                    add_densities,
+                    work.team.scratch(self._lay_out_scratch(tables, side, differ)),
+                    tuple(tables),
+                    values[order[0]][matrix.offset + bra_plane * plane :],
+                    values[order[1]][matrix.offset + ket_plane * plane :],
+                    sign * totals.bounds[0],
+                    found[bra_plane ^ ket_plane],
+                    added,
+                    threads=threads,
+                )
             used = max(used, threads)
-        found = found[:used].sum(axis=0)
+        found = found[:, :used].sum(axis=1)
         self._add(totals, bra, found)
         check_added(added, found)
 
@@ -197,42 +199,67 @@ class _BoundPass:
         known, scales = totals.scales[vector][self._pass.on_rows]
         return scales[known.searchsorted(side.occupied)]
 
-    def _sizes(self, matrix: Matrix, side: SideStrings, first_lines: Ints, cores: int) -> Ints:
-        rank, sizes = self._pass.members.shape[1], np.zeros(kernel.PANELS + 1, np.int64)
-        members = min(comb(side.bits - side.ones + rank, rank), len(self._members))
-        stride, sizes[kernel.ORDER] = members + -members % LANES, self._order
-        sizes[[kernel.PLANE, kernel.PLANES]] = matrix.height * matrix.width, self._planes
-        longest = int(np.diff(first_lines).max())
-        if len(self._excitations):
-            together, lines, chunk = self._order**2, longest, _EXCITED_CHUNK_LINES
-            sizes[[kernel.IS_EXCITED, kernel.PANEL_LINES]] = True, first_lines[-1]
-        else:
-            together, chunk = _MOST_TICKET_CORES * self._order, _CHUNK_DOUBLES // stride
-            lines = sizes[kernel.PANEL_LINES] = min(longest, _TICKET_LINES)
-        together = min(together, self._order + cores // _FEWEST_TICKETS, kernel.MOST_TICKET_CORES)
-        ticket = together, lines, chunk
-        sizes[[kernel.TICKET_CORES, kernel.TICKET_LINES, kernel.CHUNK_LINES]] = ticket
-        sizes[[kernel.PANEL_STRIDE, kernel.BANDS]] = stride, -(-longest // lines)
-        return sizes
+    def _most_members(self, side: SideStrings) -> int:
+        rank = self._pass.members.shape[1]
+        return min(comb(side.bits - side.ones + rank, rank), len(self._members))
 
-    def _entries(
-        self, other: SideStrings, by_class: Ints, first_lines: Ints, sizes: Ints
-    ) -> tuple[Ints, Ints]:
-        lines, chunk = sizes[[kernel.TICKET_LINES, kernel.CHUNK_LINES]].tolist()
-        if not len(self._excitations):
-            return np.arange(lines) * ((1 << LINE_BITS) + 1), np.append(
-                range(0, lines, chunk), lines
-            )
-        each = self._pass.excitations
-        moving = int(np.count_nonzero(each[:, 0] != each[:, 1]))
-        count = (len(each) - moving) * comb(other.bits - 1, other.ones - 1)
-        entries = np.empty(
-            count + (moving and moving * comb(other.bits - 2, other.ones - 1)), np.int64
+    def _tables(
+        self, side: SideStrings, listed: _ListedLines, cores: Ints, scales: Floats
+    ) -> at.DensityTables:
+        sizes, members = np.zeros(at.SIZES, np.int64), self._most_members(side)
+        longest = np.diff(listed.first_rows).max()
+        if len(self._orbitals):
+            ticket = 1, 1, longest
+            sizes[at.MOST_SLOTS] = members * np.bincount(self._orbitals[:, at.LABEL]).max()
+        else:
+            together = min(1 + len(cores) // _FEWEST_TICKETS, _MOST_TICKET_CORES)
+            ticket = together, self._order * -(-longest // _BAND_ROWS), _BAND_ROWS
+            sizes[at.MOST_SLOTS] = members
+        sizes[[at.ORDER, at.TICKET_CORES, at.BANDS, at.BAND_ROWS]] = self._order, *ticket
+        sizes[[at.MOST_MEMBERS, at.LINES_ADJOIN]] = members + -members % LANES, self._pass.on_rows
+        labels = labels_of(deposit_bits(cores, side.local_axes), self._labels)
+        return at.DensityTables(
+            sizes=sizes,
+            cores=np.column_stack([cores, labels ^ side.labels[0] ^ side.other_labels[0]]),
+            members=self._members,
+            first_members=self._first_members,
+            string_table=string_table((0,) * side.bits, 1),
+            strings=np.stack([side.occupied, side.offsets]),
+            scales=scales,
+            orbitals=self._orbitals,
+            excitation_numbers=self._excitation_numbers,
+            **listed._asdict(),
         )
-        bounds = np.empty(self._order * -(-lines // chunk) * len(each) + 1, np.int64)
-        listed = strings(other.bits, other.ones)[by_class], other.occupied[by_class], first_lines
-        kernel.list_entries(other.table, *listed, self._excitations, chunk, entries, bounds)
-        return entries, bounds
+
+    def _lay_out_scratch(self, tables: at.DensityTables, side: SideStrings, differ: bool) -> int:
+        """The bra and the ket share their copies if they have the same values and members."""
+        roles = self._members[:, [at.IN_BRA, at.IN_KET]].T
+        lines = np.diff(tables.first_lines).max() if len(self._orbitals) else 0
+        panels = lines * np.minimum(roles.sum(axis=1), self._most_members(side))
+        is_shared = not differ and np.array_equal(*roles)
+        return at.lay_out_scratch(tables.sizes, panels.tolist()[is_shared:])
+
+    def _sorted_by_label(self, labels: Ints) -> tuple[Ints, Ints]:
+        """Return the order of these strings by label, and where each label begins in it."""
+        order = np.argsort(labels.astype(np.uint8), kind="stable")
+        return order, labels[order].searchsorted(np.arange(self._order + 1))
+
+    def _list_lines(self, other: SideStrings) -> _ListedLines:
+        by_class, first_lines = self._sorted_by_label(other.labels)
+        lines = np.pad([other.occupied[by_class], other.offsets[by_class]], ((0, 0), (0, LANES)))
+        if not len(self._orbitals):
+            every_row = np.arange(at.CHUNK_ROWS, dtype=np.uint32)
+            return _ListedLines(lines, first_lines, first_lines, every_row, np.zeros(0, np.int64))
+        rows = strings(other.bits, other.ones - 1)
+        on_axes = deposit_bits(rows, other.local_axes)
+        order, first_rows = self._sorted_by_label(labels_of(on_axes, self._labels))
+        count = len(self._orbitals) * comb(other.bits - 1, other.ones - 1)
+        entries = np.arange(at.CHUNK_ROWS + count, dtype=np.uint32)
+        chunks = int((-(-np.diff(first_rows) // at.CHUNK_ROWS)).sum())
+        bounds = np.empty(2 * chunks * len(self._orbitals) + 1, np.int64)
+        listed = rows[order], on_axes[order] | other.global_ones, first_rows
+        at.list_entries(other.table, *listed, self._orbitals, entries, bounds)
+        return _ListedLines(lines, first_lines, first_rows, entries, bounds)
 
     def _repeats(self, x: Ints, y: Ints) -> NDArray[np.bool_]:
         """For each excitation and wanted pair, whether its adjoint counts in its place."""
