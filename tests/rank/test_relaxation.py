@@ -106,18 +106,19 @@ def test_the_derivatives_are_those_of_the_energy(symmetric):
 
 
 @pytest.mark.parametrize(
-    ("model", "storage", "planned"),
+    ("model", "storage", "planned", "kind"),
     [
-        ((True, 0.25), "irrep", 4),
-        ((False, 0.0), "sector", 4),
-        ((False, 0.25), "sector", 1),
-        ((False, 0.0, 12, (6, 5)), "sector", 1),
-        ((False, 0.0, 12, (5, 5)), "sector", 2),
+        ((True, 0.25), "irrep", 4, "OppositeSpinPass"),
+        ((True, 0.0), "sector", 1, "PairPass"),
+        ((False, 0.25), "sector", 1, "PairPass"),
+        ((False, 0.0, 12, (6, 4)), "sector", 1, "RotatedPass"),
+        ((False, 0.0, 12, (5, 5)), "sector", 2, "RotatedPass"),
     ],
 )
-def test_a_step_measures_in_its_new_orbitals_with_the_same_bits_anywhere(model, storage, planned):
+def test_a_step_uses_its_new_orbitals_with_the_same_bits_anywhere(model, storage, planned, kind):
     _, problem, params = relaxing(*model)
     plan, requests = make_plan(problem, planned, storage=storage), steps(problem, params)
+    assert kind in {type(stored).__name__ for stored in plan.phases["hamiltonian"].passes}
     alone, shared = trained(plan, 1, requests), trained(plan, 3, requests, threads=2)
     assert list(map(bits_of, alone)) == list(map(bits_of, shared))
     before, after = (

@@ -58,7 +58,7 @@ class Program:
             if earlier and earlier._source_of(name) == self._source_of(name):
                 self.sweeps[name] = earlier.sweeps[name]
             else:
-                self.sweeps[name] = self._sweep_of(phase, placed)
+                self.sweeps[name] = self.sweep_of(phase, placed)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
         start = plan.start and (plan.start.states, plan.start.amplitudes)
         tables = self.tape, self.combinations, self.global_phase, self.constants, self.sweeps, start
@@ -87,7 +87,9 @@ class Program:
         phase, placed = plan.phases.get(name), placement.phases.get(name)
         return codec.encode((phase, placed, placement.ownership, plan.shape, plan.qubits))
 
-    def _sweep_of(self, phase: Phase, placed: PlacedPhase) -> Sweep:
+    def sweep_of(self, phase: Phase, placed: PlacedPhase) -> Sweep:
+        """Build the tables of a phase, whose weights may differ from the plan's."""
+
         def chained(actions: Iterable[Action], ownership: Ownership) -> Sweep:
             runs = (action for action in actions if isinstance(action, PassRange))
             return Chain(self._bind(phase, run, ownership) for run in runs)

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from functools import cache, cached_property, partial
 from hashlib import sha256
 from itertools import groupby
-from typing import Any, NamedTuple, TypeAlias, cast
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -29,7 +29,7 @@ from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
 from qshard.numerics.exact import zero_sums
-from qshard.numerics.seals import Seal, arrays_in, made_twice, sealed_cache
+from qshard.numerics.seals import Seal, arrays_in, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.direct_runs import Travelling
 from qshard.placement.excursions import ExcursionStep, interwoven
@@ -43,11 +43,12 @@ from qshard.rank.excursions import start_on_overflow
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
+from qshard.rank.refilling import refilled
 from qshard.rank.stopwatch import Stopwatch
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
 from qshard.state.slices import WHOLE, Piece, Slice
-from qshard.sweeps.workspace import Refillable, Sweep, Workspace
+from qshard.sweeps.workspace import Workspace
 
 _DOUBLES_PER_THREAD = 1 << 17
 """A plain trip through fewer than this is over before another thread could start."""
@@ -188,18 +189,11 @@ class LocalState:
     def take_integrals(self, compute: Callable[[], SpinIntegrals]) -> None:
         """Refill the Hamiltonian's tables, which then stay until they are dropped."""
         assert not self.program.plan.has_late_terms
-        planned = cast(Refillable, self.program.sweeps["hamiltonian"])
-
-        def refill() -> tuple[SpinIntegrals, Sweep]:
-            integrals = compute()
-            return integrals, planned.refilled(integrals)
-
         for seal in self._integral_seals:
             seal.check()
         self.drop_integrals()  # This frees the last point's tables first.
-        (self.integrals, sweep), seal = made_twice("step's integrals", refill)
+        self.integrals, sweep, self._integral_seals = refilled(self.program, compute)
         self._sweeps = self.program.sweeps | {"hamiltonian": sweep}
-        self._integral_seals.append(seal)
 
     def drop_integrals(self) -> None:
         """Go back to the plan's own tables."""

@@ -7,6 +7,7 @@ once. A private cluster starts without them, and compiles each when a job first 
 from pkgutil import resolve_name
 
 from qshard.arithmetic.plan import Plan
+from qshard.kernels.matrix_product import multiply_matrices
 from qshard.kernels.movement import chunks, direct, link_loop, rings
 from qshard.kernels.state import combining
 from qshard.placement.passes.table import TABLE, row_of
@@ -15,7 +16,7 @@ _OF_PASSES = {name: resolve_name(name) for row in TABLE.values() for name in row
 _BETWEEN_RANKS = chunks.pack, chunks.unpack, direct.advance, rings.advance, link_loop.advance
 _OF_EIGENSTATES = combining.combine_grid, combining.cycle_rows
 
-LARGE_KERNELS = (*_OF_PASSES.values(), *_BETWEEN_RANKS, *_OF_EIGENSTATES)
+LARGE_KERNELS = (*_OF_PASSES.values(), *_BETWEEN_RANKS, *_OF_EIGENSTATES, multiply_matrices)
 
 
 def unused_kernels(plan: Plan, ranks: int) -> list[object]:
@@ -24,4 +25,5 @@ def unused_kernels(plan: Plan, ranks: int) -> list[object]:
     used = {name for each in passes for name in row_of(each).kernels}
     unused = [kernel for name, kernel in _OF_PASSES.items() if name not in used]
     unused += () if plan.space else _OF_EIGENSTATES
+    unused += () if plan.relaxation else (multiply_matrices,)
     return unused if ranks > 1 else [*unused, *_BETWEEN_RANKS]

@@ -76,7 +76,7 @@ def with_sector_phases(
     stops, cleanup = tuple(compress(count(1), changes)), 0.0
     step = {"forward": Phase("gates", gates.forward, stops=stops, basis_state=circuit.initial)}
     if problem.relaxation:
-        step |= relaxing_phases(problem, shape, gates.last_global_mask, 1 + gradient)
+        step |= relaxing_phases(problem, plan, gates.last_global_mask, 1 + gradient)
         if gradient:
             step["backward"] = Phase("adjoint", gates.adjoint, 2, basis_state=circuit.initial)
     elif problem.hamiltonian is not None:

@@ -5,6 +5,7 @@ sums are exact. `density_tables` explains the words.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector import density_copies as copies
@@ -143,7 +144,7 @@ def _list_tiles(
 
 @kernel
 def _multiply(
-    entries: Ints,
+    entries: NDArray[np.uint32],
     bounds: Ints,
     rows: int,
     tiles: Ints,

@@ -102,7 +102,7 @@ def lay_out_scratch(sizes: Ints, panel_doubles: list[int]) -> int:
     for doubles in panel_doubles:
         sizes[KET] = end
         end += before_panels + (doubles & -LANES) + LANES * (members + 2)
-    return end
+    return int(end)
 
 
 @inlined

@@ -155,7 +155,7 @@ class _BoundPass:
         excitations, members = max(1, len(stored.excitations)), len(stored.members)
         found = np.zeros((self._planes, work.team.size, excitations, members, members, 2), np.int64)
         used, added = 0, np.zeros(1, np.int64)
-        listed: dict[tuple[int, int], _ListedLines] = {}
+        listed: dict[tuple[int, ...], _ListedLines] = {}
         for matrix, sides in matrices:
             side, other = sides[stored.on_rows], sides[not stored.on_rows]
             if side.ones < stored.members.shape[1] or (len(stored.excitations) and not other.ones):
@@ -163,7 +163,7 @@ class _BoundPass:
             if not len(cores := self._cores(totals, side)):
                 continue
             scales = np.stack([self._scales(totals, vector, side) for vector in order])
-            if (key := (other.ones, other.global_ones)) not in listed:
+            if (key := (other.ones, other.global_ones, matrix.width)) not in listed:
                 listed = {key: self._list_lines(other)}
             tables = self._tables(side, listed[key], cores, scales)
             products = len(cores) * int(tables.first_rows[-1] * tables.sizes[at.MOST_SLOTS] ** 2)

@@ -76,17 +76,19 @@ def plan_molecular(
     assert shape.sector
     terms = terms[labels_of(terms.x, shape.sector.labels) == 0]  # The others leave the irrep.
     options = [(0.0, MolecularPlan((), terms, 0.0, entry_global_mask))]
-
-    def priced(pairs: PairPass) -> tuple[float, PairPass]:
-        pairs = with_symmetry(pairs, shape, circuit_flips)
-        return pair_nanoseconds(pairs, shape), pairs
-
+    priced = partial(priced_pairs, shape, circuit_flips)
     if (time := _product_nanoseconds(shape)) < _pauli_nanoseconds(terms, shape):
         integrals = integrals_of(terms, shape, shape.sides[1].axes, unit)
-        plan = _by_spin(integrals, shape, entry_global_mask, priced, vectors, unit * may_turn)
+        plan = plan_by_spin(integrals, shape, entry_global_mask, priced, vectors, unit * may_turn)
         options.append((time * len(integrals.one_body), plan))
         options += _mixing_spins(terms, shape, entry_global_mask, priced, unit)
     return min(options, key=lambda each: each[0] + _pauli_nanoseconds(each[1].rest, shape))[1]
+
+
+def priced_pairs(shape: Shape, flips: Collection[int], pairs: PairPass) -> tuple[float, PairPass]:
+    """Give a pass the symmetry of a circuit with these flips, and predict its time."""
+    pairs = with_symmetry(pairs, shape, flips)
+    return pair_nanoseconds(pairs, shape), pairs
 
 
 def _pauli_nanoseconds(terms: Terms, shape: Shape) -> float:
@@ -107,7 +109,7 @@ def _product_nanoseconds(shape: Shape) -> float:
     return 2 * product_ns * (singles + doubles) + _EXTRA_CALLS_NS / shape.stored_doubles
 
 
-def _by_spin(
+def plan_by_spin(
     integrals: Integrals,
     shape: Shape,
     entry_global_mask: int,

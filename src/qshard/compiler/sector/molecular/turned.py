@@ -23,7 +23,7 @@ from qshard.compiler.sector.molecular.same_spin import same_spin_pass
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
 
-_NO_TERMS = Terms(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0))
+NO_TERMS = Terms(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0))
 
 
 def by_spin(integrals: Integrals, sector: Sector) -> SpinIntegrals:
@@ -79,7 +79,7 @@ def _stand_ins(integrals: SpinIntegrals, mixed: NDArray[np.bool_], sector: Secto
         weights = block - block.swapaxes(1, 3) if first == second else block
         sizes = _block_stand_ins(weights, mixed[spins], labels[spins])
         two_body[0].swapaxes(1, 2)[np.ix_(*axes[spins])] = sizes
-    return Integrals(abs(float(integrals.constant[0])), one_body, two_body, _NO_TERMS, 0.0)
+    return Integrals(abs(float(integrals.constant[0])), one_body, two_body, NO_TERMS, 0.0)
 
 
 def _block_stand_ins(block: Floats, mixed: NDArray[np.bool_], labels: Ints) -> Floats:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.pair_cores import CoreClass
 from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arrays import Floats, Ints
@@ -36,6 +37,16 @@ def pair_weights(each: PairPass, axes: int) -> PairWeights:
     numbers[bit_counts(lower - 1), bit_counts(pairs - lower - 1)] = np.arange(len(pairs))
     values = np.ascontiguousarray(each.weights[:, order[:, None], order])
     return PairWeights(numbers, classes[order], np.cumsum(sizes) - sizes, values)
+
+
+def opposite_spin_values(integrals: SpinIntegrals, pair_numbers: Ints, spin_axes: Ints) -> Floats:
+    """Return the values of a pass whose pairs each have one orbital of either spin."""
+    rows, columns = spin_axes[0][:, None], spin_axes[1]
+    numbers = pair_numbers[np.minimum(rows, columns), np.maximum(rows, columns)]
+    up, down = np.argwhere(numbers >= 0)[np.argsort(numbers[numbers >= 0])].T
+    signs = np.sign(columns - rows)[up, down]
+    values = integrals.two_body[1][up[:, None], up, down[:, None], down] * np.outer(signs, signs)
+    return np.asarray(values[None])
 
 
 class ColumnPart(NamedTuple):

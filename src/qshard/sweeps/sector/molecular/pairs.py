@@ -1,9 +1,11 @@
 """The kernel calls and exchanges that apply a `PairPass`."""
 
+import copy
 from functools import partial
 
 import numpy as np
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.pair_cores import CoreClass, core_classes
 from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arrays import Floats
@@ -16,9 +18,14 @@ from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, borrow
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.pair_rounds import JobDealer, PairRound
-from qshard.sweeps.sector.molecular.pair_tables import PairTableBuilder, PairWeights, pair_weights
+from qshard.sweeps.sector.molecular.pair_tables import (
+    PairTableBuilder,
+    PairWeights,
+    opposite_spin_values,
+    pair_weights,
+)
 from qshard.sweeps.sector.molecular.sides import bound_sides
-from qshard.sweeps.workspace import ALL_PASSES, Workspace
+from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
 _COPY_WORK = 32
 """Copying a double takes as long as so many multiply-adds."""
@@ -34,6 +41,14 @@ class PairSweep:
         classes = core_classes(each, binding.shape)
         self._products = [_PairProduct(cores, weights, binding) for cores in classes]
         self.scratch_doubles = max((each.scratch_doubles for each in self._products), default=0)
+        self._pair_numbers, self._sector = weights.pair_numbers, binding.shape.sector
+
+    def refilled(self, integrals: SpinIntegrals) -> Sweep:
+        assert self._sector
+        sweep = copy.copy(self)
+        values = opposite_spin_values(integrals, self._pair_numbers, self._sector.spin_axes)
+        sweep._products = [product.refilled(values) for product in self._products]
+        return sweep
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         assert part == WHOLE
@@ -51,6 +66,11 @@ class _PairProduct:
         self._rounds = sealed_cache()(dealer.rounds)
         self._job_work = cores.doubles * (_COPY_WORK + int(cores.pairs_by_batch().max()))
         self.scratch_doubles = scratch_for(self._tables.format, len(weights.pair_classes))
+
+    def refilled(self, values: Floats) -> "_PairProduct":
+        product = copy.copy(self)
+        product._tables = self._tables._replace(weights=values)
+        return product
 
     def run(self, work: Workspace) -> None:
         if self._local_jobs is None:
