@@ -5,6 +5,7 @@ from typing import Literal
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
 from qshard.model.pauli import PauliSum
@@ -112,18 +113,17 @@ class RelaxedOrbitals(Struct, frozen=True, eq=False):
     """Over the active orbitals, in the field of the core."""
     gradient_norm: float = field(name="gradient_norm")
     """Of the energy by all rotations, including those that would mix irreps."""
-    checksum: int = field(name="checksum")
+    gain: float = field(name="gain")
+    """By how much their last relaxation lowered the energy."""
+    checksum: int = field(name="checksum", default=0)
 
-    @classmethod
-    def of(
-        cls, rotation: Floats, core: int, integrals: PackedIntegrals, gradient_norm: float
-    ) -> "RelaxedOrbitals":
-        checksum = hash_of([rotation, *integrals.arrays])
-        return cls(rotation, core, integrals, gradient_norm, checksum)
+    def with_checksum(self) -> "RelaxedOrbitals":
+        figures = np.array([self.core, self.gradient_norm, self.gain])
+        return replace(self, checksum=hash_of([self.rotation, *self.integrals.arrays, figures]))
 
     @property
     def is_intact(self) -> bool:
-        return hash_of([self.rotation, *self.integrals.arrays]) == self.checksum
+        return self.with_checksum().checksum == self.checksum
 
 
 class OrbitalStart(Struct, frozen=True, eq=False):

@@ -17,8 +17,6 @@ _MOST_MOVES = 30
 _FIRST_RADIUS = 0.5
 _LEAST_GAIN = 1e-11
 """In hartree. A move that promises less is not made."""
-_LAST_GAIN = 1e-5
-"""After a whole Newton step that gains less, the next would gain about the square of that."""
 _LEAST_CURVATURE = 1e-4
 _MOST_ITERATIONS = 40
 _RESIDUAL_SHARE, _LEAST_RESIDUAL = 1e-6, 1e-13
@@ -26,10 +24,11 @@ _RESIDUAL_SHARE, _LEAST_RESIDUAL = 1e-6, 1e-13
 
 
 class Relaxed(NamedTuple):
-    """Orbitals with their integrals, and the length of the energy's gradient there."""
+    """Orbitals with their integrals, the length of the gradient there, and the energy gained."""
 
     at: Transformed
     gradient_norm: float
+    gain: float
 
 
 class _Move(NamedTuple):
@@ -54,10 +53,16 @@ class _Rotations:
         return lower - lower.T
 
 
-def relaxed(source: Transformation, at: Transformed, densities: Densities) -> Relaxed:
-    """Move the orbitals from `at` until they have nothing more to gain."""
+def relaxed(
+    source: Transformation, at: Transformed, densities: Densities, last_gain: float
+) -> Relaxed:
+    """Move the orbitals from `at` until a whole Newton step gains less than `last_gain`.
+
+    The next would gain about the square of that.
+    """
     rotations, radius = _Rotations(source.space), _FIRST_RADIUS
     slopes, energy = Slopes(source, at, densities), densities.energy(at.active)
+    first_energy = energy
     for _ in range(_MOST_MOVES):
         move = _newton_move(rotations, slopes, Hessian(source, at, slopes), radius)
         if not move.gain > _LEAST_GAIN:
@@ -68,9 +73,10 @@ def relaxed(source: Transformation, at: Transformed, densities: Densities) -> Re
             radius = math.sqrt(dot(move.angles, move.angles)) / 2
         if gain > 0:
             at, energy, slopes = trial, trial_energy, Slopes(source, trial, densities)
-            if move.gain < _LAST_GAIN and not move.is_cut_short:
+            if move.gain < last_gain and not move.is_cut_short:
                 break
-    return Relaxed(at, math.sqrt(total(slopes.gradient * slopes.gradient) / 2))
+    gradient_norm = math.sqrt(total(slopes.gradient * slopes.gradient) / 2)
+    return Relaxed(at, gradient_norm, first_energy - energy)
 
 
 def _newton_move(rotations: _Rotations, slopes: Slopes, hessian: Hessian, radius: float) -> _Move:

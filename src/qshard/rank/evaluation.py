@@ -33,8 +33,8 @@ from qshard.state.ownership import even_bounds
 
 _SMALL_WEIGHT = 1e-3
 
-Relax: TypeAlias = Callable[[float], float]
-"""Suits the orbitals to psi, given its norm. It returns H's expectation by the density matrices."""
+Relax: TypeAlias = Callable[[float], float | None]
+"""Suits the orbitals to psi, given its norm. With exact density matrices it returns <H>."""
 
 
 @dataclass

@@ -24,6 +24,12 @@ from qshard.rank.orbital_rotation import energy_from
 from qshard.rank.sector_density import SpinDensities, measure_densities
 from qshard.rank.state import LocalState
 
+_FEWEST_ESTIMATED_DOUBLES = 1 << 19
+_NEGLECTED_BY_ROOT_OF_GAIN, _LEAST_NEGLECTED, _MOST_NEGLECTED = 5e-3, 1e-8, 2e-4
+"""Shares of psi's weight. The orbitals then miss about twice the square of it, in hartree."""
+_LEAST_LAST_GAIN, _MOST_LAST_GAIN = 1e-5, 1e-3
+"""While each step moves the orbitals far, they need not settle."""
+
 
 class OrbitalKeeper:
     """Keeps the orbitals of the last accepted step, from which each later one relaxes.
@@ -44,40 +50,49 @@ class OrbitalKeeper:
         if start and self._state.mesh.rank == 0:
             self.start, self._source, self._at_kept = start, None, None
 
-    def relax_to_psi(self, norm: float) -> float:
-        """Relax the orbitals for psi alone. Return the expectation that H psi must confirm."""
-        return self._relax_to(step_densities(self._state), norm)
+    def relax_to_psi(self, norm: float) -> float | None:
+        """Relax the orbitals for psi alone. Return any expectation that H psi must confirm."""
+        share = self._neglected_share()
+        return self._relax(step_densities(self._state, share), norm, is_exact=not share)
 
-    def _relax_to(self, measured: SpinDensities, norm: float) -> float:
-        seal = Seal("density matrices", measured)
-        self.relax(spin_free(measured, norm))
-        assert self._trial
-        expectation = energy_from(_by_spin(self._state, self._trial), *measured, norm)
-        seal.check()
-        return expectation
-
-    def relax_to_mean(self, params: Floats, prepare: Callable[[Floats], float]) -> float:
-        """Relax the orbitals for all starts. Return the mean energy that H psi must confirm.
+    def relax_to_mean(self, params: Floats, prepare: Callable[[Floats], float]) -> float | None:
+        """Relax the orbitals for all starts. Return any mean energy that H psi must confirm.
 
         `prepare` makes a start's psi, and gives its norm.
         """
+        state, share = self._state, self._neglected_share()
 
         def measure(point: Floats, _: bool) -> list[Floats]:
             norm = prepare(point)
-            self._state.run("basis", "hamiltonian")
-            return [matrices / norm for matrices in step_densities(self._state)]
+            state.run("basis", "hamiltonian")
+            return [matrices / norm for matrices in step_densities(state, share)]
 
-        ones, twos = zip(*for_each_start(self._state, params, measure), strict=True)
+        ones, twos = zip(*for_each_start(state, params, measure), strict=True)
         mean = SpinDensities(mean_over_starts(ones), mean_over_starts(twos))
-        return self._state.program.mean_of("hamiltonian", self._relax_to(mean, 1.0), 1.0)
+        found = self._relax(mean, 1.0, is_exact=not share)
+        return None if found is None else state.program.mean_of("hamiltonian", found, 1.0)
 
-    def relax(self, densities: Densities) -> None:
+    def _neglected_share(self) -> float:
+        """Agree on how much of psi the density matrices may leave out, since they only steer."""
+        if self._state.program.plan.shape.stored_doubles < _FEWEST_ESTIMATED_DOUBLES:
+            return 0.0
+        own = self.start.kept.gain if self.start and self.start.kept else math.inf
+        gain = codec.decode(self._state.mesh.all_gather(codec.encode(own))[0], float)
+        share = min(_NEGLECTED_BY_ROOT_OF_GAIN * math.sqrt(gain), _MOST_NEGLECTED)
+        return share if share > _LEAST_NEGLECTED else 0.0
+
+    def _relax(self, measured: SpinDensities, norm: float, is_exact: bool) -> float | None:
         """Move the orbitals to suit these matrices, and let H psi use them in this request."""
         state, encoded, self._at_trial = self._state, b"", None
+        densities = spin_free(measured, norm)
+        seal = Seal("density matrices", [*measured, *densities])
         if state.mesh.rank == 0:
             encoded = state.replay.result_of(bytes, self._move, densities)
-        self._trial = codec.decode(state.mesh.all_gather(encoded)[0], RelaxedOrbitals)
-        take_orbitals(state, self._trial)
+        self._trial = trial = codec.decode(state.mesh.all_gather(encoded)[0], RelaxedOrbitals)
+        take_orbitals(state, trial)
+        expectation = energy_from(_by_spin(state, trial), *measured, norm) if is_exact else None
+        seal.check()
+        return expectation
 
     def conclude(self, is_accepted: bool) -> RelaxedOrbitals | None:
         """End a step. A rejected trial's orbitals are dropped with its angles."""
@@ -93,23 +108,28 @@ class OrbitalKeeper:
         self._source = self._source or Transformation(start.integrals, space, self._state.team)
         rotation = _intact(start.kept).rotation if start.kept else np.eye(len(space.irreps))
         self._at_kept = self._at_kept or self._source.at(rotation)
-        at, gradient_norm = relaxed(self._source, self._at_kept, densities)
+        last_gain = min(
+            max(start.kept.gain if start.kept else 0, _LEAST_LAST_GAIN), _MOST_LAST_GAIN
+        )
+        at, gradient_norm, gain = relaxed(self._source, self._at_kept, densities, last_gain)
         (constant,), one_body, two_body = at.active
         irreps = space.irreps[space.core : space.occupied]
         packed = OrbitalPairs(irreps).packed(lambda p, q: two_body[p, q][:, p, q])
         integrals = PackedIntegrals(irreps, float(constant), one_body, packed)
-        orbitals = RelaxedOrbitals.of(at.rotation, space.core, integrals, gradient_norm)
+        orbitals = RelaxedOrbitals(at.rotation, space.core, integrals, gradient_norm, gain)
+        encoded = codec.encode(orbitals.with_checksum())
         for seal in at.seal, self._at_kept.seal, *self._source.seals:
             seal.check()
         self._at_trial = at
-        return codec.encode(orbitals)
+        return encoded
 
 
-def step_densities(state: LocalState) -> SpinDensities:
+def step_densities(state: LocalState, neglected_share: float) -> SpinDensities:
     """Measure the real parts of psi's density matrices, after the forward sweep."""
     assert state.ownership.sector
     electrons = sum(state.ownership.sector.counts[0])
-    one, two = (matrices.real for matrices in measure_densities(state, "singles"))
+    measured = measure_densities(state, "singles", neglected_share=neglected_share)
+    one, two = measured.one.real, measured.two.real
     return SpinDensities(traced(two, electrons) if electrons > 1 else one, two)
 
 

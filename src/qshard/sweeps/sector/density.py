@@ -50,6 +50,10 @@ class SideStrings(NamedTuple):
     global_ones: int
     """The axis at each local bit, and the global axes that all its strings have."""
 
+    def among(self, local: Ints, on_axes: Ints) -> Ints:
+        """Keep those masks of local bits that, with the global ones, are among `on_axes`."""
+        return local[np.isin(deposit_bits(local, self.local_axes) | self.global_ones, on_axes)]
+
 
 def sides_of(matrix: Matrix, binding: Binding) -> tuple[SideStrings, SideStrings]:
     """Its columns, and its rows."""
@@ -164,7 +168,7 @@ class _BoundPass:
                 continue
             scales = np.stack([self._scales(totals, vector, side) for vector in order])
             if (key := (other.ones, other.global_ones, matrix.width)) not in listed:
-                listed = {key: self._list_lines(other)}
+                listed = {key: self._list_lines(other, totals)}
             tables = self._tables(side, listed[key], cores, scales)
             products = len(cores) * int(tables.first_rows[-1] * tables.sizes[at.MOST_SLOTS] ** 2)
             threads = min(work.team.size, 1 + products // _PRODUCTS_A_THREAD)
@@ -192,8 +196,7 @@ class _BoundPass:
         cores = strings(side.bits, side.ones - rank)
         if totals.cores is None:
             return cores.copy()
-        on_axes = deposit_bits(cores, side.local_axes) | side.global_ones
-        return cores[np.isin(on_axes, totals.cores[self._pass.on_rows][rank - 1])]
+        return side.among(cores, totals.cores[self._pass.on_rows][rank - 1])
 
     def _scales(self, totals: DensityTotals, vector: int, side: SideStrings) -> Floats:
         known, scales = totals.scales[vector][self._pass.on_rows]
@@ -244,13 +247,15 @@ class _BoundPass:
         order = np.argsort(labels.astype(np.uint8), kind="stable")
         return order, labels[order].searchsorted(np.arange(self._order + 1))
 
-    def _list_lines(self, other: SideStrings) -> _ListedLines:
+    def _list_lines(self, other: SideStrings, totals: DensityTotals) -> _ListedLines:
         by_class, first_lines = self._sorted_by_label(other.labels)
         lines = np.pad([other.occupied[by_class], other.offsets[by_class]], ((0, 0), (0, LANES)))
         if not len(self._orbitals):
             every_row = np.arange(at.CHUNK_ROWS, dtype=np.uint32)
             return _ListedLines(lines, first_lines, first_lines, every_row, np.zeros(0, np.int64))
         rows = strings(other.bits, other.ones - 1)
+        if totals.cores and len(totals.bounds) == 1:  # Both factors of a light row are small.
+            rows = other.among(rows, totals.cores[not self._pass.on_rows][0])
         on_axes = deposit_bits(rows, other.local_axes)
         order, first_rows = self._sorted_by_label(labels_of(on_axes, self._labels))
         count = len(self._orbitals) * comb(other.bits - 1, other.ones - 1)
