@@ -28,7 +28,12 @@ from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.orbitals import dipole_operators, with_orbitals
 from qshard.api.pools import with_pool
-from qshard.api.relaxation import all_orbitals_of, require_same_surroundings, with_relaxation
+from qshard.api.relaxation import (
+    RELAXING_TOLERANCES,
+    all_orbitals_of,
+    require_same_surroundings,
+    with_relaxation,
+)
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.several_states import aim_at_several, state_count, with_starts
@@ -72,7 +77,8 @@ from qshard.storage.ledger import DamagedError
 from qshard.units import UNLIMITED_STEPS, counted, several_of
 
 DEFAULT_STEPS = 200
-_GRADIENT_TOLERANCE = 1e-5
+_TOLERANCES = 1e-5, 0.0
+"""Of the gradient and of the energy."""
 _AVERAGED_ORBITALS_LIMITS = {"pool_gain": 4e-6}
 """They bring the mean energy within 0.1 mHa of state-averaged CASSCF's."""
 _INTEGRAL_NOISE, _ACCURACY = 1e-7, 1e-10
@@ -228,9 +234,10 @@ def solve(
         log.info("Ansatz %s: %s", choice.name, ", ".join(counted(*each) for each in sizes))
         problem = load_problem(circuit, loaded, choice.spin_order, weights)
         assert problem.hamiltonian
-        tolerance = _GRADIENT_TOLERANCE * tolerance_scale(problem.hamiltonian)
+        scale = tolerance_scale(problem.hamiltonian)
+        tolerances = (scale * usual for usual in (RELAXING_TOLERANCES if relaxes else _TOLERANCES))
         optimizer = optimizer_for(
-            optimizer, entry.spec.optimizer if entry else None, "lbfgs", tolerance
+            optimizer, entry.spec.optimizer if entry else None, "lbfgs", *tolerances
         )
         origin = Path(warm_start).name if warm_start else stored.warm_start
         notes = ChemistryNotes.of(problem)

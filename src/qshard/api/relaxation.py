@@ -22,6 +22,9 @@ from qshard.units import counted, size
 
 MOST_INTEGRAL_BYTES = 200 << 20
 """They travel in one frame, with the rest of the problem and its plan."""
+RELAXING_TOLERANCES = 1e-4, 1e-7
+"""Of the gradient and the energy, near those of PySCF. Rotations among the active orbitals nearly
+repeat a circuit's singles, so the last microhartrees lie in a long, flat valley."""
 _INTEGRAL_NOISE = 1e-7
 
 
