@@ -71,6 +71,12 @@ def test_energy_dipole_and_gradient_are_those_of_casscf(system, space, ansatz, t
     assert_allclose(found.nuclear_gradient, cas.nuc_grad_method().kernel(), rtol=0, atol=1e-4)
 
 
+def test_adapt_relaxes_orbitals_for_which_the_pool_promises_nothing(tmp_path, cluster):
+    field = mean_field("Li 0 0 0; H 0 0 2.2", "aug-cc-pvdz", symmetry=True)
+    found = solve(field, (2, 5), tmp_path, cluster, ansatz="adapt")
+    assert found.energy < -7.9930594  # PySCF's CASSCF from the same orbitals.
+
+
 def test_a_stored_run_becomes_a_casscf_object_for_nevpt2(lih, cluster):
     field, run, found = lih
     cas = qshard.to_casscf(run, cluster=cluster)

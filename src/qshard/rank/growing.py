@@ -17,6 +17,7 @@ from qshard.compiler.planner import grown_plan
 from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts
 from qshard.optimizers.growth import NewParameters, grown
+from qshard.rank.idle_orbitals import with_every_orbital
 from qshard.rank.insertion import appended, inserted
 from qshard.rank.pool_model import PoolModel
 from qshard.rank.queries import States
@@ -37,7 +38,7 @@ def grow(request: Grow, plan: Plan, measured: Sequence[tuple[Screened, States]])
     model = PoolModel.of_mean(problem.adaptation, largest, energies)
     slopes = mean_over_starts([model.slopes(one.slopes(gates, plan.shape)) for one in screenings])
     energy, is_estimated = mean_over_starts(energies), screenings[0].is_estimated
-    present = in_orbitals(problem, request.orbitals)
+    present = replace(problem, hamiltonian=in_orbitals(problem, request.orbitals).hamiltonian)
     answer = next_round(request, present, model, energy, slopes, is_estimated)
     if answer.optimizer is None:
         return answer
@@ -60,6 +61,9 @@ def next_round(
     limits, weight = adaptation.limits_at(energy), math.fsum(abs(problem.hamiltonian.coefficients))
     answer = Grown(*select(model, slopes, curvatures, limits, chosen))
     answer = replace(answer, weight=weight, least_gain=limits.pool_gain, is_estimated=is_estimated)
+    if space := problem.relaxation:
+        added = with_every_orbital(adaptation, space, request.chosen, answer.generators, slopes)
+        answer = replace(answer, generators=added)
     if not len(added := answer.generators):
         return answer
     if request.layers is not None and limits.batch == 1:
