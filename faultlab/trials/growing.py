@@ -48,14 +48,16 @@ class GrowingJob(Job):
     """A run that adds `batch` generators a round, and meets no limit. `begin` makes it."""
 
     batch: int = 1
+    relaxes: bool = False
+    """Whether it optimises its orbitals, among a core orbital and two empty ones."""
 
     def begin(self, lab: Lab) -> None:
         ansatz = "--ansatz", "adapt", "--batch", self.batch, "--pool-gain", 0, "--pool-gradient", 0
         options = "--steps", 1, "--ranks", self.ranks, "--threads", 1, "--storage", lab.storage
-        (molecule := lab.folder / "FCIDUMP").write_text(
-            formats.write_fcidump(random_molecule(lab.storage))
-        )
-        lab.ask("solve", molecule, *ansatz, *options, "--run", *self.locator)
+        whole = random_molecule(lab.storage, *((10, (4, 4)) if self.relaxes else (7, (3, 3))))
+        (molecule := lab.folder / "FCIDUMP").write_text(formats.write_fcidump(whole))
+        space = ["--optimize-orbitals", "--frozen=0", "--orbitals=1,2,3,4,5,6,7"] * self.relaxes
+        lab.ask("solve", molecule, *space, *ansatz, *options, "--run", *self.locator)
 
     def arguments(self, lab: Lab, steps: int) -> list[object]:
         options = "--ranks", self.ranks, "--threads", self.threads, "--transport", self.transport
@@ -70,7 +72,9 @@ class GrowingJob(Job):
         hamiltonian = formats.read_hamiltonian(folder / "hamiltonian.txt")
         energy = reference.expectation(circuit, hamiltonian, found.status["params"])
         with tempfile.TemporaryDirectory() as other, Lab(Path(other), lab.storage) as calm:
-            alike = GrowingJob(f"{other}/reference_run", save_state="never", batch=self.batch)
+            alike = GrowingJob(
+                f"{other}/reference_run", save_state="never", batch=self.batch, relaxes=self.relaxes
+            )
             alike.begin(calm)
             alike.train(calm, steps).wait()
             undisturbed = alike.outcome(calm)

@@ -191,7 +191,7 @@ class LocalState:
         assert not self.program.plan.has_late_terms
         for seal in self._integral_seals:
             seal.check()
-        self.drop_integrals()  # This frees the last point's tables first.
+        self._sweeps, self._integral_seals = self.program.sweeps, []  # Free the last tables first.
         self.integrals, sweep, self._integral_seals = refilled(self.program, compute)
         self._sweeps = self.program.sweeps | {"hamiltonian": sweep}
 
