@@ -57,3 +57,12 @@ def test_a_spare_takes_a_search_over_in_the_middle_of_an_application(standing, a
         moved = spot.moving_at(held, partial(search, run="moved"))
         assert said(connection.client.history("moved"), "handed_over") and not moved.status.failures
         assert bits_of(connection, "moved") == bits_of(connection, "twin")
+
+
+def test_the_search_for_a_yardstick_leaves_no_run_on_a_cluster(standing, monkeypatch):
+    monkeypatch.setattr("qshard.chemistry.fci.CHEAP_DETERMINANTS", 0)
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0)
+    solved = qshard.solve("hubbard 2 u=3", run="a", steps=1, exact=True, cluster=cluster.path)
+    assert solved.exact_energy == pytest.approx(-1, abs=1e-10, rel=0)
+    assert [job.run for job in cluster.client.cluster_status(with_runs=True).jobs] == ["a"]

@@ -1,0 +1,12 @@
+import pytest
+
+from tests.support.commands import qshard_json
+
+
+def test_the_last_line_has_the_states_and_analyze_reads_each(tmp_path):
+    *steps, last = qshard_json("exact", "hubbard 2 u=3", "--states", "2", "--run", tmp_path)
+    assert last["energies"] == pytest.approx([-1, 0], abs=1e-10, rel=0)
+    assert last["spins"] == [0, 1] and max(last["residuals"]) < 1e-5
+    assert [step["step"] for step in steps] == [*range(1, last["applications"] + 1)]
+    [triplet] = qshard_json("analyze", tmp_path, "--state", "1")
+    assert triplet["sector"]["spin_squared"] == pytest.approx(2, abs=1e-9, rel=0)
