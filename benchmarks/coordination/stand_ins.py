@@ -23,7 +23,8 @@ from qshard.rank.requests import Outcome, Report, Step
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord
-from qshard.wire.channel import connect, prepare_for_many_connections
+from qshard.wire.channel import connect
+from qshard.wire.many_connections import run_with_many_connections
 
 SHAPE = Shape(38, True, 9)
 PHASES = dict.fromkeys(("forward", "hamiltonian", "backward", "exchange", "other"), 0.0)
@@ -57,6 +58,8 @@ class Fleet:
         self.step_ends = multiprocessing.RawArray("d", 1 << 16)
         """When each step ends, on the monotonic clock, for a job that has most machines."""
         self._fetches = {}
+        self._dialling = asyncio.Semaphore(16)
+        """One process cannot answer in time in thousands of handshakes, as real machines do."""
 
     @contextmanager
     def running(self, cores):
@@ -93,9 +96,10 @@ class Fleet:
 
     async def dial(self, coordinator, kind):
         address, timeout_s = (coordinator.host, coordinator.port), self.cluster.timeouts.connect_s
-        return await connect(
-            *address, key=self.cluster.key, label=orders.LABEL, kind=kind, timeout_s=timeout_s
-        )
+        async with self._dialling:
+            return await connect(
+                *address, key=self.cluster.key, label=orders.LABEL, kind=kind, timeout_s=timeout_s
+            )
 
     def _play(self, parent, core, indices):
         async def play():
@@ -103,8 +107,7 @@ class Fleet:
 
         die_with(parent)
         psutil.Process().cpu_affinity([core])
-        prepare_for_many_connections()
-        asyncio.run(play())
+        run_with_many_connections(play())
 
 
 class StandIn:
@@ -117,7 +120,6 @@ class StandIn:
         self._plans, self._launches, self._reports, self._kept = {}, {}, {}, {}
 
     async def run(self):
-        await asyncio.sleep(self._index / 500)  # Handshakes at both ends would fill these cores.
         await asyncio.gather(self._beat(), *map(self._follow, self._fleet.cluster.coordinators))
 
     def _tell(self, line, message):

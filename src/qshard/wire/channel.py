@@ -1,8 +1,6 @@
 """Encrypted control connections for asyncio."""
 
 import asyncio
-import asyncio.sslproto
-import gc
 import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -19,8 +17,6 @@ from qshard.wire.tls import checking_the_secret, tls_context
 _MAX_UNREAD_BYTES = 2 << 20
 _MAX_UNSENT_BYTES = 1 << 30
 _POLLS_PER_TIMEOUT = 8
-_TLS_BUFFER_BYTES = 32 << 10
-_OBJECTS_PER_COLLECTION = 100_000
 
 
 class Channel(asyncio.Protocol, Generic[Incoming]):
@@ -195,16 +191,6 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
     def _wake(self) -> None:
         if self._news and not self._news.done():
             self._news.set_result(None)
-
-
-def prepare_for_many_connections() -> None:
-    """Tune this whole process for thousands of channels.
-
-    asyncio would give each a buffer of 256 KiB, and Python would search all their objects for
-    garbage several times a second.
-    """
-    asyncio.sslproto.SSLProtocol.max_size = _TLS_BUFFER_BYTES
-    gc.set_threshold(_OBJECTS_PER_COLLECTION, 1, 1)
 
 
 async def connect(

@@ -179,9 +179,10 @@ class Departures:
             if not (machine.name in taken or machine in self._failed_spares)
             and not self._job.limit_on(machine)
         }
+        slownesses = health.speeds.slownesses(now)
 
         def drawbacks(leaver: Machine, spare: Machine) -> tuple[float, ...]:
-            slowness = round(health.speeds.slowness(spare.name, now), 1)
+            slowness = round(slownesses.get(spare.name, 1.0), 1)
             is_cold = spare.name not in claim.ready_spares
             lacking = max(0, leaver.hello.cores - spare.hello.cores)
             size = room_on(spares[spare], group.placed), spare.hello.cores

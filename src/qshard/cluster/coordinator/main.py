@@ -36,8 +36,9 @@ from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError, is_of_one_file
 from qshard.storage.shard_owner import UNSHARED, find_owner
 from qshard.wire import clock
-from qshard.wire.channel import Channel, listen, prepare_for_many_connections
+from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.many_connections import run_with_many_connections
 
 _TERM_IS_OVER = 75
 _FROM_AGENTS = (
@@ -52,6 +53,7 @@ _FROM_AGENTS = (
 )
 _INCOMING = calls.Call | calls.PositionReport | Challenge | KernelRequest | _FROM_AGENTS
 _FOR_EVER_S = 1e6
+_MOST_TOLD_AT_ONCE, _SLACK_BEATS = 1500, 5
 _GATHERING_S = 1.5
 """For the nodes to reach a coordinator that has just started. They dial twice a second."""
 
@@ -59,9 +61,8 @@ log = logging.getLogger(__name__)
 
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
-    if not settings.private:
-        prepare_for_many_connections()
-    asyncio.run(CoordinatorProcess(settings).run(supervisor))
+    run = asyncio.run if settings.private else run_with_many_connections
+    run(CoordinatorProcess(settings).run(supervisor))
 
 
 class CoordinatorProcess:
@@ -197,6 +198,9 @@ class CoordinatorProcess:
         return ". ".join(filter(None, known)) or self._election.complaint
 
     async def _send_periodically(self) -> None:
+        """Show all that this coordinator lives. Very many agents take turns, if timeouts allow."""
+        timeouts, told = self._timeouts, set[Channel[Any]]()
+        may_skip = min(timeouts.lease_s, timeouts.silence_s) >= _SLACK_BEATS * timeouts.heartbeat_s
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
             keep_alive = codec.encode(orders.KeepAlive(trouble=self._trouble))
@@ -205,6 +209,11 @@ class CoordinatorProcess:
                 position = codec.encode(orders.Record(self._alarm.testimony))
                 for machine in self._leading[0].machines.values():
                     messages[machine.channel] = position
+            if may_skip and len(self._agents) > _MOST_TOLD_AT_ONCE:
+                can_wait = [channel for channel in self._agents if channel in told]
+                for channel in can_wait[: len(self._agents) // 2]:
+                    del messages[channel]
+            told = set(messages)
             for channel, message in messages.items():
                 channel.post(message)
             if not self._leading:
