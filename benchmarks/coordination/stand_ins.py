@@ -1,6 +1,7 @@
 """Machines without ranks, which say to real coordinators all that real agents would."""
 
 import asyncio
+import itertools
 import multiprocessing
 import secrets
 import time
@@ -117,6 +118,7 @@ class StandIn:
         self._fleet, self._index = fleet, index
         self._name, self._instance = f"ip-10-0-{index // 250}-{index % 250}", secrets.token_hex(8)
         self._lines, self._leader, self._dead_term = set(), None, 0
+        self._is_cadence_halved = False
         self._plans, self._launches, self._reports, self._kept = {}, {}, {}, {}
 
     async def run(self):
@@ -127,10 +129,15 @@ class StandIn:
             line.post(message)
 
     async def _beat(self):
-        while True:
-            await asyncio.sleep(self._fleet.cluster.timeouts.heartbeat_s)
+        heartbeat_s = self._fleet.cluster.timeouts.heartbeat_s
+        await asyncio.sleep(heartbeat_s * self._index / self._fleet.machines)
+        for beat in itertools.count(self._index):
+            await asyncio.sleep(heartbeat_s)
             for line in self._lines:
-                self._tell(line, self._heartbeat() if line is self._leader else self._keep_alive())
+                if line is not self._leader:
+                    self._tell(line, self._keep_alive())
+                elif beat % 2 or not self._is_cadence_halved:
+                    self._tell(line, self._heartbeat())
 
     def _keep_alive(self):
         return orders.KeepAlive(0.0, self._dead_term, name=self._name)
@@ -175,7 +182,10 @@ class StandIn:
                 pass
             case orders.Work():
                 self._work(order)
+            case orders.Cadence():
+                self._is_cadence_halved = order.is_halved
             case orders.Welcome():
+                self._is_cadence_halved = False
                 return self._hello()
             case orders.Load():
                 self._plans[order.job] = order.plan_hash

@@ -3,6 +3,7 @@ import contextlib
 import random
 import socket
 import ssl
+import time
 import tracemalloc
 from functools import partial
 
@@ -12,6 +13,7 @@ from qshard.wire.blocking import BlockingChannel
 from qshard.wire.channel import Channel, connect, listen
 from qshard.wire.errors import AuthenticationError, WireError
 from qshard.wire.frames import Frames
+from qshard.wire.gate import CallerQueue
 from qshard.wire.tls import tls_context
 
 SETTINGS = {"key": b"k" * 32, "label": "test", "kind": str, "timeout_s": 30}
@@ -239,6 +241,27 @@ def test_more_holders_of_the_secret_than_have_turns_are_all_served():
         await asyncio.gather(*(ask(port) for _ in range(200)))
 
     assert len(with_server(test, timeout_s=240)) == 200
+
+
+def test_a_server_that_stands_still_does_not_take_a_callers_turn_away(monkeypatch):
+    shake_hands, stalls = CallerQueue._shake_hands, [SETTINGS["timeout_s"] / 8]
+
+    async def shake_and_stand_still(queue, line):
+        if stalls:
+            asyncio.get_running_loop().call_soon(time.sleep, stalls.pop())
+        await shake_hands(queue, line)
+
+    async def ask(port):
+        with contextlib.closing(await connect(HOST, port, **SETTINGS)) as channel:
+            channel.post("a")
+            await channel.receive(30)
+
+    async def test(port):
+        await asyncio.gather(ask(port), ask(port))
+
+    monkeypatch.setattr("qshard.wire.gate.MOST_HANDSHAKES", 1)
+    monkeypatch.setattr(CallerQueue, "_shake_hands", shake_and_stand_still)
+    assert with_server(test) == ["a", "a"]
 
 
 def test_the_oldest_caller_is_dropped_when_descriptors_run_short(monkeypatch):

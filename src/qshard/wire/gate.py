@@ -11,6 +11,8 @@ MOST_HANDSHAKES = 128
 """asyncio gives each 0.3 MiB of buffers. Until its turn a caller costs little but a descriptor."""
 _MOST_CALLERS = 4096
 _TURNS_PER_TIMEOUT = 8
+_WAITS_PER_TURN = 8
+"""A turn is counted in waits, so that a server which is itself slow does not use it up."""
 
 
 class CallerQueue:
@@ -79,10 +81,12 @@ class CallerQueue:
                     ssl_handshake_timeout=self._timeout_s,
                 )
 
-        shaking, turn_s = asyncio.create_task(shake()), self._timeout_s / _TURNS_PER_TIMEOUT
+        shaking, waits = asyncio.create_task(shake()), 0
+        wait_s = self._timeout_s / _TURNS_PER_TIMEOUT / _WAITS_PER_TURN
         try:
-            while not ((await asyncio.wait([shaking], timeout=turn_s))[0] or self._waiting):
-                pass
+            while not (shaking.done() or (waits >= _WAITS_PER_TURN and self._waiting)):
+                await asyncio.wait([shaking], timeout=wait_s)
+                waits += 1
         finally:
             shaking.cancel()
 

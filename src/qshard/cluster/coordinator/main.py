@@ -200,16 +200,20 @@ class CoordinatorProcess:
     async def _send_periodically(self) -> None:
         """Show all that this coordinator lives. Very many agents take turns, if timeouts allow."""
         timeouts, told = self._timeouts, set[Channel[Any]]()
-        may_skip = min(timeouts.lease_s, timeouts.silence_s) >= _SLACK_BEATS * timeouts.heartbeat_s
+        may_halve = min(timeouts.lease_s, timeouts.silence_s) >= _SLACK_BEATS * timeouts.heartbeat_s
         while True:
-            await asyncio.sleep(self._timeouts.heartbeat_s)
+            await asyncio.sleep(timeouts.heartbeat_s)
+            is_halved = may_halve and len(self._agents) > _MOST_TOLD_AT_ONCE
             keep_alive = codec.encode(orders.KeepAlive(trouble=self._trouble))
             messages = dict.fromkeys([*self._agents, *self._callers], keep_alive)
-            if self._leading and self._alarm:  # Its machines are the ledger's witnesses.
-                position = codec.encode(orders.Record(self._alarm.testimony))
-                for machine in self._leading[0].machines.values():
-                    messages[machine.channel] = position
-            if may_skip and len(self._agents) > _MOST_TOLD_AT_ONCE:
+            # The leader's machines are the ledger's witnesses.
+            position = self._alarm and codec.encode(orders.Record(self._alarm.testimony))
+            for machine in self._leading[0].machines.values() if self._leading else ():
+                messages[machine.channel] = position or keep_alive
+                if machine.is_cadence_halved != is_halved:
+                    machine.is_cadence_halved = is_halved
+                    machine.channel.post(orders.Cadence(is_halved))
+            if is_halved:
                 can_wait = [channel for channel in self._agents if channel in told]
                 for channel in can_wait[: len(self._agents) // 2]:
                     del messages[channel]

@@ -53,6 +53,7 @@ class Machine:
         self.drained_at = clock.now() - hello.drained_s
         self.ends_at = clock.now() + hello.heartbeat.leaves_in_s
         """Finite once its node has had SIGTERM."""
+        self.is_cadence_halved = False
         self.lost = ""
         """The reason, once it is lost."""
         self.rounds: WeakValueDictionary[int, Round] = WeakValueDictionary()

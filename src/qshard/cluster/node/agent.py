@@ -2,6 +2,7 @@
 
 import asyncio
 import ipaddress
+import itertools
 import logging
 import math
 import os
@@ -71,6 +72,7 @@ class Agent:
         self._leader: Channel[orders.Order] | None = None
         self._term = self._dead_term = 0
         self._heard_leader_at = 0.0
+        self._is_cadence_halved = False
         self._leading: Coordinator | None = None
         self._leaders_machine = ""
         self._standby_silences: dict[str, float] = {}
@@ -259,6 +261,7 @@ class Agent:
         kept_ranks = self._fork_server.kept_ranks_at(self._heard_leader_at)
         self._leader, self._term, self._dead_term = channel, term, 0
         self._heard_leader_at, self._address = clock.now(), address
+        self._is_cadence_halved = False
         node, servers = self._settings, self._fork_server
         hello = orders.Hello(
             name=node.name,
@@ -289,6 +292,8 @@ class Agent:
     def _obey(self, order: orders.Order, leader: Coordinator) -> None:
         if isinstance(order, orders.JobOrder | orders.Release | orders.Relayed):
             self._relay.take(order, (leader.host, leader.port))
+        elif isinstance(order, orders.Cadence):
+            self._is_cadence_halved = order.is_halved
         elif isinstance(order, orders.Record):
             self._seen = order.seen
             self._has_seen_more.set()
@@ -376,16 +381,16 @@ class Agent:
                     log.warning("cannot record the ledger's position: %s", error)
 
     async def _send_periodically(self) -> None:
-        while True:
+        for beat in itertools.count():
             await asyncio.sleep(self._timeouts.heartbeat_s)
             read = [self._read_runs.pop() for _ in range(len(self._read_runs))]
-            if self._leader:
+            if self._leader and (read or beat % 2 or not self._is_cadence_halved):
                 heartbeat = self._fork_server.heartbeat()
                 fetching = dict.fromkeys(self._relay.jobs_that_wait, orders.JobActivity(busy=True))
                 checking = dict.fromkeys(read, orders.JobActivity(is_setting_up=True))
                 jobs, silences = heartbeat.jobs | fetching | checking, self._standby_silences
                 self._tell_leader(replace(heartbeat, jobs=jobs, standby_silences=silences))
-            elif clock.now() - self._heard_leader_at > LONGEST_TIMEOUT_S:
+            elif not self._leader and clock.now() - self._heard_leader_at > LONGEST_TIMEOUT_S:
                 for job in self._fork_server.kept_ranks:
                     self._fork_server.order(orders.Halt(job=job))
             self._standby_silences = {}

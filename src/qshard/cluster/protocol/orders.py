@@ -75,6 +75,12 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From an agent to a standby: it still follows this term's leader, and misses it."""
 
 
+class Cadence(_NodeMessage, frozen=True):
+    """From a leader: send only every second heartbeat, since it has very many machines, or all."""
+
+    is_halved: bool
+
+
 class StillAlive(_NodeMessage, frozen=True):
     """All that an agent says on a fresh connection to a leader that it has stopped hearing."""
 
@@ -546,7 +552,15 @@ JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads 
 _FileOrder: TypeAlias = Check | CollectGarbage | ListRuns | Record
 _Departure: TypeAlias = Stay | NoteDrain
 Order: TypeAlias = (
-    JobOrder | Relayed | Release | _FileOrder | _Departure | KeepAlive | Welcome | Shutdown
+    JobOrder
+    | Relayed
+    | Release
+    | _FileOrder
+    | _Departure
+    | KeepAlive
+    | Cadence
+    | Welcome
+    | Shutdown
 )
 _HandoverAnswer: TypeAlias = LaunchOrders | Holding | Complied
 NodeAnswer: TypeAlias = (
