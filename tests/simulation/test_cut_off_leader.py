@@ -110,3 +110,17 @@ def test_idle_nodes_do_not_depose_the_leader_of_a_long_request(tmp_path, monkeyp
         host.reconnect()
         let_pass(world, 10)
         assert not said(world, "leads in term")
+
+
+def test_with_halved_heartbeats_only_a_dead_machine_is_lost_and_as_soon(tmp_path, monkeypatch):
+    monkeypatch.setattr("qshard.cluster.coordinator.main._MOST_TOLD_AT_ONCE", 4)
+    with training(tmp_path, monkeypatch, 0.3) as (world, cluster):
+        machine, heard_at = cluster.leader._main._leading[0].machines["n4"], set()
+        for _ in range(120):
+            let_pass(world, 0.5)
+            heard_at.add(machine.heartbeat_at)
+        assert np.median(np.diff(sorted(heard_at))) == pytest.approx(2, abs=0.1)
+        assert not said(world, "is lost:") and not said(world, "leads in term")
+        cluster.nodes[4].host.is_cut_off = True
+        let_pass(world, Timeouts().silence_s + 0.1)
+        assert len(said(world, "is lost:")) == 1
