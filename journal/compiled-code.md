@@ -91,3 +91,20 @@ Medians of four starts, in processor milliseconds spent on keys:
 
 One gap remains, as before. A file is hashed when the first compiled function that needs it is defined. If it was edited after this process
 imported it, old values are cached under the new key. So stop qshard's processes before you upgrade it in place.
+
+## Kernels from a peer
+
+A replacement for a spot machine compiled for 142 s before it could help.
+
+| Option | Verdict |
+| --- | --- |
+| Kernels in the package | Not built. They would be needed for every processor, Numba and Python |
+| Compile only what the job needs | Not built. The largest kernel alone takes 27 s |
+| The leader keeps them | Not built. A coordinator has no kernels, and would send 24 MB to every machine |
+| Copy the cache of a peer that the leader names | Chosen |
+
+The price is that code now crosses the wire, so the secret lets its holder run code on a new node. `share_kernels = false` refuses that.
+File names gained a hash of the platform, so a peer can choose the files of functions whose signatures nobody knows in advance.
+
+`benchmarks.coordination.new_machine`, one run each on three crowded cores: from a node's start to its first committed step took 10.0 and 12.9 s with
+an empty cache, and 8.3 and 8.6 s with a full one. The node got 242 and 246 files, and added none of its own.

@@ -149,3 +149,9 @@ The 256-rank plan of `scramble-30` makes 146 passes through memory, and one rank
 With two ranks killed in one step, each of the two on 256 ranks committed the same bits as its reference run.
 From a killed rank to the next commit takes 0.7 to 1.7 s with 10 ranks, about 2.6 s with 256 and
 5.8 s with 1,000 (small states, a heavily loaded machine).
+
+## Withdrawn machines
+
+One pause for each burst would forecast 99% of useful time where 93% was measured, so each machine is charged a pause, which gives 96%. We suspect that
+the rest went into starting new machines on the same four cores. Silent losses use the leader's own rule for saved positions. They are forecast at 73% where one run
+of ten losses had 78%. No forecast with saved positions has been compared with a run.
