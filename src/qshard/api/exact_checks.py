@@ -12,6 +12,8 @@ from qshard.chemistry.point_groups import Target, multiplet_name
 from qshard.chemistry.states.guesses import lowest_guesses
 
 _NOTICEABLE = 1e-5
+_TRUSTED_SHARE, _LARGEST_CORRECTION = 0.7, 0.15
+"""The second-order energy of so few determinants overshoots, for Cr2 by over half a hartree."""
 
 
 def require_clear_target(molecule: Molecule, count: int) -> None:
@@ -35,10 +37,12 @@ def higher_spin_estimate(molecule: Molecule) -> float:
         return math.inf
     target = Target(electrons[0] - electrons[1] + 1)
     rival = replace(molecule, electrons=electrons, occupied=None, target=target)
-    return min(
-        (guess.estimate for guess in lowest_guesses(rival, 1, "blocked", rounds=1)),
-        default=math.inf,
+    most = _LARGEST_CORRECTION * molecule.energy_unit
+    estimates = (
+        guess.energy - _TRUSTED_SHARE * min(guess.energy - guess.estimate, most)
+        for guess in lowest_guesses(rival, 1, "blocked", rounds=1)
     )
+    return min(estimates, default=math.inf)
 
 
 def report_higher_spin(molecule: Molecule, estimate: float, energy: float) -> None:
@@ -46,6 +50,6 @@ def report_higher_spin(molecule: Molecule, estimate: float, energy: float) -> No
     multiplicity = (molecule.target.multiplicity or 0) + 2
     if (gap := energy - estimate) > _NOTICEABLE * molecule.energy_unit:
         log.warning(
-            "warning: a %s seems to lie about %.2g mHa lower; --multiplicity %d chooses it.",
+            "warning: a %s may lie lower, very roughly by %.3g mHa; --multiplicity %d chooses it.",
             *(multiplet_name(multiplicity), 1000 * gap, multiplicity),
         )
