@@ -21,10 +21,14 @@ def with_late_terms(plan: Plan) -> Plan:
         if terms := borrowing.on_columns(rows):
             # It comes last in H psi, where a gradient can leave it out, and needs no move there.
             del passes[place]
-            passes.append(replace(borrowing, global_axes=passes[-1].global_axes))
+            last_stop = passes[-1].global_axes
+            passes.append(replace(borrowing, global_axes=last_stop))
             top = adjoint.passes[swap].global_axes
             late = LateTermsPass(tile=terms.tile, global_axes=top, transposed=True, terms=terms)
-            undoing = *adjoint.passes[:swap], late, *adjoint.passes[swap:]
+            first_stage = adjoint.passes[:swap]
+            if not any(undone.tile & last_stop for undone in first_stage):
+                first_stage = tuple(replace(gates, global_axes=last_stop) for gates in first_stage)
+            undoing = *first_stage, late, *adjoint.passes[swap:]
             phases = {
                 "hamiltonian": replace(operator, passes=tuple(passes), stops=(len(passes) - 1,)),
                 "backward": replace(adjoint, passes=undoing, stops=(swap + 1,)),
