@@ -9,6 +9,7 @@ from qshard.model import reference
 from qshard.model.problem import Problem
 from qshard.rank.requests import Evaluate
 from tests.compiler import pinned
+from tests.rank.test_spin_swaps import plan_with_global_rows
 from tests.support.ranks import run_ranks
 
 
@@ -45,7 +46,9 @@ def test_a_brick_wall_is_right_without_its_idle_gates(phases, ranks):
     assert not report.outcome.gradient[:2].any()
 
 
-def test_the_bricks_outside_the_light_cone_are_in_no_pass():
-    plan = make_plan(Problem(brick_wall(False), pinned.molecule(6)), 1, storage="sector")
+@pytest.mark.parametrize("global_rows", [0, 1])
+def test_the_bricks_outside_the_light_cone_are_in_no_pass(global_rows):
+    plan = plan_with_global_rows(Problem(brick_wall(False), pinned.molecule(6)), global_rows)
     for phase in "forward", "backward":
-        assert sum(len(stored.rotations) for stored in plan.phases[phase].passes) == 20 - 4
+        passes = plan.phases[phase].passes
+        assert sum(len(getattr(stored, "rotations", ())) for stored in passes) == 20 - 4

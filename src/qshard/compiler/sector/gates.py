@@ -83,10 +83,13 @@ def plan_gates(
     rotations, start = _real_rotations(phased, circuit, shape)
     spread = circuit.start_flips
     is_large = shape.sector and shape.sector.size >= _FEWEST_PRUNED_STATES
-    # Without its idle gates, an orbital rotation gets stages that swap spins at a worse moment.
-    if is_large and not is_pool and not (shape.global_bits and can_swap_spins(shape)):
+    if is_large and not is_pool:
         flipped = union(spread) | shape.imaginary_mask
-        rotations = list(without_idle_rotations(rotations, circuit.initial, flipped))
+        acting = list(without_idle_rotations(rotations, circuit.initial, flipped))
+        # Without its idle gates, an orbital rotation gets stages that swap spins at a worse moment.
+        may_swap = shape.global_bits and can_swap_spins(shape)
+        if not may_swap or _across_spins(acting, shape) < _across_spins(rotations, shape):
+            rotations = acting
     operations = [_for_search(each, number, shape) for number, each in enumerate(rotations)]
     table = footprints(operations)
     table[:, NEEDS] &= ~shape.imaginary_mask
@@ -209,6 +212,12 @@ def _passes(
                 passes.append(replace(found, global_axes=top, transposed=transposed))
                 flipped |= union(each.x for each in own)
         yield passes
+
+
+def _across_spins(rotations: Iterable[RealRotation], shape: Shape) -> int:
+    """Count the rotations that flip both rows and columns."""
+    columns, rows = shape.sides
+    return sum(bool(turn.x & rows.axes and turn.x & columns.axes) for turn in rotations)
 
 
 def _greedy_batches(table: Ints, shape: Shape, limits: TileLimits, segment: Segment) -> list[Ints]:
