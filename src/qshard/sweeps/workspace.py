@@ -97,6 +97,8 @@ class Workspace:
     rank: int = 0
     """Sweeps of a sector ask the ownership what this rank's vectors hold."""
     exchange_buffers: BufferExchange = _copy_own_buffer
+    defer_rounds: Callable[..., None] | None = None
+    """If given, a direct pass calls this in place of `borrow`. Its last round then ends later."""
     overlaps: bool = False
     """Whether some ranks are reached by TCP, so that exchanges can run beside the arithmetic."""
     checksum: Ints = field(default_factory=lambda: np.zeros(1, np.int64))

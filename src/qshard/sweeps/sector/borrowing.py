@@ -7,6 +7,7 @@ which order results are added, is up to the pass.
 
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from qshard.arrays import Floats
@@ -72,21 +73,13 @@ def borrow(
     Each stage gets the rounds in order. Between machines it runs a round ahead of the next stage,
     so that both exchanges travel while a round is computed.
     """
-    doubles = max((each.doubles for each in transfers), default=0) + PADDING_DOUBLES
-    doubles += -doubles % (_BUFFER_STEP_DOUBLES if doubles > _BUFFER_STEP_DOUBLES else LANES)
+    doubles = buffer_doubles(transfers)
     apart = doubles * (results is Results.APART)
     count = results.buffers(len(transfers), work.overlaps)
     scratches, buffers = team_memory(work.team, scratch_doubles, count, results.parts * doubles)
     rounds = [RoundMemory(k, scratches, buffers[k % count], apart) for k in range(len(transfers))]
     lead = int(count > 1)
-
-    def exchange(buffer: Floats, *by_peer: dict[int, slice]) -> Callable[[], None]:
-        sends, receives = (
-            {peer: buffer[part] for peer, part in parts.items() if peer != work.rank}
-            for parts in by_peer
-        )
-        return work.exchange_buffers(sends, receives, in_background=lead > 0)
-
+    exchange = partial(swap_parts, work, in_background=lead > 0)
     arrivals, returns = deque[Callable[[], None]](), deque[Callable[[], None]]()
     for number in range(-lead, len(rounds) + lead):
         if (coming := number + lead) < len(rounds):
@@ -102,6 +95,23 @@ def borrow(
         if take_back and number >= lead:
             returns.popleft()()
             take_back(rounds[number - lead])
+
+
+def buffer_doubles(transfers: Sequence[Transfer]) -> int:
+    """Return the length of a buffer that holds any one of these transfers."""
+    doubles = max((transfer.doubles for transfer in transfers), default=0) + PADDING_DOUBLES
+    return doubles + -doubles % (_BUFFER_STEP_DOUBLES if doubles > _BUFFER_STEP_DOUBLES else LANES)
+
+
+def swap_parts(
+    work: Workspace, buffer: Floats, *by_peer: dict[int, slice], in_background: bool
+) -> Callable[[], None]:
+    """Send the first parts of a buffer to the other ranks, and receive the second from them."""
+    sends, receives = (
+        {peer: buffer[part] for peer, part in parts.items() if peer != work.rank}
+        for parts in by_peer
+    )
+    return work.exchange_buffers(sends, receives, in_background=in_background)
 
 
 class TeamMemory(NamedTuple):

@@ -30,7 +30,7 @@ from qshard.kernels.sector.direct.halves import (
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
-from qshard.numerics.seals import unchanged
+from qshard.numerics.seals import Seal
 from qshard.placement.passes.row import Holdings
 from qshard.placement.passes.sector_gates import direct_rounds, rounds_between_machines
 from qshard.state.layout import bits_of
@@ -88,6 +88,7 @@ class DirectSweep:
         if (part.value ^ self._ones) & part.fixed & self._fixed:
             return
         halves, (factors,) = list(self._halves(work.rank, part)), self._factors.at(work.angles)
+        seal = Seal("sines and cosines", [factors])
         count = -(-(self._far_rounds if work.overlaps else self._rounds) >> part.bits)
         rounds = [
             [own for half in halves if (own := half.in_round(number, count)).doubles]
@@ -117,13 +118,17 @@ class DirectSweep:
                 arguments = *vectors, *half[3:], factors, partners, memory.scratches, sums
                 work.team.run(rotate_half, *arguments, work.checksum, threads=half.threads)
             carry(sums[:, :LIMBS])
+            if memory.number == count - 1:
+                seal.check()
+                if self._binding.is_adjoint and self._angle >= 0:
+                    add_atomically(work.angle_sums[self._angle], sums[:, :LIMBS].sum(axis=0))
 
         fault_context(direct=1)
-        with unchanged("sines and cosines", factors):
+        if work.defer_rounds:
+            work.defer_rounds(work, transfers, SCRATCH_DOUBLES, lend, rotate)
+        else:
             borrow(work, transfers, SCRATCH_DOUBLES, lend, rotate)
-        fault_context(direct=0)
-        if self._binding.is_adjoint and self._angle >= 0:
-            add_atomically(work.angle_sums[self._angle], sums[:, :LIMBS].sum(axis=0))
+            fault_context(direct=0)
 
     def _transfer(self, halves: Sequence[_Half]) -> Transfer:
         doubles: Counter[int] = Counter()
