@@ -161,3 +161,13 @@ def test_a_slow_wire_hides_all_but_the_first_and_the_last_slice():
     after = SlicedWork((7, 6), (Task(PassRange(2, 3, ()), 2, 8.0),))
     overlap = pipeline(Remap(((5, 10),), 1), 4, before, after)
     assert overlap.saved_nanoseconds(1000) == pytest.approx(10 / 2 + 4 * 3 / 4 + 8 * 3 / 4)
+
+
+def test_a_slow_wire_hides_all_of_the_work_that_bridges_two_remaps():
+    remap, nothing = Remap(((5, 10),), 1), SlicedWork((), ())
+    first, second = (SlicedWork((9,), (Task(PassRange(0, 1, ()), 1, 8.0),), k) for k in (0, 1))
+    both = pipeline(remap, 1, nothing, first), pipeline(remap, 1, second, nothing)
+    assert [overlap.saved_nanoseconds(1000) for overlap in both] == [4, 4]
+    events = both[0].events + both[1].events
+    assert [event.part.value for event in events if isinstance(event, ComputeSlice)] == [0, 1 << 9]
+    assert [*one_by_one(both)] == [remap, 0, remap]

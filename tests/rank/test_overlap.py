@@ -1,5 +1,6 @@
 """Remaps that go in pieces, while passes run on slices, change no bit."""
 
+import itertools
 import multiprocessing
 import os
 import threading
@@ -293,3 +294,17 @@ def test_ranks_that_would_cut_differently_refuse_to_exchange(monkeypatch):
     monkeypatch.setattr(LocalState, "_arrange", odd_one_out)
     with pytest.raises(InputError, match="same release"):
         fingerprint("real", 0, 4, transport="tcp")
+
+
+def bridges_in(plan, ranks, phase):
+    placement = place(plan, ranks)
+    order = overlap.overlapped(plan, phase, placement.phases[phase].actions, placement.ownership)
+    return [found for found in order if isinstance(found, PipelinedRemap) and found.before.half]
+
+
+def test_work_that_bridges_two_remaps_is_done_once_if_the_cores_fill_up_between_them(monkeypatch):
+    kind = "rotated rows"
+    assert bridges_in(planned(kind)[0], 4, "hamiltonian")
+    answers = itertools.cycle([False, True])
+    monkeypatch.setattr(LocalState, "_is_busy", lambda _: next(answers))
+    assert fingerprint(kind, 0, 4, transport="tcp") == plain(kind)

@@ -26,6 +26,7 @@ from qshard.rank.requests import Evaluate
 from qshard.rank.worker import Worker
 from qshard.state.layout import conditions_at
 from qshard.sweeps.sector.gates import direct
+from tests.rank.test_overlap import bridges_in
 from tests.support.meshes import run_on_mesh
 from tests.support.random_problems import random_pauli_sum
 from tests.support.ranks import outcome_of, run_ranks
@@ -112,6 +113,7 @@ def test_direct_exchanges_in_pieces_beside_passes_change_no_bit(kind, monkeypatc
         assert found.energy == wanted.energy
         assert found.gradient.tobytes() == wanted.gradient.tobytes()
     assert in_pieces.value
+    assert any(bridges_in(plan, ranks, "backward") for ranks in (3, 8))
 
 
 def test_rounds_between_machines_are_fewer_and_stay_within_the_counted_buffers(monkeypatch):

@@ -21,6 +21,7 @@ from qshard.rank.requests import Evaluate, Grow, Operate, Outcome, Prepare, Step
 from qshard.rank.worker import Worker
 from tests.compiler.pinned import PROBLEMS, excitations
 from tests.rank import test_late_terms as late_terms
+from tests.rank import test_overlap as overlapping
 from tests.rank import test_rotated_sectors as rotated_sectors
 from tests.rank import test_rotated_vector as rotated_vector
 from tests.rank.test_averaging import averaged_problem
@@ -73,6 +74,8 @@ def planned(name):
     if name == "rotated sector":
         plan = rotated_sectors.rotated_plan(rotated_sectors.problem_of("real"), 2)
         return None, plan, rotated_sectors.PARAMS
+    if name == "bridged":
+        return None, *overlapping.planned("rotated rows")
     if name == "late terms":
         return None, late_terms.planned("uccsd", True), late_terms.problem_of("uccsd")[1]
     make, ranks, storage = OWN_PROBLEMS.get(name) or PROBLEMS[name]
@@ -131,6 +134,7 @@ def operations(_, params):
         *itertools.product(["wide rotation", "small irrep"], [steps, operations]),
         ("wide rotation", stages),
         *itertools.product(["late terms"], [steps, variances]),
+        ("bridged", variances),
         ("tapered", steps),
         ("half", steps),
         ("grown sector", growth),
@@ -194,3 +198,9 @@ def test_a_rank_that_leaves_checks_the_tables_that_it_has_computed_from(tmp_path
         worker.handle(Prepare(params))
 
     on_one_rank("wide rotation", act)
+
+
+def test_a_pause_point_lies_between_the_halves_of_a_pass(monkeypatch):
+    for limit in "LEAST_PIECE_BYTES", "LEAST_TRANSFER_BYTES":
+        monkeypatch.setattr(overlap, limit, 1)
+    assert overlapping.bridges_in(planned("bridged")[1], 3, "hamiltonian")

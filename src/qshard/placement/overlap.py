@@ -5,15 +5,17 @@ remap can finish one slice of the shard first, and go on with the others while i
 passes after it can begin on the slices that have arrived. Each side has slice bits of its own:
 those that stay untouched for longest. A pass farther from the remap leaves fewer of them alone,
 and runs on fewer and larger slices. A sector is sliced by its rows and, unless it has
-labels, its higher columns.
+labels, its higher columns. There, all the work between two remaps may also be cut in two halves,
+of which one runs beside each.
 
 This only orders work, so no bit of a result depends on it. All ranks must come to the same order.
 """
 
 import math
 from collections.abc import Iterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, reduce
 from itertools import accumulate, chain, pairwise
+from operator import and_
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -66,8 +68,8 @@ class _Exchange(NamedTuple):
     """It may go in as many as 2^piece_bits pieces."""
     usable: int
     """The bits that may cut it."""
-    vectors_sent: float
-    """About, so that work goes beside the exchange that can hide more of it."""
+    nanoseconds: float
+    """About what it takes on the wire, for each double of a vector."""
     finest_pieces: int = 1
     """Its first and last pieces may be as small as one of so many."""
 
@@ -107,6 +109,10 @@ def overlapped(
     before = SlicedWork((), ())
     for last, gap, coming in zip([None, *exchanges], gaps, [*exchanges, None], strict=True):
         after, between, next_before = _share_out(gap, last, coming)
+        if ownership.sector and last and coming and gap:
+            hidden = _beside(last, after) + _beside(coming, next_before)
+            if halves := _bridge(gap, last, coming, hidden):
+                (after, next_before), between = halves, []
         if last and (before.tasks or after.tasks):
             sliced = pipeline(last.remap, last.piece_bits, before, after, last.finest_pieces)
             instructions.append(sliced)
@@ -139,13 +145,13 @@ def _exchange(remap: Travelling, phase: Phase, holdings: Holdings, costs: Costs)
     )
     most_bits = _MOST_PIECE_BITS if isinstance(remap, Remap) else _MOST_DIRECT_PIECE_BITS
     piece_bits = max(0, min(pieces.bit_length() - 1, most_bits, room))
-    vectors_sent = remap.vectors * sent_share
+    nanoseconds = remap.vectors * sent_share * costs.sent_nanoseconds
     if sector and isinstance(remap, SpinSwap):
-        return _Exchange(remap, piece_bits, _spin_swap_slices(sector), vectors_sent, pieces)
+        return _Exchange(remap, piece_bits, _spin_swap_slices(sector), nanoseconds, pieces)
     usable &= ~_swapped(remap)
     if sector and isinstance(remap, Remap):
         usable |= sector.imaginary_mask | _bits_inside_ranks(ownership)
-    return _Exchange(remap, piece_bits, usable, vectors_sent)
+    return _Exchange(remap, piece_bits, usable, nanoseconds)
 
 
 def _sent_share(remap: Travelling, phase: Phase, holdings: Holdings) -> float:
@@ -212,7 +218,7 @@ def _share_out(
     before_bits, before_depths = _slicing(gap[::-1], coming)
     after, before = _hidden(gap, after_depths), _hidden(gap[::-1], before_depths)[::-1]
     # Work beyond a remap's own time hides nothing, so it is split about as their bytes are.
-    sent, to_send = (exchange.vectors_sent if exchange else 0.0 for exchange in (last, coming))
+    sent, to_send = (exchange.nanoseconds if exchange else 0.0 for exchange in (last, coming))
     worths = [
         math.sqrt(sent * following) + math.sqrt(to_send * leading)
         for following, leading in zip(after, before, strict=True)
@@ -227,7 +233,40 @@ def _share_out(
     )
 
 
-def _slicing(steps: list[_Step], exchange: _Exchange | None) -> tuple[tuple[int, ...], list[int]]:
+def _beside(exchange: _Exchange, work: SlicedWork) -> float:
+    """Return the nanoseconds of the work that the exchange can hide."""
+    times = (task.nanoseconds * (1 - 1 / (1 << task.depth)) for task in work.tasks)
+    return min(exchange.nanoseconds, math.fsum(times))
+
+
+def _bridge(
+    gap: list[_Step], last: _Exchange, coming: _Exchange, to_beat: float
+) -> tuple[SlicedWork, SlicedWork] | None:
+    """Give half of every step to each exchange, if that hides more than `to_beat` nanoseconds.
+
+    One half runs while the other still arrives, and that runs while the first leaves again.
+    """
+    common = reduce(and_, (~step.touched for step in gap), last.usable & coming.usable)
+    half = math.fsum(step.nanoseconds for step in gap) / 2
+    # Three quarters of a spin swap belong to either half.
+    windows = (
+        own.nanoseconds / (2 + 2 * isinstance(own.remap, SpinSwap)) for own in (last, coming)
+    )
+    if not common or math.fsum(min(half, window) for window in windows) <= to_beat:
+        return None
+    after_bits, after_depths = _slicing(gap, last, common.bit_length() - 1)
+    before_bits, before_depths = _slicing(gap[::-1], coming, common.bit_length() - 1)
+    if not (after_depths[-1] and before_depths[-1]):
+        return None
+    return (
+        SlicedWork(after_bits, _joined(list(zip(gap, after_depths, strict=True))), 0),
+        SlicedWork(before_bits, _joined(list(zip(gap, before_depths[::-1], strict=True))), 1),
+    )
+
+
+def _slicing(
+    steps: list[_Step], exchange: _Exchange | None, first: int | None = None
+) -> tuple[tuple[int, ...], list[int]]:
     """For steps in order from the exchange: the slice bits, and how many of them each can use."""
     if not (exchange and steps):
         return (), [0] * len(steps)
@@ -236,6 +275,7 @@ def _slicing(steps: list[_Step], exchange: _Exchange | None) -> tuple[tuple[int,
     masks = (0 if is_direct and isinstance(s.action, Remap) else ~s.touched for s in steps)
     free = list(accumulate(masks, int.__and__, initial=exchange.usable))[1:]
     bits = sorted(members_of(free[0]), key=lambda bit: (sum((m >> bit) & 1 for m in free), bit))
+    bits.sort(key=lambda bit: bit == first)
     chosen = tuple(bits[::-1][: exchange.piece_bits])
     limits = accumulate((step.most_depth for step in steps), min)
     depths = [min((m & mask_of(chosen)).bit_count(), k) for m, k in zip(free, limits, strict=True)]

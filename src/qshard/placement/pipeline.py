@@ -25,6 +25,9 @@ class SlicedWork(NamedTuple):
 
     bits: tuple[int, ...]
     tasks: tuple[Task, ...]
+    half: int | None = None
+    """If the work *bridges* two remaps, the value of its first bit at which it runs beside this
+    one: 0 after the earlier remap, and 1 before the later."""
 
     @property
     def slices(self) -> list[Slice]:
@@ -40,7 +43,7 @@ class SlicedWork(NamedTuple):
 
     @property
     def nanoseconds(self) -> float:
-        return sum(task.nanoseconds for task in self.tasks)
+        return sum(task.nanoseconds for task in self.tasks) / (1 if self.half is None else 2)
 
 
 class ComputeSlice(NamedTuple):
@@ -67,8 +70,9 @@ class PipelinedRemap(NamedTuple):
 
     @property
     def actions(self) -> list[Action]:
+        """Those that are finished by its end, and were not before."""
         before, after = ([task.action for task in side.tasks] for side in (self.before, self.after))
-        return [*before, self.remap, *after]
+        return [*before, self.remap, *(after if self.after.half is None else [])]
 
     @property
     def pieces(self) -> list[Piece]:
@@ -164,6 +168,8 @@ def _events(
 
 def _computations(side: SlicedWork, part: Slice, turn: int) -> Iterator[ComputeSlice]:
     """A task runs on a larger slice when the bits that it cannot use are as in `turn`."""
+    if side.half is not None and part.value >> side.bits[0] & 1 != side.half:
+        return
     for task in side.tasks:
         fixed = mask_of(side.bits[: task.depth])
         if not (part.value ^ turn) & ~fixed:

@@ -263,12 +263,18 @@ class LocalState:
     def _overlapping_if_it_pays(
         self, instructions: Iterable[AnyInstruction]
     ) -> Iterator[AnyInstruction]:
-        """It looks when each is due, since any remap may time the network anew."""
-        for each in instructions:
-            if isinstance(each, PipelinedRemap) and self.replay.result_of(bool, self._is_busy):
-                yield from each.actions
-            else:
-                yield each
+        """Yield plain actions in place of pipelines, if sending keeps the cores busy.
+
+        Any remap may time the network anew, but those that share halves of a pass must go alike.
+        """
+        is_busy = False
+        for instruction in instructions:
+            if not isinstance(instruction, PipelinedRemap):
+                yield instruction
+                continue
+            if instruction.before.half is None:
+                is_busy = self.replay.result_of(bool, self._is_busy)
+            yield from instruction.actions if is_busy else [instruction]
 
     def _is_busy(self) -> bool:
         return self.mesh.exchanger.core_share > MOST_CORE_SHARE
