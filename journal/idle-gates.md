@@ -17,4 +17,5 @@ That was not built.
 answers. But random gates on a basis state are often idle, so three tests lost the passes that they were written
 for, and one runs a plan on another state than its start. A small sector gains nothing in return.
 
-**Not where spins may be swapped.** Without its idle gates `lucj` got other stages, and sent 5 to 9% more. So plans that cut only the rows of a square sector keep them.
+**Not in orbital rotations, where spins may be swapped.** Without its idle gates `lucj` got other stages, and sent 5 to 9% more. So plans that cut only the rows of a square sector keep them,
+unless an idle gate flips both spins, which no orbital rotation does. At first we made no such exception. It takes `fabric-40` on 32 ranks from 21.5 to 19.5 vectors on the busiest link.

@@ -30,8 +30,7 @@ The layouts are those of [the usual tour](sector-tour.md). Twenty plans of `uccs
 We hoped to save a leg by ending the tour where the adjoint's second stage begins, with the circuit's last stage done by direct exchanges. That pays if those send under 1.9 vectors.
 In seven plans they would send 4.3 to 18, or the gates allow none. The leg was free already: the last stage flips no global row of the tour's first stop, so it runs there. H psi sends 5.7 vectors on 16 ranks.
 
-One lead is left. Where the last stage acts on the columns alone, the rows' own terms commute with it. They could be applied after the adjoint's first spin swap, without panels, which would save 1.9 of 11 to 14 vectors.
-H psi would then be incomplete when the checks and the variance read it.
+Where the last stage acts on the columns alone, the rows' own terms commute with it. [Late terms](late-terms.md) use that to save the panels.
 
 ## What the planner takes
 
