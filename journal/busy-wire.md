@@ -144,3 +144,21 @@ Overlap alone cannot reach three of those targets. In order of the forecast gain
 4. **Slice every pass by shards** where ranks hold several. On small shards many gate passes leave no bit free, and shards cost no lanes.
 5. **Choose the shards of a small state by time.** `uccsd-28` on 12 ranks is forecast at 5.9 s in 16 shards and 8.1 in 32, but the limit of 1.4 on the fullest rank's memory rules 16 out.
    The gain is 11% at 30 qubits, 7% at 32 and none at 38.
+
+## Later changes
+
+The first item became [late terms](late-terms.md), and chunks are now [narrowed](narrowing.md). Three changes to the order of work followed. They are tested for their bits, but
+**their gain was not measured**: our cores were too busy, and the steps above were not timed again. These are forecast seconds at 40 qubits, each with the rows above it.
+
+| Change | `uccsd` | `lucj` | `uccsd-mp2` |
+| --- | --- | --- | --- |
+| None | 40.4 | 73.8 | 149.7 |
+| Late terms | 35.3 | 63.7 | 144.4 |
+| Narrowing, as 7.5% of the wire time | 33.0 | 59.6 | 134.3 |
+| The first two changes below | 32.1 | 55.2 | 132.6 |
+
+- **Work is divided as the bytes are.** Half of a stage had been put beside a spin swap of zeros. A spin swap also starts and ends with smaller pieces.
+- **Work bridges two remaps.** One half ends the first pipeline, and the other begins the second. We had thought that pipelines must overlap for this. They need not, and ranks can pause between the halves.
+  Moving the columns' own terms to the middle stop would save a further 0.45 s of either step. That is not done.
+- **Two slices of a direct exchange take turns.** A trace of `uccsd-mp2-28` on 4 namespaces had direct exchanges at 1.73 times their wire time and remaps at 1.32, since the link idled while rounds were packed and rotated.
+  Alternating steps with and without the change showed no gain (0.29 to 0.41 s against 0.28 to 0.30), on cores so busy that the processor was the floor.
