@@ -187,7 +187,8 @@ class Positions:
             await job.keep_position(None, 0.0)
             return None
         problem = "it needs as many ranks on each machine as saved it"
-        if list(saved.machines.values()) == list(group.counts.values()):
+        machines = {machine.name: count for machine, count in group.counts.items()}
+        if list(saved.machines.values()) == list(machines.values()):
             self._uses += 1
             fault_point("handover.order", order="RestorePosition")
             order = orders.RestorePosition(0, saved, self._partners_in(group))
@@ -196,6 +197,7 @@ class Positions:
             if request:
                 kept = duration(saved.work_seconds)
                 job.announce("position", f"the step goes on from a saved position, {kept} into it")
+                await job.keep_position(replace(saved, machines=machines), saved.work_seconds)
                 return without_saves(request)
         job.announce("position", f"the step starts again without its saved position: {problem}")
         return None

@@ -85,15 +85,21 @@ async def keep_alive_until_hangup(
     """Show the supervisor that the event loop turns. Returns when it hangs up."""
     loop = asyncio.get_running_loop()
     parent.setblocking(False)
+
+    async def listen() -> None:
+        """Read with no timeout, which could drop a notice that has just been read."""
+        while deadline := await loop.sock_recv(parent, DEADLINE.size):
+            on_notice(*DEADLINE.unpack(deadline))
+
     with suppress(ConnectionError):
-        while True:
-            await loop.sock_sendall(parent, b".")
-            with suppress(TimeoutError):
-                async with asyncio.timeout(interval_s):
-                    deadline = await loop.sock_recv(parent, DEADLINE.size)
-                if not deadline:
-                    return
-                on_notice(*DEADLINE.unpack(deadline))
+        await loop.sock_sendall(parent, b".")
+        listening = asyncio.create_task(listen())
+        try:
+            while not (await asyncio.wait([listening], timeout=interval_s))[0]:
+                await loop.sock_sendall(parent, b".")
+            listening.result()
+        finally:
+            listening.cancel()
 
 
 def thread_states(pid: int) -> set[str]:
