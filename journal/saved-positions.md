@@ -53,4 +53,4 @@ Other kinds keep vectors between requests, so their spares get tables and memory
 [The manual](../docs/internals/positions.md#measured) has the latest run of each kind. Before the ring and the fix for slow holders, a loss every step left 50% with steps of 192 s (6 commits in 12 steps' time) and 64% with 179 s (7 in 11).
 Before the fix for the lost notice, bursts of three left 87%. Steps of 30 s with a silent loss in each kept 50% (4 in 8). All had their twins' bits.
 
-The twelve `position` trials of `faultlab` struck 132 blows and broke no promise; four of them ran before the ring. The leader's simulation passed seeds 200,000 to 209,999, before the shorter wait.
+The twelve `position` trials of `faultlab` struck 132 blows and broke no promise; four of them ran only before the ring. The leader's simulation passed seeds 200,000 to 209,999, before the shorter wait.
