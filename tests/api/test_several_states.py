@@ -10,6 +10,7 @@ from qshard.api import several_states
 from qshard.api.spectrum import doubts_about
 from qshard.chemistry.states import guesses
 from qshard.chemistry.states.configurations import leading_configurations
+from qshard.forecast import sizing
 from tests.support.molecules import dense_spectrum
 
 LIH, METHYLENE = "Li 0 0 0; H 0 0 2.4", "C 0 0 0; H 0 0.862 0.699; H 0 -0.862 0.699"
@@ -116,6 +117,20 @@ def test_averaged_orbitals_reach_pyscf_s_and_go_back_to_it(cluster, tmp_path):
 def test_the_starts_on_a_lattice_do_not_cancel_each_other_s_slopes(cluster, tmp_path):
     options = {"states": 2, "steps": 5, "exact": False, "cluster": cluster}
     assert qshard.solve("hubbard 4 u=4", run=tmp_path / "run", **options).energies[0] < -1
+
+
+def test_the_variance_of_a_short_circuit_is_measured_in_its_run_s_storage(tmp_path, monkeypatch):
+    plan_for_job, plans = sizing.plan_for_job, []
+
+    def recording(*arguments, **options):
+        plans.append(plan_for_job(*arguments, **options))
+        return plans[-1]
+
+    monkeypatch.setattr(sizing, "plan_for_job", recording)
+    options = {"steps": 1, "storage": "irrep", "exact": False}
+    qshard.solve("h2o", run=tmp_path / "run", ansatz="adapt", **options)
+    trained, analysed = plans
+    assert analysed.shape.sector == trained.shape.sector
 
 
 def test_a_skipped_root_is_not_converged(cluster, tmp_path, monkeypatch):

@@ -34,11 +34,14 @@ from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder, qubit_map
 from qshard.chemistry.molecule import MAX_ORBITALS, electron_counts
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
+from qshard.model.adaptation import EXCITATIONS
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.numerics.gf2 import Basis
 from qshard.rank.queries import DensityMatrices, Expectations, Matrices, Query, Values
 from qshard.rank.requests import Evaluate, Prepare
+from qshard.state.layout import mask_of
 
 
 class Analysis(Simulation, frozen=True, eq=False):
@@ -141,6 +144,8 @@ def analyze(
         fermions = order if over_orbitals else None
         problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
         problem = replace(problem, space=subject.space and replace(subject.space, vectors=1))
+        if variance and _keeps_more_than_its_pool(subject):
+            problem = replace(problem, adaptation=subject.adaptation)
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
         queries: tuple[Query, ...] = *questions.queries, Expectations(), *pairs.queries
         if over_orbitals:
@@ -188,6 +193,21 @@ def analyze(
             correlations=correlated,
             **cost_fields(result, began),
         )
+
+
+def _keeps_more_than_its_pool(problem: Problem) -> bool:
+    """Tell whether a growing circuit is so short that it keeps a parity by chance.
+
+    It must then be stored as its run is. Otherwise much of H would leave the storage, and the
+    variance would take as long as a hundred steps.
+    """
+    if problem.adaptation is None:
+        return False
+    own, pooled = (
+        {mask_of(gate.qubits) for gate in circuit.gates if gate.name in EXCITATIONS}
+        for circuit in (problem.circuit, problem.adaptation.pool)
+    )
+    return len(Basis(own)) < len(Basis(own | pooled))
 
 
 def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
