@@ -27,7 +27,7 @@ RANKS = 3
 TIMEOUTS = replace(QUICK, heartbeat_s=0.5, settle_s=0.05, set_aside_s=0.01)
 """Even short steps are handed over, and a machine that is struck often can still be the spare."""
 _SETUP = Setup(nodes=3 + RANKS + 1, slots=1, timeouts=TIMEOUTS, coordinators_work=False)
-_MBIT_S = 3
+MBIT_S = 3
 
 
 @contextmanager
@@ -66,7 +66,7 @@ def strike_each_stage(lab: Lab, party: Party, blow: str) -> None:
     compile_kernels(lab)
     cluster = Cluster(lab, _SETUP)
     for name in filter(cluster.slots_of, cluster.names):
-        shape(cluster, name, _MBIT_S)
+        shape(cluster, name, MBIT_S)
     job = Job("run", ranks=RANKS, save_state="final", cluster=cluster.file)
     trainer = job.train(lab, demand=STOPPED)
     for stage in STAGES:
