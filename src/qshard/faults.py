@@ -97,7 +97,7 @@ def fault_point(name: str, **where: int | str) -> bool:
 
     True asks the caller to damage its data now.
     """
-    if _folder is None:
+    if _folder is None or not os.access(f"{_folder}/{name}", os.F_OK):
         return False
     here = _context | where
     for path in Path(_folder, name).glob("*.armed"):
