@@ -9,7 +9,11 @@ import pytest
 # Workers run side by side, so the threads of PySCF and BLAS would only wait for each other.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
-pytest_plugins = "tests.support.kernel_cache", "tests.support.scheduling"
+pytest_plugins = (
+    "tests.support.early_failures",
+    "tests.support.kernel_cache",
+    "tests.support.scheduling",
+)
 
 QUICK = (
     "api",
