@@ -7,7 +7,11 @@ from pathlib import Path
 import qshard
 
 SOURCE = Path(qshard.__file__).parent
-MODULES = {path.relative_to(SOURCE): ast.parse(path.read_text()) for path in SOURCE.rglob("*.py")}
+
+
+def parsed_modules():
+    for path in SOURCE.rglob("*.py"):
+        yield path.relative_to(SOURCE), ast.parse(path.read_text())
 
 
 def types_in(module):
@@ -21,7 +25,7 @@ def types_in(module):
 def test_every_module_and_class_of_the_cluster_says_what_it_is():
     silent = [
         (str(path), getattr(node, "name", "the module"))
-        for path, module in MODULES.items()
+        for path, module in parsed_modules()
         for node in ast.walk(module)
         if path.parts[0] == "cluster" and isinstance(node, ast.Module | ast.ClassDef)
         if not ast.get_docstring(node)
@@ -31,7 +35,7 @@ def test_every_module_and_class_of_the_cluster_says_what_it_is():
 
 def test_every_type_name_is_defined_once():
     places = defaultdict(list)
-    for path, module in MODULES.items():
+    for path, module in parsed_modules():
         for name in types_in(module):
             places[name].append(str(path))
     assert len(places) > 100

@@ -212,6 +212,7 @@ def test_every_cache_of_tables_that_a_rank_fills_is_sealed(kind, tmp_path):
                 yield from ((id(table), each.__qualname__) for table in tables)
 
     def serve(mesh):
+        gc.unfreeze()
         before = set(unsealed())
         worker = Worker(program, mesh, 1, tmp_path)
         worker.handle(requests[0])

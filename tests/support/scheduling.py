@@ -29,6 +29,7 @@ _BYTES_PER_WORKER = 2 << 30
 """With the cluster of a fault trial."""
 _SHARE_FOR_LONG_TESTS = 0.45
 """Of the workers. A trial keeps two cores busy, so it runs best beside tests that mostly wait."""
+_NEW_OBJECTS_PER_COLLECTION = 20_000
 
 
 def pytest_xdist_auto_num_workers():
@@ -48,11 +49,16 @@ def pytest_configure(config):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_collection():
-    """Pause the garbage collector, which would walk the imported libraries again and again."""
+    """Hide the imported libraries from the garbage collector, which would walk them all the time.
+
+    A test that searches `gc.get_objects` must first call `gc.unfreeze`.
+    """
     gc.disable()
     try:
         return (yield)
     finally:
+        gc.freeze()
+        gc.set_threshold(_NEW_OBJECTS_PER_COLLECTION)
         gc.enable()
 
 
