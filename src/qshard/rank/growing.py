@@ -17,7 +17,7 @@ from qshard.compiler.planner import grown_plan
 from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts
 from qshard.optimizers.growth import NewParameters, grown
-from qshard.rank.idle_orbitals import with_every_orbital
+from qshard.rank.idle_orbitals import for_idle_orbitals
 from qshard.rank.insertion import appended, inserted
 from qshard.rank.pool_model import PoolModel
 from qshard.rank.queries import States
@@ -61,8 +61,8 @@ def next_round(
     limits, weight = adaptation.limits_at(energy), math.fsum(abs(problem.hamiltonian.coefficients))
     answer = Grown(*select(model, slopes, curvatures, limits, chosen))
     answer = replace(answer, weight=weight, least_gain=limits.pool_gain, is_estimated=is_estimated)
-    if space := problem.relaxation:
-        added = with_every_orbital(adaptation, space, request.chosen, answer.generators, slopes)
+    if (space := problem.relaxation) and not len(answer.generators):
+        added = for_idle_orbitals(adaptation, space, request.chosen, slopes)
         answer = replace(answer, generators=added)
     if not len(added := answer.generators):
         return answer

@@ -16,17 +16,16 @@ _ROUNDING = 1e-9
 """Of the steepest slope."""
 
 
-def with_every_orbital(
-    adaptation: Adaptation, space: Relaxation, chosen: Ints, added: Ints, slopes: Floats
+def for_idle_orbitals(
+    adaptation: Adaptation, space: Relaxation, chosen: Ints, slopes: Floats
 ) -> Ints:
-    """Extend a round by the steepest move of an electron pair for each orbital that has had none.
+    """Choose the steepest move of an electron pair for each orbital that has had none.
 
-    Where no such move has a slope, any double excitation of the orbital serves. A round with a
-    fixed batch is extended only if it has room.
+    Where no such move has a slope, any double excitation of the orbital serves.
     """
     limits, gates = adaptation.limits, adaptation.pool.gates
     flips = np.array([mask_of(gates[members[0]].qubits) for members in adaptation.members])
-    sizes, taken = abs(slopes), added.tolist()
+    sizes, taken = abs(slopes), list[int]()
     is_double, has_slope = np.bitwise_count(flips) > 2, sizes > _ROUNDING * sizes.max()
     for orbital in (1 << qubit_map(space.active, space.spin_order)).sum(axis=0):
         for serves in flips & orbital == orbital, is_double & (flips & orbital != 0):
