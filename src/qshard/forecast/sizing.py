@@ -44,7 +44,9 @@ def plan_for_job(
 def _plan_for(planner: Planner, machines: Machines, threads: int | None, ranks: int) -> Plan:
     """Plan for so many ranks. On all of a cluster's unequal machines, that takes more shards."""
     is_weighted = machines.fineness > 1 and ranks == machines.most_ranks and not threads
-    if is_weighted and planner.state_bytes(ranks) >= LARGE_STATE_BYTES:
+    # A sector's plan has room for finer shards anyway (journal/unequal-shares.md).
+    is_full = is_weighted and not planner.shapes(ranks)[0].sector
+    if is_full and planner.state_bytes(ranks) >= LARGE_STATE_BYTES:
         ranks = math.ceil(ranks * machines.fineness)
     return planner.plan(ranks)
 

@@ -1,0 +1,29 @@
+# Excursions: only the overflow pays for a lost rank
+
+**Problem.** On 511 of 512 ranks a step of `ladder-38` was forecast 1.44 times as long. We had blamed the overflow shards' bytes. But computing grew by 26% too:
+every rank changed its inner bits between any two passes, and each such change also ended the slices that hide an outer remap.
+
+All figures are forecasts for 16 cores and 25 Gbit/s, relative to the planned ranks.
+
+| Option | 512 to 511 | Verdict |
+| --- | --- | --- |
+| All shards change inner bits together | 1.44 | Kept for slow networks, since it sends least |
+| Home groups skip pairs of equal remaps | About 1.3, by hand | Not built. It covers half of the moves |
+| Overflow shards go their own way between outer remaps, in turn with the home groups | About 1.25, by hand | |
+| The same, with their remaps beside the home groups' passes | 1.17 | Chosen |
+
+| Case | Together | With excursions |
+| --- | --- | --- |
+| `su2-linear-38`, 512 to 511 | 1.36 | 1.15 |
+| `ladder-38`, 64 to 63 | 1.38 | 1.11 |
+| `ladder-34`, 64 to 60 | 1.62 | 1.36 |
+| `ladder-28`, 16 to 15 | 1.60 | 1.40 |
+| `ladder-28`, 8 to 7 | 1.89 | 1.86 |
+
+An excursion must end in the home groups' layout, and cannot change bits for nothing in an outer remap. So the busiest link of 60 ranks carries 1.61 times what it did on 64, against 1.50.
+An outer remap may now swap an inner bit, which for small shards is a change of partner. Chains with streamed or density passes make no excursions.
+
+Far from a power of two nothing helps: 384 ranks take 86 s where 256 take 63, and 513 take 86 where 512 take 36. The leader now compares those counts.
+On 1,024 ranks the plan for 512 takes 50 s, where release 0.3.0 took 31. Room for that would need one more unturned row on the planned ranks too, so we left it to `--replan`.
+
+**Not measured.** Three runs of `benchmarks.unequal_machines lost 64` on 32 vCPUs all passed our limit of 100 s before they printed a result.

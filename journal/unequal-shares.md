@@ -1,0 +1,32 @@
+# Shares by cores and memory
+
+**Problem.** Every rank held the same share. Steps waited for the smallest machine, and a state that fitted in sum was refused.
+Where memory was a little short, the most even placement was taken at any price: 89 vectors for `uccsd-38` on 24 ranks. The quickest that fits sends 17, down to 91% of the usual memory.
+Below that every basis must borrow, and it sends 85.
+
+| Where weights enter | Verdict |
+| --- | --- |
+| More slots on larger machines | Users must know to ask, and it changes the rank count |
+| A demand that names cores | A job would wait for large machines while small ones are free |
+| Memory in the demand. Cores afterwards, for the machines that were granted | Chosen. It costs a second placement |
+
+Weights only propose. The forecast chooses between them and even shares, since a larger share also sends more. The probe therefore times the largest machines' links by themselves.
+
+| Half of the machines have 2 cores, and half 1. Ideal: 1.5 | Plan for the rank count | Plan for 1.5 times as many, as without `--ranks` |
+| --- | --- | --- |
+| `uccsd-38` on 32, forecast | 1.39 | |
+| `uccsd-32` on 8, forecast | 1.31 | |
+| `ladder-28` on 8, forecast | 1.01 | 1.24 |
+| `uccsd-30` on 8, measured twice on an EPYC | 1.32, 1.05 | 1.25, 0.92 |
+
+The measured runs miss the goal of 1.36. Their steps on equal machines took 4.67 and 3.37 s, so they are noisy. The finer plan was worse in both, so only full vectors get one.
+Those gain nothing otherwise, because a shard that is cut travels at every pass.
+
+## Half storage
+
+Its density passes filled a shard, so no plan could be cut. Smaller blocks cost up to 20% on the planned ranks (`uccsd-32` on 16). Their results do not depend on the blocks,
+so a plan now stores both sets. Planned for 64, `uccsd-38` is forecast at 17 s on 48 ranks instead of about 21, and can use 128.
+
+## Not built
+
+Borrowing only among the shards that differ in a turned row would send about 60 vectors in place of 105 on four times the planned ranks. That is still slower than twice the ranks.
