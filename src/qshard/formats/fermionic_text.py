@@ -7,11 +7,11 @@ from qshard.errors import InputError
 from qshard.formats.text import located, parse_complex
 from qshard.model.pauli import PauliSum
 
-_PENNYLANE_WORD = r"(?:\s*a⁺?\(\d{1,9}\))++|I"
+_PENNYLANE_WORD = r"(?>(?:\s*a⁺?\(\d{1,9}\))+)|I"
 _FORMS = [
     (rf"\+?\s*+(?:(?P<value>[^*]+)\*\s*)?(?P<factors>{_PENNYLANE_WORD})", "0.5 * a⁺(1) a(0)"),
-    (r"(?P<factors>\((?:\(\d{1,9}, [01]\),? ?)*+\))\s(?P<value>.+)", "((1, 1), (0, 0)) 0.5"),
-    (r"\+?(?P<value>[^*]+)\*\s*\((?P<factors>(?:\s*[+-]_\d{1,9})*+)\s*\)", "0.5 * ( +_1 -_0 )"),
+    (r"(?P<factors>\((?>(?:\(\d{1,9}, [01]\),? ?)*)\))\s(?P<value>.+)", "((1, 1), (0, 0)) 0.5"),
+    (r"\+?(?P<value>[^*]+)\*\s*\((?P<factors>(?>(?:\s*[+-]_\d{1,9})*))\s*\)", "0.5 * ( +_1 -_0 )"),
 ]
 """Each line is one term."""
 _FACTOR = re.compile(r"a(⁺?)\((\d+)|(?:(\+)|-)_(\d+)|\((\d+), (?:(1)|0)")

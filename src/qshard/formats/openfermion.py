@@ -120,7 +120,7 @@ def _coefficient(head: str) -> complex:
 
 
 def _ladder_factors(string: str) -> list[tuple[int, int]]:
-    if not re.fullmatch(r"\s*+(?:\d{1,9}\^?(?:\s++|$))*+", string):
+    if not re.fullmatch(r"\s*+(?>(?:\d{1,9}\^?(?:\s++|$))*)", string):
         raise InputError(f"[{string[:40]}] is not a product of modes such as [1^ 0]")
     factors = [(int(word.rstrip("^")), int(word.endswith("^"))) for word in string.split()]
     check_ladder_factors(factors)

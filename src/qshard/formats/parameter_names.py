@@ -11,7 +11,7 @@ from qshard.errors import InputError
 
 _NAME = re.compile(r"[^\W\d][\w\[\].-]*")
 _NOT_NAMES = ("nan", "inf", "infinity", "none", "null", "na", "pi", "π", "tau", "true", "false")
-_ELEMENT = re.compile(r"(?:_?\d++)++$")
+_ELEMENT = re.compile(r"(?>(?:_?\d++)+)$")
 GREEK_LETTERS = {
     code: unicodedata.name(chr(code)).split()[-1].lower() for code in range(0x3B1, 0x3CA)
 } | {0x3BB: "lambda"}

@@ -20,12 +20,12 @@ _Terms: TypeAlias = list[tuple[complex, int, int]]
 """Each term's coefficient and its masks x and z."""
 
 _REAL = r"(?:\d++\.?\d*+|\.\d+)(?:[eEdD][+-]?\d+)?"
-_QUBIT = r"(?:[_ ]?+[0-9]++(?![\d.])|\((?:[0-9]++|q\([0-9]++\)|(?:wires=)?+\[?+[0-9]++\]?+)\))"
+_QUBIT = r"(?:[_ ]?+[0-9]++(?![\d.])|\((?:[0-9]++|q\([0-9]++\)|(?>(?:wires=)?)\[?+[0-9]++\]?+)\))"
 _NUMBER = rf"{_REAL}(?:j| *[+-] *{_REAL}j)?"
 _BARE_NUMBER = rf"{_REAL}(?:j|[+-]{_REAL}j| *[+-] *{_REAL}j(?! *\*))?"
 """With spaces and a `*` after it, `a + bj` is a sum as in Python."""
 _REAL_OR_CONSTANT = re.compile(rf" *[+-] *({_REAL})j *\*")
-_MORE_PAULIS = rf"{_QUBIT}(?: *+[*@]?+ *+(?:[XYZ]|Pauli[XYZ]){_QUBIT})*+"
+_MORE_PAULIS = rf"{_QUBIT}(?>(?: *+[*@]?+ *+(?:[XYZ]|Pauli[XYZ]){_QUBIT})*)"
 _TOKEN = re.compile(
     rf"(\s*+)(?:(?P<number>{_BARE_NUMBER})|(?P<enclosed_number>\(-?{_NUMBER}\))"
     r"|(?P<identity>I(?:dentity)?(?:\((?:wires=)?\[?[\d, ]*\]?\)|(?![\w(])(?! \d+(?![\d.]))))"
