@@ -6,7 +6,6 @@ etcd's members know each other by port, so each cluster runs in a network namesp
 import json
 import subprocess
 import sys
-import tarfile
 from pathlib import Path
 
 from tests.compat import runs, specification
@@ -42,12 +41,18 @@ def call_in_namespaces(function, *arguments):
     subprocess.run(command, check=True, cwd=runs.FOLDERS[1].parents[2])
 
 
+def extract(number, ledger, folder):
+    """Extract a stored cluster as this user. `tarfile` has no filter for that before 3.11.4."""
+    folder.mkdir(parents=True, exist_ok=True)
+    command = "tar", "--extract", "--no-same-owner", "--file", archive_of(number, ledger)
+    subprocess.run([*command, "--directory", folder], check=True)
+
+
 def unpack(number, ledger, folder):
     """As the release left it. A member takes its files for a copy unless the stamp fits,
     and a coordinator heeds its mark only if that names the ledger's place.
     """
-    with tarfile.open(archive_of(number, ledger)) as archive:
-        archive.extractall(folder, filter="data")
+    extract(number, ledger, folder)
     file = folder / "cluster.toml"
     file.write_text(file.read_text().replace(FOLDER_MARK, str(folder)))
     for stamp in folder.rglob("anchor.stamp"):

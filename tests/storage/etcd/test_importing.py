@@ -5,7 +5,6 @@ import os
 import random
 import signal
 import sys
-import tarfile
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -248,8 +247,7 @@ def test_folders_that_cannot_be_imported_are_refused(target, folder_cluster, tmp
 @pytest.mark.parametrize("number", clusters.RUNS)
 def test_stored_clusters_of_every_format_are_imported(folder_cluster, tmp_path, number):
     require_programs("etcd")
-    with tarfile.open(clusters.archive_of(number, "etcd")) as archive:
-        archive.extractall(backup := tmp_path / "backup", filter="data")
+    clusters.extract(number, "etcd", backup := tmp_path / "backup")
     report, ledger = import_folders(folder_cluster, [backup]), open_ledger(folder_cluster)
     assert steps_by_name(ledger) == {run.name: run.step for run in report.runs}
     assert sorted(run.name for run in report.runs) == sorted(clusters.RUNS[number])
