@@ -19,7 +19,7 @@ from numba.core.registry import CPUDispatcher
 
 from qshard.fork_guard import hold_across_forks
 from qshard.lifeline import die_with
-from qshard.numerics.cache import PACKAGE, CodeCache, cache_root
+from qshard.numerics.cache import PACKAGE, CodeCache, cache_root, imported_code_set
 from qshard.numerics.code_files import digest
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -131,7 +131,8 @@ def _compile_in_subprocesses(names: list[str]) -> None:
     with ExitStack() as held:
         with suppress(OSError, NotImplementedError):  # The lock only saves work.
             cache_root().mkdir(0o700, parents=True, exist_ok=True)
-            lock = FileLock(cache_root() / f"{digest(bytes(PACKAGE)).hex()}.lock")
+            platform = imported_code_set().platform
+            lock = FileLock(cache_root() / f"{digest(bytes(PACKAGE)).hex()}-{platform}.lock")
             held.enter_context(lock.acquire(_LONGEST_COMPILE_S))
         missing = [name for name in names if not _is_cached(name)]
         missing.sort(
