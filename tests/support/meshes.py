@@ -2,6 +2,7 @@
 
 import contextlib
 import multiprocessing
+import os
 import socket
 import threading
 import traceback
@@ -41,6 +42,7 @@ def run_on_mesh(
     views = [reroute(rank, addresses) if reroute else addresses for rank in range(len(homes))]
 
     def live(rank, pipe):
+        os.setsid()  # Linux shares the processors between sessions, as scheduling.py explains.
         for fabric in fabrics:
             if fabric is not homes[rank]:
                 fabric.close()
