@@ -1,5 +1,7 @@
 # Where CI's time goes
 
+State: the last whole run took 24 minutes and 540 core-minutes, and had failures. The goal of 20 minutes is not met. [The second round](#the-second-round) says what is left.
+
 CI took 42 minutes with 12 workers. With 28 workers the tests took 20 minutes and 494 core-minutes, so more workers alone could not bring all of CI under 20. Processor time had to fall.
 
 All figures are processor-seconds, children included, on 7 virtual cores of a busy 32-core machine. They vary by a third with the neighbours' load, so compare only within a row.
@@ -60,7 +62,7 @@ Linux shares processors between sessions first, and each process of a cluster le
 Beside running clusters, a collection in that session got 30 s of processor time in 253 s. That is where many stalls came from that looked like bad luck. Each worker now has its own session.
 
 A worker's collection cost about 30 s. The garbage collector is off meanwhile. That gain was not timed by itself.
-I first also froze the imported objects. That hid every cache from a test that finds them with `gc.get_objects`, so it could no longer fail. The freeze is gone, and the test now asserts that it sees one.
+I first also froze the imported objects. That hid every cache from a test that finds them with `gc.get_objects`, so it could no longer fail. That test now unfreezes them in its ranks, and asserts that it sees one.
 
 ## Order
 
@@ -80,9 +82,34 @@ Each was `.ci/run` in a fresh clone with an empty kernel cache, on 32 virtual co
 | 9594fdda | 26, beside other work | 119 s | 81 s | Ended after 16 minutes | The load reached 400, and two cases of `test_the_square_outside_the_sector` failed |
 | 6cc4f142 | 18 | 136 s | 95 s | 31 minutes, 665 core-minutes | Passed |
 | 99cb5829, with 670 more tests and two more large kernels | 18 | 107 s | 66 s | 32 minutes, 705 core-minutes | Passed |
+| 15425983, with 490 more tests, on Debian's Python | 18, beside a little other work | 57 s | 74 s | 24 minutes, 540 core-minutes | 39 failures, 14 of them from that Python |
 
 The two failures' traces were lost. Those cases make ranks meet very often, and took 260 s in the third run, so they probably met their guard of 300 s against hangs. It is now 900 s.
 I first suspected that kernels were no longer being cached. They were. A passing run within 20 minutes has not been shown.
+
+## The second round
+
+| Change | Measured on | Before | After |
+| --- | --- | --- | --- |
+| Debian's optimised Python, not pyenv's | a loop of sets and sorts; 8,000 asyncio tasks | 0.40; 0.14 | 0.28; 0.12 |
+| Tests that fork ranks have workers of their own, which never import the adapters | one fork and exit; a worker's MiB | 0.18; 637 | 0.066; 129 |
+| `test_names.py` parses the sources only when it runs | every worker's collection | 1.5, and 192 MiB | 0 |
+| Workers freeze what they have collected | one full garbage collection | 3.1 | not timed |
+| Eight pips unpack side by side (timed with the other Python) | wall time of installing | 107 | 57 |
+| A fault point that was never armed costs one system call | a rank's samples in a trial | about 4% | not timed |
+
+Two changes followed the last whole run, so their gains are unmeasured:
+
+- Kernels for the two processors shared a lock. Half of the cores idled for 100 s, through two tails in turn. Each platform now has its own lock.
+- Forked test ranks starved in their worker's session: they had done 43% of their tests when the others had done 69%. Each now has a session.
+
+Debian's Python, 3.11.2, exposed [a wrong value](bugs/possessive-groups-swallow-a-sign.md), and lacks `tarfile`'s filters.
+
+**Confining a trial failed.** `script/overseers/etcd/tcp` committed 218 steps both on three cores and on one. It cost 209 s in 119 s on three, and 306 s in 319 s on one.
+So such a trial burns about half a core for as long as it lasts. About 230 threads were runnable throughout the whole run, so fewer workers may cost less. That is untried.
+
+**What is left.** Imports are about 40% of a trial's Python time, spread over NumPy, Pydantic, Numba, asyncio and X.509. etcd's supervisors are 10 to 15%, with no single hot spot.
+`test_150000_controlled_phases` spends half of its lowering on other openings.
 
 ## Luck
 
