@@ -30,6 +30,9 @@ Lanczos's method cannot be kept orthogonal to a state that it no longer holds, s
 The sum is chosen. Only a guess whose estimate equals a found state's is still tried alone. Searching all irreps in one vector, with coefficients for each, would need no
 margin between irreps. It was not built, since it stores up to eight times as much.
 
+A symmetry that no label shows can be missing from all guesses. So if they hold under half of a state that was found, the trial starts from a random vector
+([the bug](bugs/exact-poor-guesses-skipped-a-state.md)). Always doing so would cost about as much as one more state from a random start.
+
 The first version also ran `solve`'s survey, for its warning about a lower triplet. That took 9 of the 15 s before the first step at 32 qubits, in a profile on a busy machine. One small round
 for the next spin now gives that warning while the ranks start. The survey runs only where it may refuse the input.
 

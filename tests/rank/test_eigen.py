@@ -120,6 +120,30 @@ def test_a_state_of_another_spin_raises_the_penalty(vectors):
     assert_energies(last, spectrum(ring, 0))
 
 
+@pytest.mark.parametrize("vectors", [2, 4, 7])
+def test_two_states_that_nearly_coincide_are_told_apart(vectors):
+    bonds = [(-1.0, f"Z{site} Z{(site + 1) % 6}") for site in range(6)]
+    ring = qshard.PauliSum.from_terms([*bonds, *((0.09, f"X{site}") for site in range(6))])
+    wanted = np.linalg.eigvalsh(dense_matrix(ring))
+    assert 1e-7 < wanted[1] - wanted[0] < 1e-6
+    assert_energies(run_search(search_plan(ring, 1, vectors=vectors), 1)[-1], wanted)
+
+
+@pytest.mark.parametrize("vectors", [2, 4, 7])
+def test_poor_guesses_do_not_hide_a_state_of_a_symmetry_that_they_lack(vectors):
+    system = molecule(6, (3, 3), 2)
+    plan = search_plan(system, 1, vectors=vectors)
+    lowest = plan.search.guesses[0].states
+    for keeps_lowest in True, False:
+        kept = tuple(
+            guess
+            for guess in plan.search.guesses
+            if np.array_equal(guess.states, lowest) == keeps_lowest
+        )
+        *_, last = run_search(with_search(plan, guesses=kept[-1:]), 1)
+        assert_energies(last, spectrum(system, 0))
+
+
 def test_more_states_than_have_the_spin_are_refused():
     with pytest.raises(InputError, match="the space has only 3 states"):
         run_search(search_plan(qshard.hubbard(2).with_target(1), 1, states=4), 1)

@@ -38,8 +38,10 @@ from qshard.units import counted
 
 System = Molecule | SpinLattice | PauliSum
 
-_TOLERANCES = 1e-6, 3e-5
-"""Residuals in the search's unit: for a tiny or unknown gap, and for one that guesses show."""
+_TOLERANCES = 1e-8, 3e-5
+"""Residuals in the search's unit: for a gap that may be tiny, and for one that guesses show."""
+_RANDOM_TOLERANCES = 1e-8, 1e-6
+"""Without guesses: for the energy, and for the state that Lanczos's method makes afterwards."""
 _FEW_DETERMINANTS = 1 << 22
 """Up to here all guesses are kept. Beyond, those that surely lie higher must not cost memory."""
 _MOST_SPARE_GUESSES = 64
@@ -107,11 +109,11 @@ def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> EigenSea
     sizes, is_diagonal = np.abs(hamiltonian.coefficients), hamiltonian.x == 0
     unit = 4 * float(sizes[~is_diagonal].max(initial=0.0) or sizes.max(initial=0.0)) or 1.0
     terms = (part[is_diagonal] for part in (hamiltonian.x, hamiltonian.z, hamiltonian.coefficients))
-    tolerance = _TOLERANCES[0] * min(unit, 1.0)
+    least, most = (tolerance * min(unit, 1.0) for tolerance in _RANDOM_TOLERANCES)
     return EigenSearch(
         count=wanted.states,
         conserved=span.conserved,
-        tolerances=(tolerance, tolerance),
+        tolerances=(least, most),
         unit=unit,
         diagonal=PauliSum(hamiltonian.constant, *terms),
     )

@@ -20,6 +20,11 @@ class Start(Struct, frozen=True):
     summed: int = field(name="summed", default=0)
     """If not 0, it is the sum of so many guesses: all that may still hide a lower state."""
 
+    @property
+    def is_broad(self) -> bool:
+        """Whether it has a part of every state that may still lie lower."""
+        return bool(self.summed or self.seed)
+
 
 class DavidsonBasis(Struct, eq=False, tag="DavidsonBasis"):
     """Davidson's orthonormal basis, as its products show it. psi holds the next direction."""

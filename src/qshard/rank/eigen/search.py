@@ -35,11 +35,20 @@ _ROUNDING = 1e-12
 _CLEAR_RESIDUAL, _CLEAR_WEIGHT = 0.25, 0.02
 """A guess hides no lower state once its residual is this share of its height above the highest
 root, or once at most this weight of it can lie below that root."""
+_CLEAR_RANDOM_RESIDUAL = 1e-4
+"""That share for a random start, which begins with very little of any one state."""
+_UNKNOWN_GAP = 1e-12 / _ENERGY_ERROR
+_CROWDED_GAP, _CROWDED_APPLICATIONS = 0.02, 45
+"""A gap that the guesses leave open counts as `_UNKNOWN_GAP`. It may be any smaller if they lie so
+close together, or if states take so long."""
 _IMPURITY = 1e-6
 _SURELY_PURE = 100
 """A state is wanted if the start has so many times more of it than of all unwanted ones."""
 _REBUILT_RESIDUAL = 2.0
 """A state that was added up from its recurrence may miss the tolerance by this factor."""
+_LOOSE_RESIDUAL, _MANY_APPLICATIONS = 1e-6, 1500
+"""This residual is enough for such a state, and after so many applications. By then it comes from
+far states, which do not change the energy."""
 _FIRST_PENALTY, _PENALTY_GROWTH = 0.5, 4.0
 _MOST_APPLICATIONS = 5000
 """For one state."""
@@ -139,7 +148,7 @@ class _SearchStep:
 
     def _judge(self, attempt: Attempt, estimate: Estimate) -> None:
         if self._is_clear(attempt, estimate):
-            self._progress.is_clear = attempt.start.summed > 0
+            self._progress.is_clear = attempt.start.is_broad
             self._end(attempt.weights)
         elif estimate.residual > self._tolerance(attempt, estimate):
             if attempt.applications >= _MOST_APPLICATIONS:
@@ -162,25 +171,40 @@ class _SearchStep:
         roots = self._progress.roots
         if len(roots) < self._search.count or estimate.energy < roots[-1].energy:
             return False
+        height = estimate.energy - roots[-1].energy
+        if attempt.start.seed:
+            return estimate.residual < _CLEAR_RANDOM_RESIDUAL * height
         share = 1 / max(attempt.start.summed, 1)
         if isinstance(attempt.method, Recurrence):
             cycle = attempt.method.cycles[-1]
             limit = roots[-1].energy - self._operators.constant
             if weight_below(cycle.alphas, cycle.betas, limit) < _CLEAR_WEIGHT * share:
                 return True
-        height = estimate.energy - roots[-1].energy
         return estimate.residual < _CLEAR_RESIDUAL * math.sqrt(share) * height
 
     def _tolerance(self, attempt: Attempt, estimate: Estimate) -> float:
         """Find the residual that gives an accurate energy, from the smaller of two gaps."""
-        gap, (least, most) = estimate.gap, self._search.tolerances
-        if attempt.weights:
-            guess = self._search.guesses[_largest(attempt.weights)]
-            gap = min(gap, guess.gap - abs(guess.estimate - estimate.energy))
+        least, most = self._search.tolerances
+        gap = min(estimate.gap, self._guessed_gap(attempt, estimate))
         needed = math.sqrt(_ENERGY_ERROR * self._search.unit * max(gap, 0.0))
         tolerance = max(min(needed, most), least, _ROUNDING * self._operators.bound)
         is_rebuilt = isinstance(attempt.method, Recurrence) and attempt.method.cycle > 0
-        return tolerance * (_REBUILT_RESIDUAL if is_rebuilt and estimate.gap == math.inf else 1.0)
+        loose = max(tolerance, min(_LOOSE_RESIDUAL * self._search.unit, most))
+        if is_rebuilt and estimate.gap == math.inf:
+            return _REBUILT_RESIDUAL * loose
+        return loose if attempt.applications > _MANY_APPLICATIONS else tolerance
+
+    def _guessed_gap(self, attempt: Attempt, estimate: Estimate) -> float:
+        """Tell how near the next state may be. A basis shows none nearer than its residual."""
+        if attempt.start.seed or not attempt.weights:
+            return 0.0
+        guess, unit = self._search.guesses[_largest(attempt.weights)], self._search.unit
+        usual = self._progress.applications / self._progress.attempts
+        if max(attempt.applications, usual) > _CROWDED_APPLICATIONS:
+            return 0.0
+        if guess.gap < _CROWDED_GAP * unit:
+            return guess.gap - abs(guess.energy - estimate.energy)
+        return max(guess.gap - abs(guess.estimate - estimate.energy), _UNKNOWN_GAP * unit)
 
     def _keep_if_wanted(self, attempt: Attempt, estimate: Estimate) -> None:
         """Keep the state in psi, or begin again with a larger penalty if it has another spin."""
@@ -200,7 +224,7 @@ class _SearchStep:
         root = Eigenvalue(estimate.energy, estimate.residual)
         highest = progress.roots[-1].energy if len(progress.roots) == search.count else math.inf
         is_new = root.energy < highest - SAME_ENERGY * search.unit
-        progress.is_clear |= attempt.start.summed > 0 and not is_new
+        progress.is_clear |= attempt.start.is_broad and not is_new
         if is_new and is_in_psi:
             used = guess_overlaps(self._state, search)
         if is_new and used:

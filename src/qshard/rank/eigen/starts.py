@@ -26,6 +26,8 @@ _LOWERING_MARGIN = 1.5
 _LIKE_ESTIMATES = 1e-3
 """Those of the components of a degenerate state agree to this."""
 _LEAST_SQUARE = 1e-12
+_LEAST_GUESSED_WEIGHT = 0.5
+"""Guesses that hold less than this of one state may hold nothing of another."""
 _WARM_NOISE = 0.3
 """The length of the random part of a warm start that no guesses back up."""
 
@@ -45,8 +47,11 @@ def next_start(search: EigenSearch, progress: SearchProgress) -> Start | None:
 def _trial(search: EigenSearch, progress: SearchProgress) -> Start | None:
     """Choose among the guesses that may hide a state below the highest that was found.
 
-    One that is likely to is tried alone. The others are tried together, as their sum.
+    One that is likely to is tried alone. The others are tried together, as their sum. Where the
+    guesses have proved poor, a random vector is tried instead, which lacks no symmetry.
     """
+    if any(math.fsum(np.square(used)) < _LEAST_GUESSED_WEIGHT for used in progress.used):
+        return Start(seed=progress.attempts + 1)
     highest, margin = progress.roots[-1].energy, _LOWERING_MARGIN * progress.lowering
     floors = [guess.energy - (guess.doubt and max(guess.doubt, margin)) for guess in search.guesses]
     doubtful = _unused_below(search, progress, floors, highest - SAME_ENERGY * search.unit)
