@@ -171,3 +171,11 @@ def test_the_command_line_solves_a_file_of_bonds_and_gives_correlations(tmp_path
     assert solved["converged"] and solved["energy"] == pytest.approx(-2, abs=1e-6)
     (found,) = qshard_json("analyze", "r", "--correlations", cwd=tmp_path)
     assert_allclose(found["correlations"]["spin_spin"][0], [0.75, 0.25, -0.5, -0.5], atol=1e-3)
+
+
+@pytest.mark.parametrize("cell", ["(1.0)", "#DIV/0!", "#N/A", '"#NAME?"'])
+def test_a_strength_that_a_spreadsheet_spoiled_is_refused(tmp_path, cell):
+    path = tmp_path / "bonds.csv"
+    path.write_text(f"0,1,2\n1,2,{cell}\n")
+    with pytest.raises(qshard.InputError, match="line 2"):
+        qshard.read_bonds(path)

@@ -19,6 +19,10 @@ _WRAPPING = re.compile(r"""'weight':|["()\[\]{}]""")
 _SEPARATOR = re.compile(r"\s*[,;]\s*|\s+")
 _DECIMAL_COMMA = re.compile(r'\d"?[\s;][^,]*\d,\d')
 """A comma between digits, in a line that has another separator."""
+_BRACKETED_NUMBER = re.compile(r"\(\s*[\d.][\d.eE+-]*\s*\)")
+"""How a spreadsheet may show a negative number."""
+_ERROR_CELL = re.compile(r"(?<=[,;\t\"])#(?=N/A|[A-Z/0]+[!?])")
+"""The start of a spreadsheet's error, such as #DIV/0!, which is no comment."""
 
 
 def is_lattice(text: str) -> bool:
@@ -78,7 +82,7 @@ def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
     Each line has two sites, counted from 0, and perhaps a strength. The first line may name the
     columns. If the first column has no name, it is pandas' index, and is skipped.
     """
-    lines = without_comments(read_text(path, _MOST_BYTES)).split("\n")
+    lines = without_comments(_ERROR_CELL.sub("", read_text(path, _MOST_BYTES))).split("\n")
     rows = [(number, _cells(line)) for number, line in enumerate(lines, 1)]
     rows = [(number, cells) for number, cells in rows if any(cells)]
     header = rows[0][1] if rows else [""]
@@ -91,6 +95,8 @@ def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
         try:
             if _DECIMAL_COMMA.search(lines[number - 1]):
                 raise InputError("write decimals with a point")
+            if _BRACKETED_NUMBER.search(lines[number - 1]):
+                raise InputError("write a negative strength with a minus sign, not in brackets")
             add_bond(strengths, [parse_float(cell) for cell in cells[has_index:]])
         except InputError as error:
             raise located(path, number, error) from None
