@@ -103,7 +103,8 @@ A replacement for a spot machine compiled for 142 s before it could help.
 | The leader keeps them | Not built. A coordinator has no kernels, and would send 24 MB to every machine |
 | Copy the cache of a peer that the leader names | Chosen |
 
-The price is that code now crosses the wire, so the secret lets its holder run code on a new node. `share_kernels = false` refuses that.
+The price is that code now crosses the wire, so the secret lets its holder run code on a new node. An upgrade must not widen that trust, so a file without `share_kernels` means off, and `cluster init` writes it on.
+Only joined nodes are named as peers. To keep a client's owner from starting one, nodes would need a second secret, which is not built.
 File names gained a hash of the platform, so a peer can choose the files of functions whose signatures nobody knows in advance.
 
 `benchmarks.coordination.new_machine`, one run each on three crowded cores: from a node's start to its first committed step took 10.0 and 12.9 s with

@@ -7,11 +7,19 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster.node.kernel_sharing import fetch_kernels, serve_kernels
-from qshard.cluster.protocol import kernels, orders
+from qshard import __version__
+from qshard.cluster.admin.standing import init_cluster
+from qshard.cluster.node.kernel_sharing import _dial, _find_peers, fetch_kernels, serve_kernels
+from qshard.cluster.protocol import calls, kernels, orders
 from qshard.numerics.code_files import CodeSet, digest, read_code, write_code
 from qshard.wire.channel import listen
-from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, SharedDirectory
+from qshard.wire.cluster_file import (
+    LOOPBACK,
+    ClusterFile,
+    Coordinator,
+    SharedDirectory,
+    read_cluster_file,
+)
 from tests.support.clusters import (
     LENIENT,
     StandingCluster,
@@ -121,7 +129,7 @@ def test_a_peer_that_fails_is_passed_over(tmp_path, sent):
 def test_a_node_with_an_empty_cache_compiles_nothing_and_gives_the_same_bits(
     tmp_path, monkeypatch, capfd
 ):
-    with closing(StandingCluster(tmp_path)) as cluster:
+    with closing(StandingCluster(tmp_path, share_kernels=True)) as cluster:
         cluster.start(0, slots=2)
         list(train(cluster.client, "first", 1, ranks=2))
         with monkeypatch.context() as patch:
@@ -141,3 +149,36 @@ def test_a_cluster_may_forbid_it(tmp_path, monkeypatch, capfd):
         cluster.start(1, slots=2)
         assert steps_in(train(cluster.client, "a", 1, min_ranks=4))
     assert "kernel_sharing:" not in capfd.readouterr().err
+
+
+def test_a_new_cluster_shares_kernels_but_a_file_without_the_key_does_not(tmp_path):
+    init_cluster(path := tmp_path / "cluster.toml")
+    assert read_cluster_file(path).share_kernels
+    path.write_text(path.read_text().replace("share_kernels = true", ""))
+    assert not read_cluster_file(path).share_kernels
+
+
+def test_a_client_that_offers_kernels_is_refused_and_never_named(tmp_path):
+    offer, relay = orders.Heartbeat(kernels="offered"), (LOOPBACK, 1)
+    hello = orders.Hello("new", "new", 0, 0, 1, {}, offer, relay=relay, release=__version__)
+    request = kernels.KernelRequest(offer.kernels)
+
+    def reply_to(message, channel):
+        channel.send(message, 50)
+        while (kind := channel.receive(50)["type"]) in ("KeepAlive", "Record"):
+            pass
+        return kind
+
+    with closing(StandingCluster(tmp_path, share_kernels=True)) as cluster:
+        cluster.start(0, slots=0)
+        file = replace(cluster.file, timeouts=replace(LENIENT, connect_s=200))
+        assert not _find_peers(file, request)
+        address = LOOPBACK, file.coordinators[0].port
+        with closing(_dial(address, file, dict, 50)) as client:
+            assert reply_to(calls.CountDrains(), client) == "DrainCount"
+            assert reply_to(hello, client) == reply_to(offer, client) == "Error"
+            assert not _find_peers(file, request)
+        with closing(_dial(address, file, dict, 50)) as node:
+            assert reply_to(orders.KeepAlive(name="new"), node) == "Welcome"
+            assert reply_to(replace(hello, plans={"unknown": ""}), node) == "Release"
+            assert _find_peers(file, request) == (relay,)

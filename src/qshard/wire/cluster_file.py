@@ -110,8 +110,11 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     That saves 15 to 45% of the processor time of an exchange, but whoever is on the network can
     read and alter them. Use it only on a network of the cluster's own (journal/encryption.md).
     """
-    share_kernels: bool = True
-    """Whether a node takes compiled kernels from the others, and gives them its own."""
+    share_kernels: bool = False
+    """Whether a node takes compiled kernels from the others, and gives them its own.
+
+    That lets holders of the secret run code on it, so a file must ask for it.
+    """
     coordinators: Annotated[tuple[Coordinator, ...], Meta(min_length=1)]
     ledger: LedgerChoice
     timeouts: Timeouts = field(default_factory=Timeouts)
