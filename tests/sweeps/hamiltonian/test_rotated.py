@@ -85,3 +85,15 @@ def test_integrals_of_complex_orbitals_keep_electron_passes(real):
     rng = np.random.default_rng(2)
     operator = random_operator(rng, spin_qubits(7, "interleaved"), real=real)
     assert BandPass not in kinds_in(check_against_numpy(operator, Shape(14, real, 0), rng))
+
+
+@pytest.mark.parametrize("determinants", [1, 5, 200])
+@pytest.mark.parametrize(("global_bits", "ranks"), [(0, 1), (3, 5)])
+def test_states_with_empty_bands_and_columns(determinants, global_bits, ranks, monkeypatch):
+    """Skipped columns lie between others here, and a turn has then loaded them already."""
+    monkeypatch.setattr(turns, "_SEGMENT_ROWS", 30)
+    rng, state = np.random.default_rng(determinants), np.zeros(1 << 16)
+    state[rng.choice(len(state), determinants, replace=False)] = determinants**-0.5
+    operator, shape = jordan_wigner(random_molecule(rng, 8)), Shape(16, True, global_bits)
+    plan = check_against_numpy(operator, shape, rng, ranks=ranks, state=state)
+    assert TurnPass in kinds_in(plan)

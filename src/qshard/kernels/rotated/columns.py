@@ -12,7 +12,7 @@ _BANDS_AHEAD = 8
 
 
 @inlined
-def _prefetch_square(bands: Ints, band: int, first: int) -> None:
+def prefetch_square(bands: Ints, band: int, first: int) -> None:
     square = bands[min(band + _BANDS_AHEAD, len(bands) - 1)] + LINE * first
     for column in range(LANES):
         prefetch_at(square + LINE * column)
@@ -24,7 +24,7 @@ def load_columns(bands: Ints, first: int, width: int, panel: int, entries: int, 
     live = min(LANES, width - first)
     clear(spare, LANES)
     for band in range(len(bands)):
-        _prefetch_square(bands, band, first)
+        prefetch_square(bands, band, first)
         square = bands[band] + LINE * first
         if live < LANES:
             move(square, spare, live)
@@ -40,7 +40,7 @@ def _store_square(
     if skips_caches and square % LINE == 0:
         square_to_memory(square, panel, entries)
     else:
-        _prefetch_square(bands, band, first)
+        prefetch_square(bands, band, first)
         square_from_panel(square, panel, entries)
 
 
@@ -68,6 +68,6 @@ def exchange_columns(
     """Store the panel and load the following columns, in one visit to each page of memory."""
     for band in range(len(bands)):
         own = entries + 4 * LANES * band
-        _prefetch_square(bands, band, following)
+        prefetch_square(bands, band, following)
         _store_square(bands, band, first, panel, own, skips_caches)
         square_to_panel(bands[band] + LINE * following, panel, own)

@@ -32,8 +32,14 @@ PSI, LAM, X, Y = range(4)
     WEIGH_LANES,
     HOP,
     SORT_BANDS,
-) = range(14)
-"""The kinds of step. `trips.py` runs those that reach into a matrix, and `steps.py` the others."""
+    SKIP_EMPTY_BAND,
+    SKIP_EMPTY_COLUMNS,
+) = range(16)
+"""The kinds of step. `trips.py` runs those that reach into a matrix, and `steps.py` the others.
+
+A skip passes over the next `COUNT` steps if it finds only zeros. In a band it reads the strings
+from number `TABLE` to `DETAIL`. It reads columns in the source and the target, as a load does.
+"""
 
 EXCHANGES, SKIPS_CACHES = 1, 2
 """Flags in the `COUNT` of a step that stores columns. An exchange also loads the next item's."""

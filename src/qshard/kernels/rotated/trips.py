@@ -11,6 +11,7 @@ from qshard.kernels.rotated.panels import add_each_lane
 from qshard.kernels.rotated.rows import load_rows, store_rows
 from qshard.kernels.rotated.sorting import sort_bands
 from qshard.kernels.rotated.steps import SLOTS_AT, open_scratch, run_panel_step, spare_of
+from qshard.kernels.rotated.zeros import are_columns_zero, are_strings_zero
 from qshard.kernels.team import fetch_add, finish, take, wait_until
 from qshard.kernels.vector import LANES, splat
 from qshard.numerics.exact import LIMBS
@@ -52,8 +53,13 @@ def run_trips(
             for item in range(first, end):
                 for slot in at.PSI, at.LAM:
                     own[SLOTS_AT + slot] = items[slot, min(item, items.shape[1] - 1)]
-                for step in range(trip[at.FIRST_STEP], trip[at.END_STEP]):
-                    balance += _run_step(steps[step], item, end, own, matrix, items)
+                step = trip[at.FIRST_STEP]
+                while step < trip[at.END_STEP]:
+                    if steps[step, at.KIND] in (at.SKIP_EMPTY_BAND, at.SKIP_EMPTY_COLUMNS):
+                        step += _skip(steps[step], item, own, items)
+                    else:
+                        balance += _run_step(steps[step], item, end, own, matrix, items)
+                    step += 1
                 finish(tickets)
             ticket = take(tickets)
         first_ticket = end_ticket
@@ -61,6 +67,19 @@ def run_trips(
     close_totals(own, energy_sum, lam_sum, True)
     fetch_add(checksum, 0, own[_CHECKSUM_AT])
     fetch_add(copies, 0, balance)
+
+
+@inlined
+def _skip(step: Ints, item: int, own: Ints, items: Ints) -> int:
+    """Return how many steps to pass over. Columns that were loaded for them are dropped."""
+    source, target, count = step[at.SOURCE], step[at.TARGET], int(step[at.COUNT])
+    if step[at.KIND] == at.SKIP_EMPTY_BAND:
+        return count * are_strings_zero(own[SLOTS_AT + source], step[at.TABLE], step[at.DETAIL])
+    for slot in range(source, target + 1):
+        if not are_columns_zero(items[slot], word_at(step[at.DETAIL], item)):
+            return 0
+    own[_LOADED_AT + at.X] = own[_LOADED_AT + at.Y] = False
+    return count
 
 
 @inlined

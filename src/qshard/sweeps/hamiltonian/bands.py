@@ -1,6 +1,7 @@
 """Runs a band pass, as one trip of the kernel for rotated bases."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from math import comb
 from typing import NamedTuple
 
 import numpy as np
@@ -89,8 +90,13 @@ class BandSweep:
             yield PanelStep(
                 at.WEIGH_LANES, at.X, at.X, weights.shape[1], strings, weights, len(weights)
             )
-        yield from self._terms(at.PSI, at.LAM, columns) if has_lam else self._energies(columns)
-        yield from block_steps(own.blocks, columns, self._orbitals, has_lam)
+        if has_lam:
+            for start, size, step in self._terms(at.PSI, at.LAM, columns):
+                yield from _unless_empty(start, size, [step])
+        else:
+            yield from self._energies(columns)
+        within = block_steps(own.blocks, columns, self._orbitals, has_lam)
+        yield from _unless_empty(0, width, within)
         if own.unsorts:
             yield self._sorting(order, rows, has_lam, undoes=True)
 
@@ -100,24 +106,42 @@ class BandSweep:
         last = at.LAM if has_lam else at.PSI
         return PanelStep(at.SORT_BANDS, at.PSI, last, len(moves), moves, masks, undoes)
 
-    def _terms(self, source: int, target: int, columns: Ints) -> Iterator[PanelStep]:
-        """Add the constant and the terms between the spins from one panel to another."""
+    def _terms(
+        self, source: int, target: int, columns: Ints
+    ) -> Iterator[tuple[int, int, PanelStep]]:
+        """Add the constant and the terms between the spins from one panel to another.
+
+        Each step comes after the start and the number of the strings that it reads.
+        """
         width, groups = len(columns), groups_of(columns, self._orbitals)
         if self._pass.constant:
-            yield PanelStep(at.SCATTER, source, target, width, _in_order(0, width), self._constant)
+            every = _in_order(0, width)
+            yield 0, width, PanelStep(at.SCATTER, source, target, width, every, self._constant)
         if self._pass.basis.between is not None and groups:
             all_fetches = fetches_of(self._orbitals, groups, width)
-            for group, fetches in zip(groups, all_fetches, strict=True):
-                yield hop_step((source, target), self._orbitals, group, None, fetches)
+            for (electrons, start), fetches in zip(groups, all_fetches, strict=True):
+                hop = hop_step((source, target), self._orbitals, (electrons, start), None, fetches)
+                yield start, comb(self._orbitals, electrons), hop
 
     def _energies(self, columns: Ints) -> Iterator[PanelStep]:
         """Add up the energy of the same terms, one electron count at a time to save scratch."""
         _, starts, sizes = np.unique(bit_counts(columns), return_index=True, return_counts=True)
         for start, size in zip(starts.tolist(), sizes.tolist(), strict=True):
-            if terms := list(self._terms(at.X, at.Y, columns[start : start + size])):
-                yield PanelStep(at.GATHER, at.PSI, at.X, size, _in_order(start, size))
-                yield from energy_steps(terms, at.X, size)
-                yield PanelStep(at.DISCARD, at.X, length=size)
+            strings = columns[start : start + size]
+            if terms := [step for _, _, step in self._terms(at.X, at.Y, strings)]:
+                steps = [
+                    PanelStep(at.GATHER, at.PSI, at.X, size, _in_order(start, size)),
+                    *energy_steps(terms, at.X, size),
+                    PanelStep(at.DISCARD, at.X, length=size),
+                ]
+                yield from _unless_empty(start, size, steps)
+
+
+def _unless_empty(start: int, size: int, steps: Iterable[PanelStep]) -> Iterator[PanelStep]:
+    """Yield the steps behind one that skips them where psi is zero in these columns."""
+    if guarded := list(steps):
+        yield PanelStep(at.SKIP_EMPTY_BAND, at.PSI, at.PSI, len(guarded), start, 0, start + size)
+        yield from guarded
 
 
 @sealed_cache(256)

@@ -87,12 +87,20 @@ class TurnSweep:
         """Without terms, one vector goes after the other, through the same panel."""
         vectors = (at.PSI, at.LAM)[: 1 + has_lam]
         for together in [vectors] if self._pass.has_terms else [(vector,) for vector in vectors]:
-            held = dict(zip((at.X, at.Y), together, strict=False))
-            for slot, vector in held.items():
-                yield PanelStep(at.LOAD_COLUMNS, vector, slot, table=segment.before, detail=columns)
-            yield from self._chain(segment.rows, list(held))
-            for slot, vector in held.items():
-                yield PanelStep(at.STORE_COLUMNS, slot, vector, table=segment.after, detail=columns)
+            steps = list(self._through_panels(together, segment, columns))
+            first, last = together[0], together[-1]
+            yield PanelStep(at.SKIP_EMPTY_COLUMNS, first, last, len(steps), detail=columns)
+            yield from steps
+
+    def _through_panels(
+        self, vectors: tuple[int, ...], segment: _RowSegment, columns: Ints
+    ) -> Iterator[PanelStep]:
+        held = dict(zip((at.X, at.Y), vectors, strict=False))
+        for slot, vector in held.items():
+            yield PanelStep(at.LOAD_COLUMNS, vector, slot, table=segment.before, detail=columns)
+        yield from self._chain(segment.rows, list(held))
+        for slot, vector in held.items():
+            yield PanelStep(at.STORE_COLUMNS, slot, vector, table=segment.after, detail=columns)
 
     def _chain(self, rows: Ints, slots: list[int]) -> Iterator[PanelStep]:
         goes_back, chain = (
