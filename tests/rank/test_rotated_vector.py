@@ -10,9 +10,11 @@ from qshard.compiler.planner import make_plan
 from qshard.forecast.measured import RankProbe
 from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
+from qshard.placement.moves import Shuffle
 from qshard.placement.placement import most_ranks, place
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate, Probe
+from tests.compiler.pinned import ladder, molecule, plan_of
 from tests.support.damage import (
     DAMAGE,
     lam_by,
@@ -96,6 +98,28 @@ def test_damage_on_one_rank_of_a_tour_is_detected_or_harmless(what, tmp_path):
     assert len(found) > 3 and missed(found) == []
 
 
+@pytest.mark.parametrize("what", ["psi before a gradient", "lam"])
+def test_damage_is_detected_where_zeros_are_skipped(what, tmp_path):
+    plan, (gradient, damage) = planned(1), STRIKES[what]
+    requests = [Evaluate(0 * PARAMS, gradient)]
+    found = strike_at_each_moment(Program(plan, place(plan, 1)), requests, damage, tmp_path)
+    assert [name for name, _ in found].count("in hamiltonian") > 8
+    assert missed(found) == []
+
+
 def test_a_probe_that_times_single_passes_of_a_visit_reports_no_damage():
     (answer,) = outcome_of(planned(1), 1, Probe(plan=b"", seconds=60.0)).answers
     assert RankProbe(*answer.values[0]).core_speed > 0
+
+
+def test_the_adjoint_starts_in_the_layout_that_a_visit_leaves():
+    plan = plan_of("rotated vector")
+    assert plan.phases["hamiltonian"].turns_psi
+    assert Shuffle not in map(type, place(plan, 1).phases["backward"].actions)
+
+
+def test_only_a_remap_lies_between_two_visits_with_the_same_columns():
+    plan = make_plan(Problem(ladder(38, 1, ("ry", "rz")).build(), molecule(19)), 512)
+    kinds = list(map(type, place(plan, 512).phases["hamiltonian"].actions))
+    assert plan.phases["hamiltonian"].turns_psi
+    assert kinds.count(Shuffle) == 2  # One for each spin's turn as the columns.

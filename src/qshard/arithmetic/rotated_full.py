@@ -65,6 +65,13 @@ class MatrixPass(OperatorPass, frozen=True, kw_only=True):
     def has_terms(self) -> bool:
         raise NotImplementedError
 
+    def on_axes(self, matrix: SpinMatrix) -> Self:
+        """Return the pass with the tile and the lowest axes that follow from a matrix's axes."""
+        raise NotImplementedError
+
+    def in_frame(self, frame: Frame, swapped: tuple[int, int]) -> Self:
+        return self.on_axes(self.matrix.in_frame(frame, swapped))
+
     def before_any_terms(self) -> Self:
         return replace(self, precedes_lam=not self.has_terms)
 
@@ -75,10 +82,6 @@ class MatrixPass(OperatorPass, frozen=True, kw_only=True):
     @property
     def uses_lam(self) -> bool:
         return not self.precedes_lam
-
-    @property
-    def lowest_after(self) -> tuple[int, ...]:
-        return self.lowest[: BAND_BITS + 1]
 
 
 class BandPass(MatrixPass, frozen=True, kw_only=True, tag="BandPass"):
@@ -103,8 +106,7 @@ class BandPass(MatrixPass, frozen=True, kw_only=True, tag="BandPass"):
     def has_terms(self) -> bool:
         return bool(self.constant or self.blocks) or self.basis.between is not None
 
-    def in_frame(self, frame: Frame, swapped: tuple[int, int]) -> Self:
-        matrix = self.matrix.in_frame(frame, swapped)
+    def on_axes(self, matrix: SpinMatrix) -> Self:
         lowest = matrix.row_axes[:BAND_BITS] + matrix.column_axes
         return replace(self, matrix=matrix, tile=mask_of(lowest), lowest=lowest)
 
@@ -122,8 +124,7 @@ class TurnPass(MatrixPass, frozen=True, kw_only=True, tag="TurnPass"):
     def has_terms(self) -> bool:
         return any(basis.within is not None for basis in self.bases)
 
-    def in_frame(self, frame: Frame, swapped: tuple[int, int]) -> Self:
-        matrix = self.matrix.in_frame(frame, swapped)
+    def on_axes(self, matrix: SpinMatrix) -> Self:
         rows, columns = matrix.row_axes, matrix.column_axes
         run_bits = min(_MOST_RUN_BITS, max(BAND_BITS, len(columns) - _FREE_COLUMN_BITS))
         lowest = rows[:BAND_BITS] + columns[:run_bits]

@@ -108,7 +108,7 @@ class _FrameWalk:
         frame = parities.frame(pivots, stop, following)
         swapped = parities.axes_of(self._stop), parities.axes_of(following)
         framed = [member.in_frame(frame, swapped) for member in group]
-        lanes = framed[0].lowest_after
+        lanes = framed[0].lowest[:ROW_BITS]
         if stop != self._stop or not self._has_lam:
             yield from self._leave_for(stop, frame, lanes)
             self._global_axes = parities.axes_of(stop) | mask_of(parities.axes)

@@ -20,6 +20,7 @@ from qshard.arithmetic.rotated_full import VisitPass
 from qshard.arithmetic.terms import Moves, Terms, terms_of
 from qshard.compiler.gates.stages import plan_stages
 from qshard.compiler.operators import flip_tiles
+from qshard.compiler.operators.column_order import keeping_column_order
 from qshard.compiler.operators.electron_costs import CostModel
 from qshard.compiler.operators.electron_tiles import plan_electron_tiles, plan_mixing_tiles
 from qshard.compiler.operators.electron_tours import plan_electron_tour, tile_tour
@@ -185,7 +186,8 @@ def _molecular_passes(shares: list[_Share], shape: Shape) -> Iterator[_Applying]
             away = [member for run in own if run.is_away for member in run.passes]
             home, own = share.parities.home, [run for run in own if not run.is_away]
             own = own or [_Run(home, flip_tiles.lowest_outside(home, shape), [])]
-            yield from in_parity_frames(away, share.parities, own[0].lowest)
+            framed = list(in_parity_frames(away, share.parities, own[0].lowest))
+            yield from keeping_column_order(framed)
         runs += own
     for global_mask, layout in groupby(runs, lambda run: run.global_mask):
         for run in layout:
