@@ -34,7 +34,7 @@ So they do for H psi: 2.3 on a sector, 1.8 on 16 ranks, and 1.6 for `ladder-28`.
 
 - On 8 threads a step of `uccsd-32` gains 1.78 for 2.1. Its sweeps gain only 1.1 there, against 1.9 on 32 threads.
 - H psi of `ladder-28` misses 1.6 in one pair. The aim of 3 for a large sector is not reached.
-- The adjoint of `ladder-28` is 7 to 11% slower in every pair, which takes back a quarter of what H psi saves. We did not find the cause.
+- The adjoint of `ladder-28` is 7 to 11% slower in every pair, which takes back a quarter of what H psi saves. A [needless shuffle](rotated-traffic.md#fewer-shuffles) has since been removed.
 - The whole command for five steps of `uccsd-26` on 5 ranks is 6% slower, and 18% in the worst pair, where 5% is allowed. The time is lost outside the timed steps.
 - One pair of `hva-26` is 6% slower. Its median steps are level.
 - The first command for `uccsd-30-cr2` on a new machine took 25 s, against 6. Later ones took 5, so we take it for compiling.

@@ -71,6 +71,23 @@ The earlier 1.57 of `ladder-28` came from single passes in another sitting. Thes
 `su2-linear-24` on 31 ranks put 227 MB on its busiest link with rotated bases, and 189 without. Its step was forecast 10% slower, on 12 ranks 1% slower, and on 32 only 1% quicker.
 A plan for H does not know whether its ranks are even, so all shards under 2^21 doubles now keep electron passes.
 
+## Fewer shuffles
+
+Listing each shuffle's permutation showed that two of the four in `su2-linear-38` only reordered columns, at two trips of both vectors each. A visit sorts by a table and takes any order, so it now keeps that of the visit before it.
+That leaves 3 trips of a vector for 11 (counted). In `ladder-38` one shuffle lost a trip and the next gained one, so it saves nothing.
+
+These are two rounds in turn on the EPYC, as above, on a fresh seed. Our time limit cut off the third.
+
+| Shard | 0.3.0 | Now | Of which shuffles | Gains |
+| --- | --- | --- | --- | --- |
+| `su2-linear-38` | 1,969, 2,121 | 1,053, 1,043 | 17, 16 | 1.87, 2.03 |
+| `ladder-38` | 1,862, 2,046 | 1,221, 1,224 | 83, 84 | 1.52, 1.67 |
+
+At 5.5 a trip, the change saves `su2-linear-38` about 44, or 4%. We did not time it by itself. Its gain of 1.95 and `ladder-38`'s of 1.60, put into the [budget](rotated-full-vector.md) by hand, project 14.2 and 10.8 days.
+
+The [slower adjoint of `ladder-28`](rotated-measured.md) began with a shuffle of both vectors that 0.3.0 did not make. A visit named only four of the axes that it leaves lowest, and the adjoint chose two others. It now names them all.
+In the same rounds, the adjoint of `ladder-26` took 1.29 and 1.19 s against 0.3.0's 1.22 and 1.28. In a run's first step it took 1.33 and 1.27 against 1.18 and 1.23. `ladder-28` was not timed again.
+
 ## What we would try next
 
 `ladder-38` must lose another 200. These savings are estimates.

@@ -4,11 +4,12 @@ A visit sorts its columns by a table, so it can take them in any order.
 """
 
 from collections.abc import Iterator, Sequence
+from typing import cast
 
 from msgspec.structs import replace
 
 from qshard.arithmetic.operator_passes import FramePass
-from qshard.arithmetic.rotated_full import MatrixPass, SpinMatrix
+from qshard.arithmetic.rotated_full import SpinMatrix, VisitPass
 from qshard.compiler.operators.parity_frames import ModePass
 from qshard.state.layout import bring_lowest
 
@@ -18,13 +19,17 @@ def keeping_column_order(passes: Sequence[ModePass | FramePass]) -> Iterator[Mod
 
     A visit keeps its own order if the next remap may find it unshuffled and swap some columns.
     """
-    matrices = [*dict.fromkeys(own.matrix for own in passes if isinstance(own, MatrixPass))]
+    matrices = [*dict.fromkeys(cast(VisitPass, own).matrix for own in passes if own.turns_psi)]
     ordered = {matrix: matrix for matrix in matrices}
     for before, matrix, after in zip(matrices, matrices[1:], matrices[2:], strict=False):
         if after.row_spin != matrix.row_spin or not matrix.columns & ~after.columns:
             ordered[matrix] = _ordered_as(matrix, ordered[before])
     for own in passes:
-        yield own.on_axes(ordered[own.matrix]) if isinstance(own, MatrixPass) else own
+        if own.turns_psi:
+            visiting = cast(VisitPass, own)
+            yield visiting.on_axes(ordered[visiting.matrix])
+        else:
+            yield own
 
 
 def _ordered_as(matrix: SpinMatrix, before: SpinMatrix) -> SpinMatrix:
