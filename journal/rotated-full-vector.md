@@ -108,5 +108,9 @@ A turn's floor is 2, and it takes 3.4. Own terms take 140 of the 424, and sortin
 ## What keeps electron passes
 
 They skip blocks of zeros, and a turn makes noise of them. The planner therefore asks for as many unconditional rotations as qubits. Water keeps them by cost, with a quarter of the terms.
-The rule cannot see the angles. If they are all exactly 0, a gradient at 24 qubits takes 2.1 s where 0.3.0 took 0.95.
+The rule cannot see the angles. With all of them exactly 0, a gradient at 24 qubits took 2.1 s where 0.3.0 took 0.95.
+So hops, blocks and turns now skip the bands and columns that hold only zeros. They look in the vectors, since a copy that was damaged to zero would escape the balance.
+On one determinant and one thread, H psi of `ladder-24` takes 0.37 to 0.39 s against 0.3.0's 0.49 to 0.54, and 1.69 on a filled state. Its first call, which builds the tables, takes 0.59.
+**A run's first step is still slower on many threads.** On 32 of the EPYC, H psi of `ladder-26` took 0.69 and 0.65 s against 0.23, and the step 2.5 against 1.9. We suspect the tables, which one thread builds.
+
 The bound on what the weights miss was 3e-13 to 2e-12 for H2O2 and HSOH with and without core orbitals, at 28 and 38 qubits. The budget is 3.2e-12.
