@@ -34,6 +34,7 @@ nav:
       - guide/tutorial.md
       - guide/chemistry.md
       - guide/states.md
+      - guide/orbitals.md
       - guide/multireference.md
       - guide/accuracy.md
       - guide/adapt.md
