@@ -1,6 +1,7 @@
 import numpy as np
 import pyscf.fci
 import pytest
+from msgspec.structs import replace
 from numpy.testing import assert_allclose
 
 from qshard import chemistry, codec, load_molecule
@@ -10,6 +11,11 @@ from qshard.errors import InputError
 from qshard.formats import BUNDLED_MOLECULES, bundled_molecule
 
 WATER = BUNDLED_MOLECULES["h2o"][0]
+
+
+def bits_of(molecule):
+    """Encode all its values. Its surroundings are a function that has computed nothing yet."""
+    return codec.encode(replace(molecule, surroundings=None))
 
 
 @pytest.mark.parametrize("name", BUNDLED_MOLECULES)
@@ -24,7 +30,7 @@ def test_bundled_molecules_match_their_geometry_and_pyscf(name):
 
 
 def test_a_second_call_gives_the_same_bits():
-    first, second = (codec.encode(chemistry.molecule_from_geometry(WATER)) for _ in range(2))
+    first, second = (bits_of(chemistry.molecule_from_geometry(WATER)) for _ in range(2))
     assert first == second
 
 
@@ -181,7 +187,7 @@ def test_pennylanes_molecule_keeps_its_unit_charge_and_basis(unit):
     ],
 )
 def test_lists_of_atoms(atoms):
-    assert codec.encode(load_molecule(atoms)) == codec.encode(load_molecule("Li 0 0 0; H 0 0 1.6"))
+    assert bits_of(load_molecule(atoms)) == bits_of(load_molecule("Li 0 0 0; H 0 0 1.6"))
 
 
 def test_charge_and_multiplicity_come_from_the_xyz_comment_unless_given():

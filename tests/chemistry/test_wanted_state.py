@@ -274,8 +274,8 @@ def test_an_isym_that_cannot_be_applied_is_refused(tmp_path):
 
 
 def test_the_solver_doubts_a_state_if_its_survey_missed_a_lower_one(monkeypatch):
-    spaces = survey._spaces
-    monkeypatch.setattr(survey, "_spaces", lambda *each: [*spaces(*each)][1:2])
+    spaces = survey.spaces_of
+    monkeypatch.setattr(survey, "spaces_of", lambda *each: [*spaces(*each)][1:2])
     cas = mcscf.CASCI(field_of(WATER, basis="6-31g"), 7, 6)
     with FciSolver() as cas.fcisolver:
         cas.fix_spin_(ss=0).kernel()

@@ -33,6 +33,10 @@ class OperatorPass(Pass, frozen=True, kw_only=True):
 class ClearPass(Pass, frozen=True, kw_only=True, tag="ClearPass"):
     """A pass that zeroes lam. It has the next pass's tile, so that remaps come before it."""
 
+    @property
+    def only_clears_lam(self) -> bool:
+        return True
+
 
 class FramePass(OperatorPass, frozen=True, kw_only=True, tag="FramePass"):
     """A pass that only moves amplitudes, so that axes of its tile come to hold other parities.

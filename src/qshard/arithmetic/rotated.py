@@ -12,6 +12,7 @@ Only the entries [..., r, s] with r >= s are read.
 """
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
 from qshard.state.layout import Pass, mask_of
@@ -96,6 +97,10 @@ class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
     @property
     def on_rows(self) -> bool:
         return True
+
+    def with_own_terms(self, _: object, blocks: tuple[SpinBlock, ...]) -> "RotatedRowsPass":
+        """Take the blocks that were fitted to new integrals."""
+        return replace(self, blocks=blocks)
 
     def on_columns(self, rows: int) -> RotatedPass:
         return RotatedPass(tile=rows, terms=RotatedTerms(column_blocks=self.blocks))

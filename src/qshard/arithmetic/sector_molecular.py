@@ -11,6 +11,7 @@ from msgspec import field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass
 from qshard.arrays import Floats, Ints
 from qshard.numerics.components import connected_classes
@@ -48,6 +49,17 @@ class SameSpinPass(Pass, frozen=True, kw_only=True, tag="SameSpinPass"):
     two_body: Floats = field(name="two_body")
     overwrites: bool = field(name="overwrites", default=False)
     """Set on an operator's first pass, before which lam holds garbage."""
+
+    @property
+    def blocks(self) -> tuple[()]:
+        """Its rotated bases, of which it has none."""
+        return ()
+
+    def with_own_terms(self, integrals: SpinIntegrals, _: object) -> Self:
+        """Take its side's terms from new integrals."""
+        spin = int(not self.on_rows)
+        one_body, two_body = integrals.one_body[spin], integrals.between_pairs(spin)
+        return replace(self, one_body=one_body[None], two_body=two_body[None])
 
     def on_columns(self, rows: int) -> Self | None:
         return replace(self, on_rows=False, global_axes=0) if self.on_rows else None

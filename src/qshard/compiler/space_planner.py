@@ -115,7 +115,7 @@ def _repeating(phase: Phase) -> Phase:
     passes = (
         replace(stored, **{name: value for name, value in _ADDING.items() if hasattr(stored, name)})
         for stored in phase.passes
-        if not isinstance(stored, ClearPass)
+        if not stored.only_clears_lam
     )
     return replace(phase, passes=tuple(passes), leaving=None, repeats=True)
 

@@ -9,11 +9,8 @@ import math
 import numpy as np
 
 from qshard.arrays import Floats, Numbers
-from qshard.numerics.jit import compiled
 
 _ROUNDOFF = 2.0**-53
-_MOST_SWEEPS = 100
-"""For one eigenvalue, which usually takes two."""
 
 
 def eigh(matrix: Numbers) -> tuple[Floats, Numbers]:
@@ -21,9 +18,12 @@ def eigh(matrix: Numbers) -> tuple[Floats, Numbers]:
 
     The vectors are real if the matrix is. Its entries must be finite, and their squares too.
     """
+    # Clients import this module, and must start without Numba.
+    from qshard.numerics.tridiagonal_ql import diagonalise
+
     diagonal, below, basis = _tridiagonal(np.asarray(matrix))
     rows = np.ascontiguousarray(basis.T)
-    _diagonalise(diagonal, below, rows.view(np.float64))
+    diagonalise(diagonal, below, rows.view(np.float64), _ROUNDOFF)
     order = np.argsort(diagonal, kind="stable")
     return diagonal[order], rows[order].T
 
@@ -74,37 +74,3 @@ def _tridiagonal(matrix: Numbers) -> tuple[Floats, Floats, Numbers]:
         block = basis[first:, first:]
         block -= _times(mirror[:, None], np.add.reduce(_times(mirror.conj()[:, None], block)))
     return rest.diagonal().real.copy(), below, basis
-
-
-@compiled
-def _diagonalise(diagonal: Floats, below: Floats, rows: Floats) -> None:
-    """Turn a tridiagonal matrix into its eigenvalues, and apply each rotation to the `rows`."""
-    size, scale = len(diagonal), 0.0
-    for index in range(size):
-        scale = max(scale, abs(diagonal[index]) + abs(below[index]))
-    for first in range(size):
-        for _ in range(_MOST_SWEEPS):
-            last = first
-            while abs(below[last]) > _ROUNDOFF * scale:
-                last += 1
-            if last == first:
-                break
-            ratio = (diagonal[first + 1] - diagonal[first]) / (2 * below[first])
-            root = math.copysign(math.sqrt(ratio * ratio + 1), ratio)
-            pivot = diagonal[last] - diagonal[first] + below[first] / (ratio + root)
-            sine, cosine, moved = 1.0, 1.0, 0.0
-            for index in range(last - 1, first - 1, -1):
-                bulge, kept = sine * below[index], cosine * below[index]
-                below[index + 1] = length = math.sqrt(bulge * bulge + pivot * pivot)
-                sine, cosine = (bulge / length, pivot / length) if length else (0.0, 1.0)
-                lower = diagonal[index + 1] - moved
-                mixed = (diagonal[index] - lower) * sine + 2 * cosine * kept
-                moved = sine * mixed
-                diagonal[index + 1], pivot = lower + moved, cosine * mixed - kept
-                upper_row, lower_row = rows[index], rows[index + 1]
-                for column in range(len(upper_row)):
-                    above, beneath = upper_row[column], lower_row[column]
-                    upper_row[column] = cosine * above - sine * beneath
-                    lower_row[column] = sine * above + cosine * beneath
-            diagonal[first] -= moved
-            below[first], below[last] = pivot, 0.0

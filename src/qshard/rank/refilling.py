@@ -10,8 +10,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.integrals import SpinIntegrals
-from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass, SpinBlock
-from qshard.arithmetic.sector_molecular import SameSpinPass
+from qshard.arithmetic.rotated import SpinBlock
 from qshard.bases.between import fit_between
 from qshard.bases.within import fit_within
 from qshard.errors import CorruptionError
@@ -49,10 +48,10 @@ def refilled(
 
 def _refitted(passes: Sequence[Any], integrals: SpinIntegrals) -> tuple[Any, ...]:
     """Fit new weights to the bases of a tour. Its first stop has the constant and the blocks."""
-    stops = [stop.terms for stop in passes if isinstance(stop, RotatedPass)]
+    stops = [stop.terms for stop in passes if stop.turns_psi]
     between = integrals.two_body[1].swapaxes(1, 2)
     chains, missed = fit_between([stop.row_bases for stop in stops], between)
-    rows = next((own.blocks for own in passes if isinstance(own, RotatedRowsPass)), ())
+    rows = next((own.blocks for own in passes if not own.turns_psi and own.blocks), ())
     if rows_join_chain := any(basis.within is not None for basis in chains[0]):
         rows = (SpinBlock(orbitals=(1 << len(between)) - 1, bases=chains[0]),)
     with ThreadPoolExecutor() as pool:
@@ -65,13 +64,9 @@ def _refitted(passes: Sequence[Any], integrals: SpinIntegrals) -> tuple[Any, ...
     terms = (replace(stop, row_bases=chain) for stop, chain in zip(stops, chains, strict=True))
 
     def with_weights(planned: Any) -> Any:
-        if isinstance(planned, SameSpinPass):
-            spin = int(not planned.on_rows)
-            one_body, two_body = integrals.one_body[spin], integrals.between_pairs(spin)
-            return replace(planned, one_body=one_body[None], two_body=two_body[None])
-        if isinstance(planned, RotatedRowsPass):
-            return replace(planned, blocks=rows)
-        return replace(planned, terms=next(terms))
+        if planned.turns_psi:
+            return replace(planned, terms=next(terms))
+        return planned.with_own_terms(integrals, rows)
 
     return tuple(map(with_weights, passes))
 

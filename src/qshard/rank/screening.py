@@ -29,6 +29,8 @@ _LEAST_NEGLECTED_SHARE, _MOST_NEGLECTED_SHARE, _NEGLECTED_BY_GAIN = 1e-6, 0.03, 
 """Shares of psi's weight. The last is multiplied by a round's gain over the weight of H."""
 _ONLY_EMPTY_CORES, _SURELY_WEIGHED = 1e-30, 1e-6
 """This share spares every core with an amplitude of at least that size."""
+_RESIDUE_OF_A_START = 1e-15
+"""What the gates that choose one of several starts leave of the others, by rounding."""
 
 
 class Screened(NamedTuple):
@@ -49,7 +51,7 @@ class Screened(NamedTuple):
 def has_few_amplitudes(state: LocalState, largest: States) -> bool:
     """Say on every rank whether all of psi is among rank 0's `largest`, and no part is tiny."""
     parts = np.abs(largest.amplitudes.view(np.float64))
-    parts = parts[parts > 0]
+    parts = parts[parts > (_RESIDUE_OF_A_START if state.program.plan.starts else 0)]
     has_few = len(parts) < LARGEST_AMPLITUDES and (parts >= _SURELY_WEIGHED).all()
     return bool(state.mesh.all_reduce(np.array([has_few and state.mesh.rank == 0], np.int64))[0])
 

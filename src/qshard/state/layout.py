@@ -162,6 +162,11 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
         return True
 
     @property
+    def only_clears_lam(self) -> bool:
+        """Whether an operator that adds to lam must leave this pass out."""
+        return False
+
+    @property
     def turns_psi(self) -> bool:
         """Whether an operator's pass changes psi's last bits, and makes noise of its zeros."""
         return False
