@@ -25,7 +25,8 @@ def three_machines(timeouts):
         hello = orders.Hello(name, "", 0, 1, 1, {}, orders.Heartbeat())
         membership.machines[name] = Machine(hello, channel)
     counts = dict.fromkeys(membership.machines.values(), 1)
-    return membership, RankGroup("", counts, None, membership, timeouts)
+    placed = SimpleNamespace(ranks=3, rank_bytes=0, machine_bytes=0, shares=())
+    return membership, RankGroup("", counts, placed, membership, timeouts)
 
 
 def failure_after(news, has_answered=False):

@@ -56,8 +56,9 @@ def test_idle_ranks_end_a_short_step_but_not_a_long_one(work_s):
         machine = stand_in()
         round_ = Round([machine])
         round_.began_at, round_.advanced = round_.began_at - work_s, True
+        placed = SimpleNamespace(ranks=1, rank_bytes=0, machine_bytes=0, shares=())
         finishing = asyncio.create_task(
-            RankGroup("", {machine: 1}, None, Membership(INSTANT), INSTANT).finish(round_)
+            RankGroup("", {machine: 1}, placed, Membership(INSTANT), INSTANT).finish(round_)
         )
         await asyncio.wait([finishing], timeout=0.5 if work_s else None)
         round_.hear(machine, orders.Worked(round_.ticket, ()))
