@@ -70,7 +70,7 @@ srun --ntasks-per-node=1 --nodes="$SLURM_JOB_NUM_NODES" --whole --cpu-bind=none 
 nodes=$!
 
 end_cluster() {
-    local notice=${1:-0}
+    local notice=${1:-0} latest=$((SECONDS + 90)) # That leaves 30 s for the requeue.
     # The client, if it still runs, only watches.
     kill "${client:-}" 2>/dev/null || true
     scancel --signal=TERM "$SLURM_JOB_ID" || true
@@ -83,7 +83,7 @@ end_cluster() {
     scancel --signal=INT "$SLURM_JOB_ID" 2>/dev/null || true
     # A dead or hung node never reports its end. SLURM kills what is left when the job ends.
     deadline=$((SECONDS + 20))
-    while ((SECONDS < deadline)) && kill -0 "$nodes" 2>/dev/null; do sleep 0.2; done
+    while ((SECONDS < deadline && SECONDS < latest)) && kill -0 "$nodes" 2>/dev/null; do sleep 0.2; done
 }
 requeue() {
     echo "The time limit is near. Saved steps are kept, and the job is queued again."
