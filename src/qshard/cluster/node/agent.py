@@ -173,12 +173,14 @@ class Agent:
         def gives_up(silent_s: float) -> bool:
             is_leader = channel is self._leader
             work_s = self._fork_server.work_before(self._heard_leader_at) if is_leader else 0.0
-            worth_s = math.inf if self._gets_through(channel) else work_s
+            worth_s = math.inf if has_answered and self._gets_through(channel) else work_s
             return silent_s >= scaled_timeout_s(self._timeouts.silence_s, worth_s)
 
+        has_answered = False  # Until then, hanging up costs no ranks.
         with suppress(OSError):
             while True:
                 order = await channel.receive_unless(gives_up, self._timeouts.silence_s)
+                has_answered = True
                 if isinstance(order, orders.Shutdown):
                     self._in_background(self._end_node(coordinator))
                 elif isinstance(order, orders.Welcome):
