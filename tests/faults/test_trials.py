@@ -41,6 +41,8 @@ def test_promises_hold(name, storage, tmp_path):
         pytest.skip("it is about a sector's tour")
     if name.startswith("script/rotated-vector") and storage != "full":
         pytest.skip("it is about the full vector's tour")
+    if name == "growth/orbitals" and storage == "full":
+        pytest.skip("orbitals cannot be optimised with full storage")
     if "tapered" in name and storage != "full":
         pytest.skip("only the full vector is tapered")
     record = kept_promises(SHORT[name], tmp_path, storage)
