@@ -290,7 +290,10 @@ class StandInJobServer(JobServerMonitor):
             point = request.start.point if request.start else request.initial
         else:
             point = self._point
-        self._point = point + 1 if isinstance(request, Step) else point
+        if isinstance(request, Step):
+            self._point = point + 1
+        elif self._point is None:  # Real ranks keep their optimizer through a proof.
+            self._point = point
         if isinstance(request, Grow):
             plan, longer = (
                 plan_of(self._problem, self._round + 1),

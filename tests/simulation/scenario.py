@@ -64,6 +64,8 @@ class _Listener(logging.Handler):
         self._world.note(message := record.getMessage())
         self._world.counts.update(kind for words, kind in _COUNTED.items() if words in message)
         self._world.on_log(message)
+        if "other parameters than the leader holds" in message:  # No fault here damages them.
+            self._world.complain(f"ranks went on from a stale or foreign point: {message}")
         if record.exc_info:
             self._world.complain("".join(traceback.format_exception(record.exc_info[1])[-3:]))
 
