@@ -11,13 +11,19 @@ from qshard.api.connection import Connection, Resources, RunLike, run_ref, start
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
 from qshard.arrays import Floats
-from qshard.chemistry.pyscf_gradient import casscf_in, nuclear_gradient_of
+from qshard.chemistry.pyscf_gradient import (
+    casscf_in,
+    nuclear_gradient_of,
+    require_known_derivatives,
+)
 from qshard.cluster.client.client import RunSnapshot
 from qshard.errors import InputError, RefusedError
 from qshard.units import size
 
 STATIONARY_ORBITALS = 2e-4
 """The largest norm of the gradient by the orbitals at which they count as optimised."""
+_LARGEST_PENALTY = 5e-5
+"""In hartree. Its slope, which the gradient would include, is then about 1e-4 a bohr."""
 
 
 def nuclear_gradient(
@@ -39,8 +45,20 @@ def nuclear_gradient(
             analyze(run=snapshot, state=state, density_matrices=True, largest=0, **resources)
             for state in range(count)
         ]
+        trained = connection.client.status(snapshot).energy
+    penalty = trained - np.array([found.energy for found in analyses]).mean()
+    if penalty > _LARGEST_PENALTY:
+        raise InputError(
+            f"penalties still add {1000 * penalty:.2g} mHa, so the energy without them is not "
+            "stationary, as a nuclear gradient needs. Train an ansatz that reaches a pure spin, "
+            "such as adapt with a smaller --pool-gain"
+        )
     ones, twos = zip(*((found.one_rdm, found.two_rdm) for found in analyses), strict=True)
-    return nuclear_gradient_of(cas, *(np.real(matrices).mean(axis=0) for matrices in (ones, twos)))
+    one_rdm, two_rdm = (np.real(matrices).mean(axis=0) for matrices in (ones, twos))
+    gradient = nuclear_gradient_of(cas, one_rdm, two_rdm)
+    if mean_field is not None:
+        require_known_derivatives(cas, one_rdm)
+    return gradient
 
 
 def to_casscf(

@@ -11,6 +11,7 @@ from qshard.errors import InputError
 from qshard.model.relaxation import PackedIntegrals
 
 _SAME_INTEGRALS = 1e-7
+_STEP_BOHR, _SAME_SLOPE = 2e-4, 1e-5
 
 
 def casscf_in(
@@ -55,6 +56,36 @@ def nuclear_gradient_of(cas: Any, one_rdm: Floats, two_rdm: Floats) -> Floats:
         cas.fcisolver.make_rdm1 = lambda *_, **__: one_rdm
         cas.fcisolver.make_rdm12 = lambda *_, **__: (one_rdm, two_rdm)
         return np.asarray(cas.nuc_grad_method().kernel())
+
+
+def require_known_derivatives(cas: Any, one_rdm: Floats) -> None:
+    """Refuse a mean field with a term that PySCF's gradient leaves out, such as an added field.
+
+    At a fixed density, the analytic slope of the one-electron and nuclear energies must match their
+    central difference, along a direction that has no symmetry.
+    """
+    system = cas.mol
+    core, active, _ = np.split(cas.mo_coeff, [cas.ncore, cas.ncore + cas.ncas], axis=1)
+    density = 2 * core @ core.T + active @ one_rdm @ active.T
+    direction = np.random.default_rng(0).normal(size=(system.natm, 3))
+    direction /= np.linalg.norm(direction)
+
+    def energy_at(step: float) -> float:
+        moved = system.copy().set(symmetry=False, verbose=0)
+        moved.set_geom_(system.atom_coords() + step * direction, unit="bohr")
+        field = cas._scf.copy().set(mol=moved)
+        return float(np.sum(field.get_hcore(moved) * density) + field.energy_nuc())
+
+    with single_threaded_pyscf("a nuclear gradient"):
+        method = cas.nuc_grad_method()
+        by_atom = map(method.hcore_generator(system), range(system.natm))
+        analytic = method.grad_nuc() + [np.tensordot(terms, density) for terms in by_atom]
+        slope = (energy_at(_STEP_BOHR) - energy_at(-_STEP_BOHR)) / (2 * _STEP_BOHR)
+    if not abs(slope - np.sum(analytic * direction)) < _SAME_SLOPE:
+        raise InputError(
+            "PySCF has no derivative for the mean field's own get_hcore or energy_nuc, so the "
+            "nuclear gradient would be wrong. Take differences of energies at nearby geometries"
+        )
 
 
 def _largest_difference(pyscf: Any, cas: Any, integrals: PackedIntegrals) -> float:

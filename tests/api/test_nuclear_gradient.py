@@ -1,0 +1,42 @@
+"""A nuclear gradient is the slope of the reported energy, or is refused."""
+
+import pytest
+from pyscf import qmmm
+
+import qshard
+from tests.api.test_optimized_orbitals import LIH, mean_field, one_thread, solve
+
+__all__ = ["one_thread"]
+
+
+def test_a_field_that_pyscf_cannot_differentiate_is_refused(tmp_path, cluster):
+    def in_field(field):
+        one_body = field.get_hcore() + 0.01 * field.mol.intor("int1e_r")[2]
+        return field.set(get_hcore=lambda *_: one_body)
+
+    field = mean_field(LIH, change=in_field)
+    assert solve(field, (2, 2), tmp_path, cluster).converged
+    with pytest.raises(qshard.InputError, match="no derivative"):
+        qshard.nuclear_gradient(tmp_path, mean_field=field, cluster=cluster)
+
+
+def test_among_point_charges_the_gradient_is_the_slope(tmp_path, cluster):
+    def with_charge(field):
+        return qmmm.mm_charge(field, [[0, 1, 7.0]], [0.5], unit="bohr")
+
+    energies = []
+    for length in (3.29, 3.31, 3.3):
+        field = mean_field(f"Li 0 0 0; H 0 0 {length}", change=with_charge, unit="bohr")
+        energies.append(solve(field, (2, 2), tmp_path / str(length), cluster).energy)
+    gradient = qshard.nuclear_gradient(tmp_path / "3.3", mean_field=field, cluster=cluster)
+    assert gradient[1, 2] == pytest.approx((energies[1] - energies[0]) / 0.02, abs=2e-5)
+
+
+def test_a_state_that_a_penalty_holds_off_its_minimum_has_no_gradient(tmp_path, cluster):
+    chain = "H 0 0 0; H 0 0 3; H 0 0.5 6; H 0 0 9.2; H 1 0 12"
+    field = mean_field(chain, "sto-3g", spin=1, unit="bohr")
+    options = {"ansatz": {"name": "uccsd", "threshold": 0.03}, "penalties": {"spin_squared": 0.05}}
+    found = solve(field, (5, 5), tmp_path, cluster, **options)
+    assert found.status.converged and found.nuclear_gradient is None
+    with pytest.raises(qshard.InputError, match="penalties still add"):
+        qshard.nuclear_gradient(tmp_path, cluster=cluster)
