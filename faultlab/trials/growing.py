@@ -73,7 +73,11 @@ class GrowingJob(Job):
         energy = reference.expectation(circuit, hamiltonian, found.status["params"])
         with tempfile.TemporaryDirectory() as other, Lab(Path(other), lab.storage) as calm:
             alike = GrowingJob(
-                f"{other}/reference_run", save_state="never", batch=self.batch, relaxes=self.relaxes
+                f"{other}/reference_run",
+                ranks=self.ranks,
+                save_state="never",
+                batch=self.batch,
+                relaxes=self.relaxes,
             )
             alike.begin(calm)
             alike.train(calm, steps).wait()

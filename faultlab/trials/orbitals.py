@@ -24,7 +24,9 @@ _SETUP = Setup(
 _FAULTS = (
     Fault("damage-in-the-orbitals", lambda scene: scene.trip("memory.orbitals", "damage")),
     Fault("kill-in-the-orbitals", lambda scene: scene.trip("memory.orbitals", "kill")),
-    Fault("kill-before-a-commit", lambda scene: scene.trip("commit.before", "kill")),
+    Fault(
+        "kill-before-a-commit", lambda scene: scene.trip("commit.before", "kill"), hits_leader=True
+    ),
 )
 
 
