@@ -18,6 +18,9 @@ from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import Transfer
 from qshard.sweeps.sector.molecular.sides import LocalStrings, bound_sides, local_strings
 
+_Matrices = dict[tuple[int, int], list[Matrix]]
+"""The matrices of one rank, by the prefix and the local electrons of the other side."""
+
 
 class _Panel(NamedTuple):
     """Its lanes are local strings of the other side that have one label and one prefix."""
@@ -80,12 +83,12 @@ class PanelDealer:
         ownership = self._binding.ownership
         owners = np.repeat(np.arange(ownership.ranks), np.diff(ownership.bounds))
         self._owners = owners[self._binding.format.shard_of_prefix].tolist()
-        self._matrices: dict[tuple[int, int], list[Matrix]] = defaultdict(list)
+        matrices: _Matrices = defaultdict(list)
         for each in ownership.matrices_of(rank):
             (ones, other_ones), prefix = self._ones(each), self._side.prefix_of(each)
             if ones + prefix.bit_count() == self._electrons and prefix in self._prefixes:
-                self._matrices[self._other.prefix_of(each), other_ones].append(each)
-        lanes, panels = self._panels(part)
+                matrices[self._other.prefix_of(each), other_ones].append(each)
+        lanes, panels = self._panels(part, matrices)
         workers = range(ownership.ranks) if self.is_streamed else [rank]
         count = -(-len(panels) // (len(workers) * panels_a_round))
         step = len(workers) * -(-len(panels) // (len(workers) * max(1, count)))
@@ -96,7 +99,7 @@ class PanelDealer:
             for worker, panel in zip(turns, panels[first : first + step], strict=False):
                 by_worker[worker].append(panel)
             before = len(pieces), len(starts)
-            transfers.append(self._lay_out(rank, by_worker, pieces, starts))
+            transfers.append(self._lay_out(rank, matrices, by_worker, pieces, starts))
             rounds.append((before[0], len(pieces), before[1], len(starts)))
         return PanelSchedule(
             np.array(rounds, np.int64).reshape(-1, 4),
@@ -117,7 +120,7 @@ class PanelDealer:
         own = bounds[self._electrons - prefix.bit_count()][label ^ self._side.label_of(prefix) :]
         return own[0], own[1] - own[0]
 
-    def _panels(self, part: Slice) -> tuple[LocalStrings, list[_Panel]]:
+    def _panels(self, part: Slice, matrices: _Matrices) -> tuple[LocalStrings, list[_Panel]]:
         stored, other = self._binding.format, self._other
         counts = stored.counts if self._on_rows else [k[::-1] for k in stored.counts]
         held = [
@@ -129,7 +132,7 @@ class PanelDealer:
         every = tuple(sorted({ones for _, ones in held}))
         lanes = local_strings(other.local_labels, other.order, not self._on_rows, every, part)
         room, panels = PANEL_ROW // stored.planes, []
-        for prefix, ones in held if self.is_streamed else self._matrices:
+        for prefix, ones in held if self.is_streamed else matrices:
             for label, (start, end) in enumerate(pairwise(lanes.bounds[ones])):
                 own = stored.irrep ^ other.label_of(prefix) ^ label
                 for first in range(start, end, room):
@@ -140,6 +143,7 @@ class PanelDealer:
     def _lay_out(
         self,
         rank: int,
+        matrices: _Matrices,
         by_worker: dict[int, list[_Panel]],
         pieces: list[tuple[int, ...]],
         starts: list[list[int]],
@@ -155,7 +159,7 @@ class PanelDealer:
                 wanted.append((starts[-1], prefix, owner, borrowed[owner]))
                 borrowed[owner] += PANEL_ROW * self._spans[panel.label][prefix][1]
         for worker, panels in by_worker.items():
-            for piece in chain.from_iterable(map(self._pieces_of, panels)):
+            for piece in chain.from_iterable(self._pieces_of(panel, matrices) for panel in panels):
                 given.append((piece, worker, lent[worker]))
                 lent[worker] += PANEL_ROW * piece[COUNT]
         transfer = Transfer.of(lent, borrowed)
@@ -164,10 +168,10 @@ class PanelDealer:
         pieces += [(*piece, transfer.lent[worker].start + at) for piece, worker, at in given]
         return transfer
 
-    def _pieces_of(self, panel: _Panel) -> Iterator[tuple[int, ...]]:
+    def _pieces_of(self, panel: _Panel, matrices: _Matrices) -> Iterator[tuple[int, ...]]:
         """This rank's, in order of prefix: the row of each in the table, up to its offset."""
-        matrices = self._matrices.get(panel[:2], [])
-        for matrix in sorted(matrices, key=self._side.prefix_of):
+        own = matrices.get(panel[:2], [])
+        for matrix in sorted(own, key=self._side.prefix_of):
             prefix = self._side.prefix_of(matrix)
             occupied = mask_of(self._other.global_axes[bit] for bit in members_of(panel.prefix))
             extent = matrix.offset, matrix.width, matrix.height * matrix.width
