@@ -39,6 +39,14 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [prose-in-inputs.md](prose-in-inputs.md) | The same for parameter files and formulas |
 | | [valid-yardsticks.md](valid-yardsticks.md) | Where CCSD(T) holds, and the verdict without it |
 | | [stored-orbitals.md](stored-orbitals.md) | Keeping a run's orbitals, and measuring its dipole |
+| | [exact-methods.md](exact-methods.md) | Three eigensolvers, by the memory that they have |
+| | [exact-starts.md](exact-starts.md) | Where an eigensolver starts, so as to skip no state |
+| | [exact-yardstick.md](exact-yardstick.md) | The ranks as `solve`'s yardstick |
+| | [optimised-orbitals.md](optimised-orbitals.md) | Orbitals that relax inside a step |
+| | [several-states.md](several-states.md) | One circuit on several starts |
+| | [transitions.md](transitions.md) | Elements between two states |
+| | [sixty-two-qubits.md](sixty-two-qubits.md) | 62 qubits in the same engine |
+| | [lattice-bonds.md](lattice-bonds.md) | Lattices on any bonds, and correlations |
 | Circuits | [recognising-gates.md](recognising-gates.md) | Finding rotations in exported and transpiled circuits |
 | | [conserving-blocks.md](conserving-blocks.md) | Keeping the sector whatever a transpiler has done |
 | | [explaining-lost-sectors.md](explaining-lost-sectors.md) | A corpus of transpiled circuits, true causes for a lost sector, and routed Hamiltonians |
@@ -105,12 +113,18 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [fewer-bytes.md](fewer-bytes.md) | What the saved bytes gain in timed steps, and the targets that they miss |
 | | [busy-links.md](busy-links.md) | Why limited links idled, and what keeps them busy |
 | | [busy-wire.md](busy-wire.md) | Where the link still idles, the order of peers, and stops in slices |
+| | [late-terms.md](late-terms.md) | Lowering the floor of a sharded step |
+| | [narrowing.md](narrowing.md) | Exponent bits that need not travel |
+| | [excursions.md](excursions.md) | Excursions: only the overflow pays for a lost rank |
 | | [launch.md](launch.md) | Launching on 512 machines |
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |
 | | [failure-detection.md](failure-detection.md) | Dead, stuck or busy, and whom to blame |
 | | [long-steps.md](long-steps.md) | Witnesses of a silence, adopting a step, and keeping memory |
 | | [handover.md](handover.md) | Bringing a spare into the middle of a step |
+| | [saved-positions.md](saved-positions.md) | Saving a position inside a step, and keeping spares ready |
+| | [unequal-shares.md](unequal-shares.md) | Shares by cores and memory |
+| | [many-machines.md](many-machines.md) | A leader of thousands of machines |
 | | [fault-evidence.md](fault-evidence.md) | Counting one fault once, and timing without dates |
 | | [slow-machines.md](slow-machines.md) | Finding a slow machine, and when to leave it out |
 | | [damage-checks.md](damage-checks.md) | Damage in memory |

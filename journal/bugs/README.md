@@ -63,7 +63,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
+- [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
+- [A spreadsheet's strength was read as another in silence](bond-strengths-were-misread.md)
 - [Calibrating the forecast changed plans, and so the bits of growing runs](calibration-changes-plans.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
 - [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
@@ -228,6 +230,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sound member gave up its database for a damaged one and its copy](etcd-returning-member-copies-damage.md)
 - [Beside a member that hung, an empty one needed up to four tries to join the survivor](etcd-revived-member-needs-several-tries.md)
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
+- [`exact` ended on a mixture of nearly equal states](exact-mixed-nearly-equal-states.md)
+- [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
 - [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
 - [Without encryption, chunks that changed places between links passed their checksums](exchange-crossed-links-pass-checksum.md)
@@ -238,9 +242,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
 - [A simulation that was given half storage could not resume](half-storage-simulation-not-resumed.md)
 - [Ranks with half storage took more memory than was forecast](half-storage-tables-not-counted.md)
+- [A handover was missing from the history after a change of leader](handover-missing-from-history.md)
 - [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
 - [An import dropped the plan before an ADAPT run's last growth](import-dropped-the-plan-before-a-growth.md)
 - [The etcd that applies an old log could take a private cluster's port](import-took-a-private-clusters-port.md)
+- [Sampled indices would have been rounded above 53 qubits](indices-were-rounded-as-doubles.md)
 - [A simulation that a new leader inherited got a wrong state, or came back unasked](inherited-simulations.md)
 - [`jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md)
 - [Under `jax.jit`, a real `BasisRotation` has a wrong value](inputs-basis-rotation-wrong-value-under-jit.md)
@@ -354,6 +360,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A waiting member with a damaged log filled its disk with copies](ledger-waiting-member-fills-disk-with-copies.md)
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
+- [A new leader started a drain's notice again](new-leader-restarts-a-drains-notice.md)
+- [A node on crowded cores could miss its SIGTERM](notice-lost-in-a-timeout.md)
+- [The nuclear gradient could be that of another energy](nuclear-gradient-of-another-energy.md)
 - [`rz(3 f - g)` lost digits at large parameters](numbers-plain-sum-divided-by-first-weight.md)
 - [`--offline` could not read a write-protected backup, and left its copy behind](offline-failed-on-a-write-protected-backup.md)
 - [After a restore, `--offline` read the node folder that had been set aside](offline-read-the-folder-set-aside-at-a-restore.md)
@@ -412,6 +421,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
 - [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
+- [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
@@ -420,6 +430,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Damage to tables that a rank builds on first use was missed](ranks-cached-tables-unchecked.md)
 - [Damage to the sums of the derivatives was missed while they were added up](ranks-derivative-sums-unchecked.md)
 - [A high-spin sector took many times the memory that `plan` and admission allowed](ranks-high-spin-sector-exceeds-plan.md)
+- [Ranks that share a sweep mix their schedules of panels](ranks-in-threads-mix-their-panel-schedules.md)
 - [Reading a state took memory that nothing counted, and `--largest` grew with the square of the ranks](ranks-reading-a-state-exceeds-memory.md)
 - [`simulate` refused a small sector that has a frozen core](ranks-simulate-refuses-frozen-core.md)
 - [Many small ranks that talk by TCP took up to 20% more memory than was reserved](ranks-tcp-small-ranks-exceed-plan.md)
@@ -467,6 +478,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A requeue put back the `--steps` of `sbatch`](slurm-requeue-undoes-new-length.md)
 - [A requeued job trained the run of another, cancelled job](slurm-requeued-job-trains-another-jobs-run.md)
 - [One dead or hung node kept a SLURM job from being requeued](slurm-silent-node-prevents-requeue.md)
+- [A starved coordinator evicted sound machines](starved-coordinator-evicts-sound-machines.md)
 - [A `stop` that waited for a hung disk held up commands on other runs](stop-held-up-other-runs-while-a-disk-hung.md)
 - [`stop` of a run on a read-only disk hung, and ended the leader](stop-of-a-read-only-run-hung-and-ended-the-leader.md)
 - [A rank that was stopped again and again was never named as slow](stopped-rank-not-named-slow.md)
@@ -477,6 +489,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
 - [An expected failure passed if its node joined late](tests-deletion-before-a-node-joined.md)
