@@ -61,7 +61,6 @@ nav:
       - reference/failures.md
       - reference/etcd.md
       - reference/security.md
-      - reference/formats.md
       - reference/performance.md
       - reference/capacity.md
       - reference/scaling.md
@@ -80,4 +79,5 @@ nav:
       - internals/jobs.md
       - internals/handover.md
       - internals/positions.md
+      - internals/formats.md
       - internals/fault-testing.md

@@ -148,7 +148,7 @@ in shared memory. Both use only the standard library and the command line, so th
 | 7, 10: it goes on by itself | `checker.py` | A commit within 180 s of each fault, and a recorded failure for each retried step |
 | 11: never quietly degraded | `checker.py` | Each change to fewer ranks is told and recorded, with its number |
 | One leader a term, and exit codes | `checker.py` | From clients' answers and nodes' logs |
-| 1, 6, 8 with guests | `guests.py` | Files are read by [formats.md](../docs/reference/formats.md) alone and compared with Qiskit. Guests' files are altered, cut, removed and swapped. Half-done simulations move between 1 and 8 ranks |
+| 1, 6, 8 with guests | `guests.py` | Files are read by [formats.md](../docs/internals/formats.md) alone and compared with Qiskit. Guests' files are altered, cut, removed and swapped. Half-done simulations move between 1 and 8 ranks |
 | Silences are borne as long as the step has run | `patience.py` | 11 s of silence 17 s into a step must cost no attempt. A lasting silence must, and a death at once |
 | Stored runs survive an upgrade | `upgrade.py` | 0.1.0 is killed after 66 steps with stored amplitudes, in a run directory and with both ledgers, and computes the twins |
 | Not checked again | | 12 to 14, full disks, lost unsynced writes, and etcd's witnesses of a rolled-back disk |
@@ -447,7 +447,7 @@ killed clients, and the fault points in remaps, memory, saves, commits, growths,
 | --- | --- |
 | 1, 2, 15 | Every evaluation, amplitude and overlap, and each run's last energy, against the oracle. Also last gradient norms, and some variances and statuses |
 | 4, 5, 9 | Steps are told in order, and are in the history once with the same commit time. Neither `status` nor `cluster status` is behind a step told before it, and no deleted run is listed |
-| 6 | Each run's last shard files are decoded by [formats.md](../docs/reference/formats.md) alone, and compared with the oracle up to a global phase. Padding is zero. `verify` fails only after a disk was lost, and then repairs. Altered, short and swapped files are named, and a changed start is refused |
+| 6 | Each run's last shard files are decoded by [formats.md](../docs/internals/formats.md) alone, and compared with the oracle up to a global phase. Padding is zero. `verify` fails only after a disk was lost, and then repairs. Altered, short and swapped files are named, and a changed start is refused |
 | 7, 10 | Every run ends. A command fails only if no leader answers it during a fault, and never after it was told a step. Nothing hangs for 300 s or prints a traceback |
 | 8 | Every energy and gradient norm, and the last parameters, optimizer state, plan and digest, have the twin's bits |
 | 11, 12, 13 | No step is below `--min-ranks`, or on fewer ranks without a notice. No machine is overbooked, and no process is left |

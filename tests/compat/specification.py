@@ -1,4 +1,4 @@
-"""Computes with a stored plan by docs/reference/formats.md alone, in NumPy, without qshard."""
+"""Computes with a stored plan by docs/internals/formats.md alone, in NumPy, without qshard."""
 
 import json
 import math

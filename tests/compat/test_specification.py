@@ -1,4 +1,4 @@
-"""docs/reference/formats.md is enough to read a run, and to compute with its plan."""
+"""docs/internals/formats.md is enough to read a run, and to compute with its plan."""
 
 import hashlib
 import json
@@ -90,7 +90,7 @@ def test_numpy_alone_reads_a_sector_s_shard_files(tmp_path, real, total_only):
         found, reference.state(circuit, array(saved["params"])), rtol=0, atol=1e-12
     )
     assert len(saved["state"]["ownership"]["sector"]["prefixes"]) >= 3
-    page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/internals/formats.md").read_text()
     assert set(keys_and_tags(saved)) <= set(re.findall(r"[`.](\w+)`", page))
 
 
@@ -105,7 +105,7 @@ def test_numpy_alone_reads_the_shard_files_of_one_irrep(tmp_path, ranks):
     np.testing.assert_allclose(stored_doubles(tmp_path), wanted, rtol=0, atol=1e-12)
     stored = saved["state"]["ownership"]["sector"]
     assert max(stored["labels"]) >= 4 and stored["irrep"]
-    page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/internals/formats.md").read_text()
     assert set(keys_and_tags(saved)) | {"segments"} <= set(re.findall(r"[`.](\w+)`", page))
 
 
@@ -150,7 +150,7 @@ def test_a_plan_gives_its_step_s_energy_and_returns_to_the_start(name):
 
 
 def test_every_stored_field_and_tag_is_specified():
-    page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/internals/formats.md").read_text()
     stored = set()
     for run in runs.stored_runs().values():
         objects = [runs.stored_object(run, name) for name in ("problem", "plan")]
@@ -159,7 +159,7 @@ def test_every_stored_field_and_tag_is_specified():
 
 
 def test_a_stored_cluster_s_own_files_are_as_specified(tmp_path):
-    page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/internals/formats.md").read_text()
     for ledger in clusters.LEDGERS:
         clusters.unpack(4, ledger, tmp_path / ledger)
     lease = max(tmp_path.glob("directory/*/ledger/cluster/leader/log/" + "?" * 12))

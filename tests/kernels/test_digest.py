@@ -11,7 +11,7 @@ WORD = 2**64
 
 
 def specified_digest(logical, value):
-    """As docs/reference/formats.md states it, in Python's integers."""
+    """As docs/internals/formats.md states it, in Python's integers."""
     word = int(np.float64(value).view(np.uint64)) ^ (logical + 1) * KEY_MULTIPLIER % WORD
     word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9 % WORD
     word = (word ^ word >> 27) * 0x94D049BB133111EB % WORD

@@ -58,7 +58,7 @@ def test_energies_gradients_and_amplitudes(seed, cluster, tmp_path):
 
 
 def state_in_files(run, manifest):
-    """By docs/reference/formats.md, for one tapered qubit."""
+    """By docs/internals/formats.md, for one tapered qubit."""
     (tapered,) = manifest["state"]["shape"]["tapering"]
     qubit, x, z = tapered["qubit"], tapered["x"], tapered["z"]
     files = (next(run.rglob(each["file"])) for each in manifest["shards"])

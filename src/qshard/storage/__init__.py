@@ -1,5 +1,5 @@
 """Everything that must survive: the ledger, its manifests and history, and shard files.
 
 Calls block, and each object is for one thread at a time. For the formats, see
-docs/reference/formats.md.
+docs/internals/formats.md.
 """

@@ -1,4 +1,4 @@
-"""What a run's log holds. A change to these types is a change to docs/reference/formats.md."""
+"""What a run's log holds. A change to these types is a change to docs/internals/formats.md."""
 
 import time
 from typing import Literal, NamedTuple, TypeAlias

@@ -1,7 +1,7 @@
 """All that a search for eigenstates knows between two applications of H, but for its vectors.
 
 Ranks keep none of it: each request brings it, and each answer returns it. It is also stored, so a
-change to these types is a change to docs/reference/formats.md.
+change to these types is a change to docs/internals/formats.md.
 """
 
 from msgspec import Struct, field
