@@ -71,10 +71,13 @@ nav:
       - internals/remapping.md
       - internals/sector-sweeps.md
       - internals/symmetry.md
+      - internals/storage-choice.md
       - internals/gate-kernels.md
       - internals/hamiltonian.md
       - internals/exchange.md
       - internals/adapt.md
+      - internals/targets.md
+      - internals/adapters.md
       - internals/protocol.md
       - internals/jobs.md
       - internals/handover.md
