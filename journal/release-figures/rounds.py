@@ -53,7 +53,7 @@ def train(
         raise RuntimeError(done.stderr[-100:])
     rows = [json.loads(line) for line in done.stdout.splitlines()]
     seconds = [statistics.median(row["seconds"] for row in rows[1:])]
-    for phase in "forward", "hamiltonian", "adjoint":
+    for phase in "forward", "hamiltonian", "backward":
         seconds.append(statistics.median(row["phase_seconds"].get(phase, 0) for row in rows[1:]))
     return [*seconds, whole], [rows[0]["energy"], rows[1]["energy"], rows[0]["gradient_norm"]]
 
