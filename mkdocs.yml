@@ -64,23 +64,28 @@ nav:
       - reference/performance.md
       - reference/capacity.md
       - reference/scaling.md
-  - Internals:
+  - Developers' guide:
+      - internals/index.md
       - internals/architecture.md
+      - internals/glossary.md
+      - internals/targets.md
+      - internals/orbitals.md
+      - internals/adapters.md
       - internals/lowering.md
       - internals/starts.md
-      - internals/remapping.md
-      - internals/sector-sweeps.md
-      - internals/symmetry.md
       - internals/storage-choice.md
+      - internals/symmetry.md
       - internals/gate-kernels.md
       - internals/hamiltonian.md
-      - internals/exchange.md
+      - internals/optimizers.md
       - internals/adapt.md
-      - internals/targets.md
-      - internals/adapters.md
+      - internals/remapping.md
+      - internals/sector-sweeps.md
+      - internals/exchange.md
       - internals/protocol.md
       - internals/jobs.md
       - internals/handover.md
       - internals/positions.md
+      - internals/ledger.md
       - internals/formats.md
       - internals/fault-testing.md

@@ -33,9 +33,6 @@ LIBRARY_INTRODUCTION = """
 ## Other tools' gates
 
 OpenQASM files can also call these without a definition.
-
-| From | Definition |
-| --- | --- |
 """
 LIBRARIES = {
     "Braket": library.BRAKET_GATES,
@@ -54,8 +51,10 @@ def page() -> str:
         )
     rows.append(LIBRARY_INTRODUCTION)
     for maker, gates in LIBRARIES.items():
+        rows.append(f"\n### {maker}\n\n```text\n")
         for name, text in gates.items():
-            rows.append(f"| {maker} | `gate {name}{'' if text[0] == '(' else ' '}{text}` |\n")
+            rows.append(f"gate {name}{'' if text[0] == '(' else ' '}{text}\n")
+        rows.append("```\n")
     return INTRODUCTION + "".join(rows)
 
 

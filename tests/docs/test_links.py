@@ -5,6 +5,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")])
+DEVELOPERS_INDEX = ROOT / "docs/internals/index.md"
 
 
 def prose(page):
@@ -32,8 +33,14 @@ def test_relative_links_resolve(page):
 
 def test_the_index_lists_every_page_of_the_manual():
     index = ROOT / "docs/index.md"
-    assert set(ROOT.glob("docs/*/*.md")) <= {path for path, _ in links(index)}
+    pages = {*ROOT.glob("docs/*/*.md")} - {*ROOT.glob("docs/internals/*.md")} | {DEVELOPERS_INDEX}
+    assert pages <= {path for path, _ in links(index)}
     assert index in {path for path, _ in links(ROOT / "README.md")}
+
+
+def test_the_developers_guide_lists_each_of_its_pages():
+    pages = set(ROOT.glob("docs/internals/*.md")) - {DEVELOPERS_INDEX}
+    assert pages <= {path for path, _ in links(DEVELOPERS_INDEX)}
 
 
 def test_the_source_files_that_the_manual_names_exist():
