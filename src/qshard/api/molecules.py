@@ -101,6 +101,11 @@ class AnsatzSettings(Struct, frozen=True):
     pool_gradient: float | None = None
     pool_gain: float | None = None
     batch: int | None = None
+    """1 appends each generator by itself, which makes the most of a tight `max_angles`.
+
+    It is not the default, since each generator then costs a measurement of the pool and a new
+    plan. Use it when few gates matter more than time (journal/adapt-insertion.md).
+    """
 
     def build(self, molecule: Molecule | SpinLattice) -> Ansatz:
         """The ansatz with these settings for a molecule or lattice."""
@@ -186,7 +191,10 @@ def solve(
     ansatz's reference, and cluster amplitudes start at zero.
 
     With `optimize_orbitals`, all orbitals relax in each step, as in CASSCF. The solution is then
-    judged in its final orbitals, and has a nuclear gradient.
+    judged in its final orbitals, and has a nuclear gradient. That is off by default, since it
+    changes the Hamiltonian, and a step takes about twice as long, or more if it is short. Use it
+    for forces, or when Hartree-Fock's orbitals suit the active space poorly
+    (journal/optimised-orbitals.md).
 
     With `detach` it returns the run's status as soon as a standing cluster has started or queued
     the run. The same call without it then waits for the end, and gives the solution.

@@ -55,6 +55,9 @@ class Wanted(NamedTuple):
     electrons: tuple[int, int] | None = None
     storage: Storage = "auto"
     vectors: int | None = None
+    """2 is Lanczos's method, in the least memory. A molecule does not get it while four vectors
+    fit, since it applies H two to three times as often. Ask for it when memory is shared with
+    other programs (journal/exact-methods.md)."""
     tolerance: float | None = None
     memory_bytes: Callable[[], float] = lambda: math.inf
     """Gives the size of all machines together, whatever is free at the moment."""

@@ -113,7 +113,10 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     share_kernels: bool = False
     """Whether a node takes compiled kernels from the others, and gives them its own.
 
-    That lets holders of the secret run code on it, so a file must ask for it.
+    A new node then works after about 10 s instead of compiling for over two minutes. But holders
+    of the secret can run code on it, so a file must ask for that, as those of `cluster init` do.
+    Turn it on where machines are often replaced, if all who have the secret may run programs on
+    them (journal/compiled-code.md).
     """
     coordinators: Annotated[tuple[Coordinator, ...], Meta(min_length=1)]
     ledger: LedgerChoice

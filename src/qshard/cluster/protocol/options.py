@@ -36,12 +36,23 @@ class JobOptions(Struct, frozen=True):
     threads: int | None = field(name="threads")
     """Per rank. None shares each machine's usable cores among its ranks."""
     spares: int = field(name="spares")
+    """Idle slots, kept ready to take over the ranks of a machine that leaves.
+
+    With a withdrawal in every step, handovers raised useful time from 46% to 93%. A new run has
+    none, since they compute nothing. Keep some on spot machines, as many as `plan` forecasts
+    (journal/handover.md, journal/saved-positions.md).
+    """
     min_ranks: int = field(name="min_ranks")
     transport: Transport = field(name="transport")
     layout: tuple[int, ...] | None = field(name="layout")
     """The qubit at each index bit at the start, lowest first. Used when a plan is made."""
     storage: Storage = field(name="storage", default="full")
-    """Used when a plan is made."""
+    """Used when a plan is made.
+
+    "half" halves the memory of a circuit that ends with its singles. A new run's "auto" seldom
+    takes it, since UCCSD's steps get 5 to 60% slower. Ask for it when other programs hold the
+    memory that the whole sector needs (journal/last-singles.md).
+    """
     ranks_by_forecast: bool = field(name="ranks_by_forecast", default=False)
     """Without `ranks`, leave out the slots that would not shorten a step."""
     priority: int = field(name="priority", default=0)
