@@ -68,7 +68,7 @@ from .formats import read_circuit as read_circuit
 from .formats import read_hamiltonian as read_hamiltonian
 from .formats import read_params as read_params
 from .formats import write_qasm as write_qasm
-from .formats.lattices import read_bonds as read_bonds
+from .formats.bonds import read_bonds as read_bonds
 from .model.adaptation import AdaptLimits as AdaptLimits
 from .model.builder import CircuitBuilder as CircuitBuilder
 from .model.circuit import Circuit as Circuit

@@ -92,7 +92,14 @@ def test_the_starts_follow_the_bonds_however_the_sites_are_numbered(cluster):
 @pytest.mark.parametrize(
     "text",
     [
-        "0 1\n2 0 -0.5  # weak\n\n1 2",
+        "0 1 1\n2 0 -0.5  # weak\n\n1 2 1",
+        "Triangle, in meV\n\nsite 1;site 2;J (meV)\n0;1;1\n0;2;-0,5\n1;2;1,0\n",
+        "site 1 site 2 J [eV]\n0 1 1\n0 2 -0,5\n1 2 1\n",
+        'J,j,i,Notes\n1,1,0,\n-0.5,2,0,"weak, 2"\n1,2,1\n',
+        "Source\tTarget\tWeight\tLabel\n0\t1\t1\ta\n0\t2\t-0.5\tb\n1\t2\t1\tc\n",
+        "j,I,J\n1,0,1\n-0.5,0,2\n1,1,2\n",
+        "# t i j\n1 0 1\n-0.5 0 2\n1 1 2\n",
+        "[[ 0.   1.   1. ]\n [ 0.   2.  -0.5]\n [ 1.   2.   1. ]]\n",
         "\ufeffi,j,J\r\n0,1,1\r\n0,2,-0.5\r\n1,2,1\r\n,,\r\n",
         '"site 1";"site 2";"J"\n"0";"1";"1"\n0;2;\N{MINUS SIGN}0.5\n1;2;1\n',
         "site 1,site 2,J\n0,1,1\n0,2,-0.5\n1,2,1\n",
@@ -109,9 +116,7 @@ def test_a_file_of_bonds_as_people_save_it(text, tmp_path):
     assert parse_lattice(f"Heisenberg bonds='{path}'").couplings == BONDS
 
 
-@pytest.mark.parametrize(
-    "line", ["1 0", "1;2;0,5", "1 2,5", "1,,2", "1 2 3 4", "1.5 2", "a b", "1 2 nan"]
-)
+@pytest.mark.parametrize("line", ["1 0", "1 2,5", "1,,2", "1.5 2", "a b", "1 nan"])
 def test_a_bad_bond_is_named_by_its_line(line, tmp_path):
     (path := tmp_path / "bonds").write_text(f"0 1\n{line}\n")
     with pytest.raises(qshard.InputError, match="line 2"):
@@ -179,3 +184,31 @@ def test_a_strength_that_a_spreadsheet_spoiled_is_refused(tmp_path, cell):
     path.write_text(f"0,1,2\n1,2,{cell}\n")
     with pytest.raises(qshard.InputError, match="line 2"):
         qshard.read_bonds(path)
+
+
+@pytest.mark.parametrize(
+    ("text", "line", "cause"),
+    [
+        ("0,1,2\n1,2,\n", 2, "missing"),
+        ("0 1\n1 2 0.5\n", 1, "missing"),
+        ("i,j,J\n0,1,\n1,2,\n", 2, "missing"),
+        ("0\t1\t3\n1\t\t2\n", 2, "missing"),
+        (",1,3\n1,2,3\n2,3,1\n", 1, "missing"),
+        ("0\t1\n#REF!\t2\n2\t0\n", 2, "not a number"),
+        ("#REF!,#REF!\n0,1\n", 1, "not a number"),
+        ("0;1;1,000\n", 1, "with a point"),
+        ("i,j,distance\n0,1,2\n", 1, "'distance'"),
+        ("i,j,J1,J2\n0,1,2,1\n", 1, "'J2'"),
+        ('"i" "j"\n"1" 0 2\n', 2, "3 values, for 2 columns"),
+    ],
+)
+def test_a_table_in_doubt_is_refused(tmp_path, text, line, cause):
+    (path := tmp_path / "bonds.csv").write_text(text)
+    with pytest.raises(qshard.InputError, match=f"line {line}: .*{cause}"):
+        qshard.read_bonds(path)
+
+
+@pytest.mark.parametrize("header", ["bond,i,j", ",source,target", "index,first,second"])
+def test_a_column_that_counts_the_bonds_is_no_site(tmp_path, header):
+    (path := tmp_path / "bonds.csv").write_text(f"{header}\n1,0,2\n2,1,2\n")
+    assert qshard.read_bonds(path) == {(0, 2): 1, (1, 2): 1}
