@@ -20,6 +20,29 @@ def test_a_field_that_pyscf_cannot_differentiate_is_refused(tmp_path, cluster):
         qshard.nuclear_gradient(tmp_path, mean_field=field, cluster=cluster)
 
 
+def test_a_changed_repulsion_is_refused(tmp_path, cluster):
+    def screened(field):
+        return field.set(_eri=0.9 * field.mol.intor("int2e", aosym="s8"))
+
+    field = mean_field(LIH, change=screened)
+    assert solve(field, (2, 2), tmp_path, cluster).converged
+    with pytest.raises(qshard.InputError, match="no derivative"):
+        qshard.nuclear_gradient(tmp_path, mean_field=field, cluster=cluster)
+
+
+def test_a_force_that_breaks_the_symmetry_is_kept(tmp_path, cluster):
+    def with_charge(field):
+        return qmmm.mm_charge(field, [[0, 5, 3.0]], [0.5], unit="bohr")
+
+    atoms, gradients = "Li 0 0 0; H 0 0 3.2", []
+    for symmetry in False, True:
+        field = mean_field(atoms, change=with_charge, unit="bohr", symmetry=symmetry)
+        solve(field, (2, 2), run := tmp_path / str(symmetry), cluster)
+        gradients.append(qshard.nuclear_gradient(run, mean_field=field, cluster=cluster))
+    assert abs(gradients[0][:, 1]).max() > 1e-3
+    assert gradients[1] == pytest.approx(gradients[0], abs=1e-5)
+
+
 def test_among_point_charges_the_gradient_is_the_slope(tmp_path, cluster):
     def with_charge(field):
         return qmmm.mm_charge(field, [[0, 1, 7.0]], [0.5], unit="bohr")

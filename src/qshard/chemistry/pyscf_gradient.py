@@ -33,6 +33,7 @@ def casscf_in(
             mean_field.set(mo_coeff=coefficients, mo_occ=filling)
         if len(mean_field.get_ovlp()) != len(coefficients):
             raise InputError(f"the run has {len(coefficients)} basis functions, unlike mean_field")
+        mean_field = _without_symmetry(mean_field)
         cas = pyscf.mcscf.CASSCF(mean_field, len(integrals.irreps), electrons, ncore=basis.ncore)
         cas.mo_coeff = coefficients
         if not (difference := _largest_difference(pyscf, cas, integrals)) < _SAME_INTEGRALS:
@@ -42,6 +43,11 @@ def casscf_in(
                 "qshard.to_casscf the mean_field that the run began from"
             )
     return cas
+
+
+def _without_symmetry(mean_field: Any) -> Any:
+    """Keep PySCF from symmetrising a gradient, since a state may lack its molecule's symmetry."""
+    return mean_field.copy().set(mol=mean_field.mol.copy().set(symmetry=False))
 
 
 def nuclear_gradient_of(cas: Any, one_rdm: Floats, two_rdm: Floats) -> Floats:
@@ -62,7 +68,7 @@ def require_known_derivatives(cas: Any, one_rdm: Floats) -> None:
     """Refuse a mean field with a term that PySCF's gradient leaves out, such as an added field.
 
     At a fixed density, the analytic slope of the one-electron and nuclear energies must match their
-    central difference, along a direction that has no symmetry.
+    central difference, along a direction that has no symmetry. The repulsion must be the plain one.
     """
     system = cas.mol
     core, active, _ = np.split(cas.mo_coeff, [cas.ncore, cas.ncore + cas.ncas], axis=1)
@@ -81,10 +87,12 @@ def require_known_derivatives(cas: Any, one_rdm: Floats) -> None:
         by_atom = map(method.hcore_generator(system), range(system.natm))
         analytic = method.grad_nuc() + [np.tensordot(terms, density) for terms in by_atom]
         slope = (energy_at(_STEP_BOHR) - energy_at(-_STEP_BOHR)) / (2 * _STEP_BOHR)
-    if not abs(slope - np.sum(analytic * direction)) < _SAME_SLOPE:
+        plain = cas._scf.copy().set(_eri=None)
+        change = np.abs(plain.get_j(system, density) - cas._scf.get_j(system, density)).max()
+    if not (abs(slope - np.sum(analytic * direction)) < _SAME_SLOPE and change < _SAME_INTEGRALS):
         raise InputError(
-            "PySCF has no derivative for the mean field's own get_hcore or energy_nuc, so the "
-            "nuclear gradient would be wrong. Take differences of energies at nearby geometries"
+            "PySCF has no derivative for the mean field's own get_hcore, energy_nuc or _eri, so "
+            "the nuclear gradient would be wrong. Take differences of energies at nearby geometries"
         )
 
 
