@@ -71,6 +71,14 @@ def test_energy_dipole_and_gradient_are_those_of_casscf(system, space, ansatz, t
     assert_allclose(found.nuclear_gradient, cas.nuc_grad_method().kernel(), rtol=0, atol=1e-4)
 
 
+@pytest.mark.parametrize("ansatz", ["uccsd", "adapt"])
+def test_a_circuit_keeps_no_symmetry_that_the_orbitals_may_leave(ansatz, tmp_path, cluster):
+    """Without labels, rounding lets water's orbitals fall out of C2v, to 37 mHa lower."""
+    field = mean_field("O 0 0 0.1173; H 0 0.7572 -0.4692; H 0 -0.7572 -0.4692")
+    found = solve(field, (4, 4), tmp_path, cluster, ansatz=ansatz)
+    assert found.converged and found.error < 1e-4
+
+
 def test_adapt_relaxes_orbitals_for_which_the_pool_promises_nothing(tmp_path, cluster):
     field = mean_field("Li 0 0 0; H 0 0 2.2", "aug-cc-pvdz", symmetry=True)
     found = solve(field, (2, 5), tmp_path, cluster, ansatz="adapt")

@@ -32,6 +32,7 @@ from qshard.api.relaxation import (
     RELAXING_TOLERANCES,
     all_orbitals_of,
     require_same_surroundings,
+    with_lasting_symmetry,
     with_relaxation,
 )
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
@@ -228,6 +229,7 @@ def solve(
             aim = aim_at_several(system, count, choice.name, choice.spin_order)
         else:
             aim = aim_at(system, grows, choice.spin_order)
+        aim = with_lasting_symmetry(aim, all_orbitals) if all_orbitals else aim
         weights = _weights(penalties, stored.penalties if earlier else aim.penalties)
         asked, loaded = _asked_of(loaded, aim.state is not None, stored), aim.system
         reference = _reference_of(loaded, aim.state, weights)

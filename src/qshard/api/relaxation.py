@@ -7,6 +7,7 @@ from qshard import codec
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import ALL_ORBITALS, noted_orbitals, with_orbitals
+from qshard.api.targets import Aim
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
 from qshard.chemistry.active_space import surroundings_in
@@ -42,6 +43,19 @@ def all_orbitals_of(system: Molecule | SpinLattice) -> AllOrbitals:
     found = surroundings.find()
     _require_room(found.irreps)
     return found
+
+
+def with_lasting_symmetry(aim: Aim, found: AllOrbitals) -> Aim:
+    """Let the circuit keep only the symmetry that the orbitals keep, or that its target needs.
+
+    Orbitals without labels may leave a symmetry that their first integrals have.
+    """
+    molecule = aim.system
+    assert isinstance(molecule, Molecule)
+    if molecule.target.irrep is not None and not any(found.irreps):
+        return aim
+    irreps = found.irreps[found.core :][: molecule.orbitals]
+    return aim._replace(system=replace(molecule, relaxing_irreps=irreps))
 
 
 def with_relaxation(

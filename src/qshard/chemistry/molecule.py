@@ -70,6 +70,8 @@ class Molecule(Struct, frozen=True, eq=False):
     """How many of the lowest states the source solves for. Above 1, it has no single target."""
     surroundings: Surroundings | None = None
     """The source's other orbitals, into which `solve` can relax these."""
+    relaxing_irreps: tuple[int, ...] | None = None
+    """If the orbitals are to relax, the irreps that they keep. No other symmetry then lasts."""
 
     @classmethod
     def from_integrals(

@@ -27,6 +27,8 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     In restricted orbitals the flips of S^2 count too. Without exchange, as between distant atoms,
     H also keeps the spin of each fragment, but a state of definite total spin does not.
     """
+    if molecule.relaxing_irreps:
+        return np.tile(molecule.relaxing_irreps, 2)
     count = molecule.orbitals
     modes = 1 << np.arange(2 * count, dtype=np.int64)
     one, two = molecule.spinors or (molecule.one_body, molecule.two_body)
