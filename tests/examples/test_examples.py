@@ -69,7 +69,9 @@ def test_tutorial(name, code, tmp_path):
 @each_version(
     "docs/guide/python.md",
     "docs/guide/adapt.md",
+    "docs/guide/exact.md",
     "docs/guide/excited-states.md",
+    "docs/guide/orbitals.md",
     "docs/guide/multireference.md",
     "docs/guide/adapters.md",
     "docs/guide/materials.md",
