@@ -23,6 +23,7 @@ from faultlab.trials import (
     positions,
     restarts,
     scripts,
+    searches,
     sector_exchanges,
     sharing,
     slow_machines,
@@ -168,6 +169,7 @@ SHORT: dict[str, Trial] = {
     "growth/orbitals": orbitals.with_relaxing_orbitals,
     "growth/local": growing.around_growth,
     "growth/etcd": partial(growing.around_growth, setup=Setup("etcd", small_disk=None)),
+    "exact/wrong-arithmetic": searches.with_wrong_arithmetic,
     "restart/simulation": restarts.in_a_simulation,
     **{
         f"two-commands/{point}": partial(restarts.two_commands, point=point)

@@ -142,7 +142,11 @@ def test_a_trained_run_is_the_first_start(cluster, tmp_path, water, ansatz):
     )
     assert found.energies == pytest.approx(water.energies[:1], abs=1e-8, rel=0)
     if ansatz == "uccsd":
-        assert steps[0].energy == pytest.approx(solved.energy, abs=1e-10, rel=0)
+        assert 0 <= steps[0].energy - solved.energy < 1e-8  # The penalty on its other spins.
+        early = qshard.exact(
+            WATER, run=tmp_path / "early", warm_start=trained, steps=4, cluster=cluster
+        )
+        assert not early.converged and 0 < early.energies[0] - water.energies[0] < 1e-5
     wanted = np.vdot(*(qshard.ci_matrix(run=run, cluster=cluster) for run in (trained, water.run)))
     assert qshard.overlap(trained, water[0], ranks=2, cluster=cluster) == pytest.approx(
         wanted, abs=1e-10

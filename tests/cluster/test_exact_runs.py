@@ -1,5 +1,6 @@
 """A search for eigenstates ends with its twin's bits, whatever fails and wherever it goes on."""
 
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -9,6 +10,7 @@ import qshard
 from qshard.procedures.exact import stored_states
 from tests.cluster.test_replacing import Spot
 from tests.support.clusters import QUICK, said, steps_in
+from tests.support.etcd import eventually
 
 PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600, refuse_s=600)
 LATTICE = qshard.hubbard(6)
@@ -56,7 +58,57 @@ def test_a_spare_takes_a_search_over_in_the_middle_of_an_application(standing, a
         held = arm("rank.request", "pause", rank=1, step=search(run="twin").applications - 2)
         moved = spot.moving_at(held, partial(search, run="moved"))
         assert said(connection.client.history("moved"), "handed_over") and not moved.status.failures
+        assert len(said(connection.client.history("moved"), "started")) == 1
         assert bits_of(connection, "moved") == bits_of(connection, "twin")
+
+
+@pytest.mark.parametrize("is_handed_over", [False, True])
+def test_a_machine_that_computes_wrongly_commits_no_step(standing, arm, is_handed_over):
+    spot = Spot(standing, spares=2)
+    with qshard.Connection(spot.cluster.path) as connection, ThreadPoolExecutor(1) as pool:
+        search = partial(
+            qshard.exact, LATTICE, tolerance=1e-3, ranks=2, threads=1, cluster=connection
+        )
+        search(run="twin", save_state=1)
+        held = arm("rank.request", "pause", rank=1, step=5)
+
+        def spoil_the_spares():
+            eventually(lambda: held.firings)
+            used = {rank.host for rank in qshard.status("hit", cluster=spot.cluster.path).ranks}
+            spares = set(spot.workers) - used
+            for name in spares:
+                arm("handover.rehearsed", "damage", node=name)
+            steps = (4, 5) if is_handed_over else (4,)  # The proof counts as the committed one.
+            return [arm("search.applied", "damage", node=n, step=k) for n in spares for k in steps]
+
+        searching = pool.submit(search, run="hit", save_state=1)
+        faults = spoil_the_spares()
+        if is_handed_over:
+            spot.moving_at(held, searching.result)
+        else:
+            spot.cluster.kill(int(held.firings[0].where["node"][1]))
+        searching.result()
+        history = connection.client.history("hit")
+        assert any(fault.firings for fault in faults) and "test vector" in str(history)
+        assert bool(said(history, "handed_over")) == is_handed_over
+        assert bits_of(connection, "hit") == bits_of(connection, "twin")
+
+
+@pytest.mark.parametrize(("step", "is_repeated"), [(3, False), (2, True)])
+def test_damage_that_no_check_sees_does_not_stop_a_search(standing, arm, step, is_repeated):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, slots=2)
+    with qshard.Connection(cluster.path) as connection:
+        search = partial(qshard.exact, LATTICE, ranks=2, threads=1, vectors=4, cluster=connection)
+        twin, damage = search(run="twin"), partial(arm, "search.applied", "damage", step=step)
+        fault = None if is_repeated else damage()
+        search(run="hit", steps=6, save_state="never")
+        fault = fault or damage()
+        found = search(run="hit", steps=1000, save_state="final")
+        assert fault.firings and found.converged
+        assert found.energies == pytest.approx(twin.energies, abs=1e-12, rel=0)
+        assert bool(said(connection.client.history("hit"), "repaired")) != is_repeated
+        assert (bits_of(connection, "hit") == bits_of(connection, "twin")) == is_repeated
 
 
 def test_the_search_for_a_yardstick_leaves_no_run_on_a_cluster(standing, monkeypatch):

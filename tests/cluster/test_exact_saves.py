@@ -1,5 +1,7 @@
 """When a search saves its vectors unasked. The ranks and the ledger are stand-ins."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -23,10 +25,11 @@ def saved_steps(procedure, until, step_s=100.0, save_s=0.0):
     while procedure.step < until:
         action, entry, data = next_action(actions, reply), procedure.entry, b""
         if isinstance(action, Ask):
+            vectors = dict.fromkeys(action.saves) | {"vector 1": SimpleNamespace(digest=5)}
             if action.request.data:
                 done = codec.decode(action.request.data, Application).progress.applications
                 data = codec.encode(SearchProgress(done + 1, {0: 7}))
-            reply = JointAnswer(Outcome(data=data), dict.fromkeys(action.saves))
+            reply = JointAnswer(Outcome(data=data), vectors)
             continue
         steps = entry.steps.recent
         if action.is_step:
@@ -34,7 +37,7 @@ def saved_steps(procedure, until, step_s=100.0, save_s=0.0):
             steps += (
                 StepRecord(len(steps) + 1, 0.0, 0.0, seconds, 0, 1, 0, {"hamiltonian": step_s}),
             )
-        else:
+        elif action.advance.vectors:
             saves.append(procedure.step)
         procedure.entry = replace(
             entry, steps=Series(recent=steps), **action.advance.fields_for(entry)

@@ -45,8 +45,11 @@ def test_promises_hold(name, storage, tmp_path):
         pytest.skip("orbitals cannot be optimised with full storage")
     if "tapered" in name and storage != "full":
         pytest.skip("only the full vector is tapered")
+    if name.startswith("exact") and storage != "sector":
+        pytest.skip("its faults do not depend on the storage")
     record = kept_promises(SHORT[name], tmp_path, storage)
-    assert only(Observed, record) if name == "restart/simulation" else only(Concluded, record)
+    is_training = not name.startswith(("restart/simulation", "exact"))
+    assert only(Concluded if is_training else Observed, record)
     if name.startswith("script"):
         planned = [fault.name for fault in SHORT[name].keywords["faults"]]
         assert [fault.name for fault in only(Fired, record)] == planned

@@ -99,17 +99,24 @@ def test_a_ring_has_each_degenerate_state_and_each_spin():
 
 
 @pytest.mark.parametrize("vectors", [2, 4, 7])
-def test_a_lower_state_is_found_behind_a_guess_that_looks_higher(vectors):
+def test_the_lowest_state_is_found_though_perfect_guesses_lack_it(vectors, monkeypatch):
+    monkeypatch.setattr(guesses, "SIZES", (400,))
     system = molecule(6, (3, 3), 2)
-    plan = search_plan(system, 1, vectors=vectors)
-    lowest = plan.search.guesses[0].states
-    misjudged = [
-        replace(guess, estimate=guess.estimate + 0.9 * np.array_equal(guess.states, lowest))
-        for guess in plan.search.guesses
+    others = [
+        guess._replace(doubt=0.02) for guess in guesses.lowest_guesses(system, 1, "interleaved")[1:]
     ]
-    steps, wanted = run_search(with_search(plan, guesses=tuple(misjudged)), 1), spectrum(system, 0)
-    assert next(step.roots[0].energy for step in steps if step.roots) > wanted[0] + 1e-3
-    assert_energies(steps[-1], wanted)
+    monkeypatch.setattr("qshard.api.search_problem.lowest_guesses", lambda *_: others)
+    *_, last = run_search(search_plan(system, 1, vectors=vectors), 1)
+    assert_energies(last, spectrum(system, 0))
+
+
+@pytest.mark.parametrize(("states", "vectors"), [(1, 2), (1, 4), (3, None)])
+def test_a_small_space_starts_from_its_known_states(states, vectors, monkeypatch):
+    monkeypatch.setattr(guesses, "SIZES", (400,))
+    system = molecule(6, (3, 3), 4)
+    *_, last = run_search(search_plan(system, 1, states=states, vectors=vectors), 1)
+    assert last.applications == len(last.roots) == states
+    assert_energies(last, spectrum(system, 0))
 
 
 @pytest.mark.parametrize("vectors", [2, 4, 7])
@@ -121,27 +128,26 @@ def test_a_state_of_another_spin_raises_the_penalty(vectors):
 
 
 @pytest.mark.parametrize("vectors", [2, 4, 7])
-def test_two_states_that_nearly_coincide_are_told_apart(vectors):
+@pytest.mark.parametrize("field", [0.055, 0.09])
+def test_two_states_that_nearly_coincide_are_told_apart(field, vectors):
     bonds = [(-1.0, f"Z{site} Z{(site + 1) % 6}") for site in range(6)]
-    ring = qshard.PauliSum.from_terms([*bonds, *((0.09, f"X{site}") for site in range(6))])
+    ring = qshard.PauliSum.from_terms([*bonds, *((field, f"X{site}") for site in range(6))])
     wanted = np.linalg.eigvalsh(dense_matrix(ring))
-    assert 1e-7 < wanted[1] - wanted[0] < 1e-6
-    assert_energies(run_search(search_plan(ring, 1, vectors=vectors), 1)[-1], wanted)
+    assert 1e-8 < wanted[1] - wanted[0] < 1e-6
+    *_, last = run_search(search_plan(ring, 1, vectors=vectors), 1)
+    assert last.roots[0].energy == pytest.approx(wanted[0], abs=1e-10, rel=0)
 
 
-@pytest.mark.parametrize("vectors", [2, 4, 7])
-def test_poor_guesses_do_not_hide_a_state_of_a_symmetry_that_they_lack(vectors):
-    system = molecule(6, (3, 3), 2)
-    plan = search_plan(system, 1, vectors=vectors)
-    lowest = plan.search.guesses[0].states
-    for keeps_lowest in True, False:
-        kept = tuple(
-            guess
-            for guess in plan.search.guesses
-            if np.array_equal(guess.states, lowest) == keeps_lowest
-        )
-        *_, last = run_search(with_search(plan, guesses=kept[-1:]), 1)
-        assert_energies(last, spectrum(system, 0))
+@pytest.mark.parametrize(("states", "vectors"), [(1, 2), (1, 4), (3, None)])
+def test_the_crowded_states_of_distant_atoms_are_told_apart(states, vectors):
+    hopping = -1e-3 * (np.eye(6, k=1) + np.eye(6, k=-1))
+    energies, orbitals = np.linalg.eigh(hopping)
+    repulsion = 0.7 * np.einsum("ip,iq,ir,is->pqrs", *[orbitals] * 4)
+    chain = qshard.Molecule.from_integrals(0.0, np.diag(energies), repulsion, (3, 3))
+    wanted = spectrum(chain, 0)
+    assert wanted[4] - wanted[0] < 2e-5
+    *_, last = run_search(search_plan(chain, 1, states=states, vectors=vectors), 1)
+    assert_energies(last, wanted)
 
 
 def test_more_states_than_have_the_spin_are_refused():
@@ -185,6 +191,28 @@ def test_a_plan_has_the_same_bits_on_any_ranks_and_threads(name, vectors):
     assert codec.encode(run_search(plan, 4, steps=5, machines=[2, 2])) == wanted
 
 
+@pytest.mark.parametrize("name", STORAGES)
+def test_a_rehearsal_applies_h_and_depends_on_nothing_that_the_rank_did_before(name):
+    plan = planned(name, 2)
+    program = Program(plan, place(plan, 3))
+
+    def rehearse(mesh):
+        fresh, used = (Worker(program, mesh, n, Path(), operations=OPERATIONS) for n in (1, 2))
+        first = fresh.rehearse(np.zeros(0))
+        search_on(used, mesh, 2)
+        second = used.rehearse(np.zeros(0))
+        sweep = program.sweeps["hamiltonian"]
+
+        def wrong_run(work, *arguments, sound=sweep.run):
+            sound(work, *arguments)
+            work.lam[:] *= 1 + 2**-50
+
+        object.__setattr__(sweep, "run", wrong_run)
+        return first == second != used.rehearse(np.zeros(0))
+
+    assert all(run_on_mesh(rehearse, [2, 1], threads=2))
+
+
 @pytest.mark.parametrize("name", ["rotated sector", "rotated vector"])
 def test_passes_that_turn_psi_add_to_what_lam_holds(name):
     plain = with_search(search_plan(molecule(7), 1, vectors=2), penalty_weight=0.5)
@@ -198,7 +226,7 @@ def test_passes_that_turn_psi_add_to_what_lam_holds(name):
 def test_a_search_that_moves_at_every_pause_point_has_the_same_bits(name, vectors):
     loose = 1.0 if name == "complex" else 0.3 if name == "lattice" else 0.1
     plan = planned(name, vectors)
-    plan = with_search(plan, tolerances=(loose, loose), guesses=plan.search.guesses[:2])
+    plan = with_search(plan, tolerances=(loose, loose))
     program = Program(plan, place(plan, 2))
 
     def compare(mesh):

@@ -1,4 +1,4 @@
-"""A search, from its guesses on, has the same bits whichever vector instructions the CPU has."""
+"""A search, from its start on, has the same bits whichever vector instructions the CPU has."""
 
 import numpy as np
 

@@ -44,7 +44,7 @@ class ExactStates(Struct, frozen=True, eq=False):
     energies: list[float]
     """Lowest first."""
     residuals: list[float]
-    """The length of (H - E) psi for each. Its square over the gap bounds the energy's error."""
+    """The length of (H - E) psi for each. An eigenvalue lies at most so far from the energy."""
     spins: list[float | None]
     """The total spin S of each, where the Hamiltonian keeps it and it is known."""
     applications: int
@@ -106,10 +106,11 @@ def exact(  # type: ignore[misc]
         system: A molecule, a lattice, a `PauliSum`, or a file with one of them.
         run: A directory, or with `cluster` a name.
         states: How many are wanted. By default, one.
-        warm_start: A trained run whose state is the first start.
+        warm_start: A trained run whose state is refined first, for an early estimate.
         electrons: For an operator, the numbers of up and down spins to search among.
         spin_order: Of the qubits. By default it is the warm start's, or interleaved.
-        tolerance: The residual to reach. By default it makes the energies right to 1e-8.
+        tolerance: The residual to reach. By default 1e-10, which makes the energies right to 1e-8.
+            A state that lies d lower than one that is found is missed by a chance of tolerance / d.
         vectors: How many the ranks hold. One state needs 2, for Lanczos's method, and in 4 it
             applies H less than half as often. Davidson's method needs `states` + 6 or more.
         steps: The most applications of H, in all.

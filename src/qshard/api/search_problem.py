@@ -30,7 +30,7 @@ from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.model.search import LANCZOS_VECTORS, EigenSearch, SparseGuess, basis_state_circuit
+from qshard.model.search import EigenSearch, KnownState, basis_state_circuit
 from qshard.numerics.gf2 import Basis, null_space
 from qshard.state.layout import mask_of, members_of
 from qshard.state.sector import Storage
@@ -38,13 +38,14 @@ from qshard.units import counted
 
 System = Molecule | SpinLattice | PauliSum
 
-_TOLERANCES = 1e-8, 3e-5
-"""Residuals in the search's unit: for a gap that may be tiny, and for one that guesses show."""
-_RANDOM_TOLERANCES = 1e-8, 1e-6
-"""Without guesses: for the energy, and for the state that Lanczos's method makes afterwards."""
+_TOLERANCES = 1e-10, 1e-6
+"""Residuals: for the energy, and for the state that Lanczos's method makes afterwards."""
 _FEW_DETERMINANTS = 1 << 22
-"""Up to here all guesses are kept. Beyond, those that surely lie higher must not cost memory."""
-_MOST_SPARE_GUESSES = 64
+"""Up to here all symmetries are searched. Beyond, those far higher must not cost memory."""
+_SYMMETRY_MARGIN = 0.1
+"""In hartree, beyond a guess's own doubt."""
+_FIRST_PENALTY = 0.15
+"""In hartree. It puts most states of other spins above the wanted ones, and more slows a search."""
 
 
 class Wanted(NamedTuple):
@@ -89,8 +90,6 @@ def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) 
     space = space_holding(problem, span, wanted.storage)
     vectors = vector_count(space, span.qubits, search, wanted.vectors, wanted.memory_bytes)
     space = replace(space, vectors=vectors)
-    if space.vectors == LANCZOS_VECTORS and search.guesses:  # No step of it spoils a symmetry.
-        search = replace(search, penalty_weight=0.0)
     problem = replace(problem, space=space, search=replace(search, is_warm=warm is not None))
     if wanted.electrons:
         notes = ChemistryNotes(span.qubits // 2, wanted.electrons, order, restricted=False)
@@ -112,7 +111,7 @@ def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> EigenSea
     sizes, is_diagonal = np.abs(hamiltonian.coefficients), hamiltonian.x == 0
     unit = 4 * float(sizes[~is_diagonal].max(initial=0.0) or sizes.max(initial=0.0)) or 1.0
     terms = (part[is_diagonal] for part in (hamiltonian.x, hamiltonian.z, hamiltonian.coefficients))
-    least, most = (tolerance * min(unit, 1.0) for tolerance in _RANDOM_TOLERANCES)
+    least, most = (tolerance * min(unit, 1.0) for tolerance in _TOLERANCES)
     return EigenSearch(
         count=wanted.states,
         conserved=span.conserved,
@@ -149,7 +148,8 @@ def _of_molecule(
         return span, _plain_search(hamiltonian, span, wanted)
     search, axial = _plain_search(hamiltonian, span, wanted), axial_momentum(molecule)
     if not molecule.on_sites:
-        search = replace(search, unit=molecule.energy_unit)
+        least, most = (molecule.energy_unit * tolerance for tolerance in _TOLERANCES)
+        search = replace(search, unit=molecule.energy_unit, tolerances=(least, most))
     if molecule.restricted:
         search = replace(search, spin_squared=spin_squared_operator(molecule.orbitals, order))
     if target.multiplicity:
@@ -189,35 +189,26 @@ def _keeping(span: Span, labels: list[int], order: SpinOrder) -> Span:
 def _with_guesses(
     molecule: Molecule, symmetry: Span, search: EigenSearch, guesses: list[Guess]
 ) -> tuple[Span, EigenSearch]:
-    """Keep the guesses that may be of wanted states, and span only their symmetries."""
-    count, within = search.count, Basis(symmetry.flips)
-    labels = [within.divide(int(guess.states[0]))[0] for guess in guesses]
-    numbers = sorted(range(len(guesses)), key=lambda number: guesses[number].energy)
-    ceiling = guesses[numbers[count - 1]].energy
-    floors = [guess.energy - guess.doubt for guess in guesses]
-    numbers[count:] = sorted(numbers[count:], key=floors.__getitem__)[:_MOST_SPARE_GUESSES]
+    """Span the symmetries that may have a wanted state, and start from the guesses if exact."""
+    unit, within = search.unit, Basis(symmetry.flips)
+    lowest = sorted(guesses, key=lambda guess: guess.energy)[: search.count]
+    reference, ceiling = int(lowest[0].states[0]), lowest[-1].energy
     is_small = determinant_count(molecule) <= _FEW_DETERMINANTS
-    reference = int(guesses[numbers[0]].states[0])
-    for number in numbers:
-        if floors[number] <= ceiling or (is_small and guesses[number].doubt):
-            within.add(labels[number] ^ reference)
-
-    def with_gap(number: int) -> SparseGuess:
-        alike = (
-            other for k, other in enumerate(guesses) if k != number and labels[k] == labels[number]
-        )
-        gaps = (abs(other.estimate - guesses[number].estimate) for other in alike)
-        return SparseGuess(*guesses[number], min(gaps, default=search.unit))
-
-    kept = tuple(with_gap(number) for number in numbers if labels[number] ^ reference in within)
-    least, most = (search.unit * tolerance for tolerance in _TOLERANCES)
-    weight = search.penalty_weight and search.penalty_weight + ceiling - guesses[numbers[0]].energy
-    needs_penalty = count > 1 or axial_momentum(molecule)
+    rivals = [
+        guess
+        for guess in guesses
+        if guess.doubt
+        and (is_small or guess.energy - guess.doubt <= ceiling + _SYMMETRY_MARGIN * unit)
+    ]
+    for guess in *lowest, *rivals:
+        within.add(int(guess.states[0]) ^ reference)
+    signs = 1 - 2.0 * (np.bitwise_count(search.diagonal.z & reference) & 1)
+    own = math.fsum([search.diagonal.constant, *(signs * search.diagonal.coefficients)])
     search = replace(
         search,
-        guesses=kept,
-        tolerances=(least, most),
-        penalty_weight=weight if needs_penalty else 0.0,
+        level=max(own, ceiling),
+        known=() if rivals else tuple(KnownState(*guess[:2]) for guess in lowest),
+        penalty_weight=search.penalty_weight and _FIRST_PENALTY * unit + ceiling - lowest[0].energy,
     )
     return symmetry._replace(reference=reference, flips=tuple(within.vectors)), search
 

@@ -25,6 +25,8 @@ from qshard.state.sector import Sector, Storage
 
 _FEWEST_PAIRS, _USUAL_PAIRS = 3, 12
 """Of Davidson's basis vectors and their images."""
+_MOST_PAIRS, _TINY_BYTES = 24, 1 << 20
+"""Vectors of up to this size get so many. A restart then keeps more of a crowd of states."""
 _SPARE_BYTES = 1 << 30
 """A search takes more vectors than it must as long as all of them fit into this."""
 _MOST_OF_MEMORY = 0.5
@@ -86,8 +88,9 @@ def vector_count(
     spare = _SPARE_BYTES // size - fewest
     if given is None and search.count == 1 and spare < 0:
         fits = CONJUGATE_VECTORS * size <= _MOST_OF_MEMORY * memory_bytes()
-        return CONJUGATE_VECTORS if fits and search.guesses else LANCZOS_VECTORS
-    vectors = given or fewest + min(max(spare, 0), 2 * (_USUAL_PAIRS - _FEWEST_PAIRS))
+        return CONJUGATE_VECTORS if fits and search.level is not None else LANCZOS_VECTORS
+    pairs = _MOST_PAIRS if size <= _TINY_BYTES else _USUAL_PAIRS
+    vectors = given or fewest + min(max(spare, 0), 2 * (pairs - _FEWEST_PAIRS))
     if search.count == 1 and vectors in (LANCZOS_VECTORS, CONJUGATE_VECTORS):
         return vectors
     if vectors < fewest:

@@ -30,14 +30,14 @@ def exact(
     run: RunOption,
     states: Annotated[int | None, Option(help="How many of the lowest.", show_default="1")] = None,
     warm_start: Annotated[
-        str | None, Option(metavar="RUN", help="Start from this trained run's state.")
+        str | None, Option(metavar="RUN", help="Refine this trained run's state first.")
     ] = None,
     electrons: Annotated[
         str | None, Option(metavar="UP,DOWN", help="For an operator: search only this sector.")
     ] = None,
     spin_order: RunSpinOrder = None,
     tolerance: Annotated[
-        float | None, Option(help="The residual to reach.", show_default="energies to 1e-8")
+        float | None, Option(help="The residual to reach.", show_default="1e-10")
     ] = None,
     vectors: Annotated[
         int | None,

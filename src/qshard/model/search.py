@@ -30,18 +30,11 @@ class Space(Struct, frozen=True, kw_only=True):
         return bool(asked.get(storage, True))
 
 
-class SparseGuess(Struct, frozen=True, eq=False):
-    """An approximate eigenstate in a few basis states. A search's guesses are orthonormal."""
+class KnownState(Struct, frozen=True, eq=False):
+    """An eigenstate of a space so small that it was diagonalised beforehand."""
 
     states: Ints = field(name="states")
     amplitudes: Floats = field(name="amplitudes")
-    energy: float = field(name="energy")
-    estimate: float = field(name="estimate")
-    """Of the true state's energy."""
-    doubt: float = field(name="doubt")
-    """How far below `energy` that may lie. It is 0 if the guess is exact."""
-    gap: float = field(name="gap")
-    """From the estimate to the nearest other one of the same symmetry."""
 
 
 class EigenSearch(Struct, frozen=True, eq=False, kw_only=True):
@@ -51,15 +44,17 @@ class EigenSearch(Struct, frozen=True, eq=False, kw_only=True):
     conserved: tuple[int, ...] = field(name="conserved")
     """The masks in which a wanted state has as many ones as the space's reference."""
     tolerances: tuple[float, float] = field(name="tolerances")
-    """The residual at which a state is done: the first if its gap is tiny, the second if wide."""
+    """The residual at which a state is done: the second if it is rebuilt from a recurrence."""
     unit: float = field(name="unit")
     """A typical size of the couplings: a hartree for a molecule."""
     diagonal: PauliSum = field(name="diagonal")
     """The terms of the preconditioner, which have only Z."""
-    guesses: tuple[SparseGuess, ...] = field(name="guesses", default=())
-    """Where they run out, the starts are random."""
+    level: float | None = field(name="level", default=None)
+    """Random starts have less of the basis states whose diagonal lies far above this."""
+    known: tuple[KnownState, ...] = field(name="known", default=())
+    """The wanted states, if they are known. Otherwise the starts are random."""
     is_warm: bool = field(name="is_warm", default=False)
-    """Whether the circuit's state is the first start."""
+    """Whether the circuit's state is refined first, for an early estimate."""
     penalty: PauliSum | None = field(name="penalty", default=None)
     """It commutes with the Hamiltonian, is 0 on the wanted states, and at least 1 on others."""
     penalty_weight: float = field(name="penalty_weight", default=0.0)

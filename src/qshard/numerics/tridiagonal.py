@@ -13,12 +13,12 @@ _SHIFT = 2.0**-46
 _INVERSE_ITERATIONS = 4
 
 
-def eigenvalue(alphas: Sequence[float], betas: Sequence[float], number: int) -> float:
-    """Find the eigenvalue that has so many others below it, by bisection."""
+def lowest_eigenvalue(alphas: Sequence[float], betas: Sequence[float]) -> float:
+    """Find the lowest eigenvalue, by bisection."""
     low, high = min(alphas) - 2 * max(betas), max(alphas) + 2 * max(betas)
     for _ in range(_BISECTIONS):
         middle = (low + high) / 2
-        if sum(pivot < 0 for pivot in _pivots(alphas, betas, middle)) > number:
+        if min(_pivots(alphas, betas, middle)) < 0:
             high = middle
         else:
             low = middle
@@ -41,20 +41,6 @@ def lowest_vector(alphas: Sequence[float], betas: Sequence[float], lowest: float
         length = math.sqrt(math.fsum(size * size for size in sizes))
         sizes = [size / length for size in sizes]
     return [-size if row % 2 else size for row, size in enumerate(sizes)]
-
-
-def weight_below(alphas: Sequence[float], betas: Sequence[float], limit: float) -> float:
-    """Bound the weight that a Lanczos recurrence's start has in the states below `limit`.
-
-    This is the Chebyshev-Markov-Stieltjes bound. It needs the last beta too.
-    """
-    value = total = 1.0
-    for pivot, beta in zip(_pivots(alphas, betas, limit), betas, strict=True):
-        if pivot < 0:
-            break
-        value *= pivot / (beta or _TINY)
-        total += value * value
-    return 1 / total
 
 
 def _pivots(alphas: Sequence[float], betas: Sequence[float], shift: float) -> list[float]:

@@ -1,11 +1,14 @@
 """The search for exact eigenstates. Each step is one application of H."""
 
-from collections.abc import Sequence
-from typing import TYPE_CHECKING
+import math
+from collections.abc import Generator, Sequence
+from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard import codec
+from qshard.arrays import Floats
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
 from qshard.rank.eigen.progress import Application, Eigenvalue, SearchProgress, vector_name
 from qshard.rank.requests import Operate, Outcome
@@ -25,6 +28,8 @@ _UNSAVED_S, _WORK_PER_SAVE = 600.0, 20.0
 """Vectors are saved unasked after so much work, and so many times as much as the last save took."""
 _REPEATED_S = 30.0
 """They are also saved once a failure has made the ranks repeat this much."""
+_PROOF_VECTOR = vector_name(1)
+_MOST_REPETITIONS = 3
 
 
 class SearchRecord(Struct, frozen=True):
@@ -35,6 +40,8 @@ class SearchRecord(Struct, frozen=True):
     latest: SearchProgress = field(name="latest", default_factory=SearchProgress)
     saved: SearchProgress = field(name="saved", default_factory=SearchProgress)
     """That to which the entry's vectors belong."""
+    proof: int | None = field(name="proof", default=None)
+    """The digest that the run's first machines got from H and a fixed random vector."""
 
     @classmethod
     def of(cls, entry: RunEntry) -> "SearchRecord":
@@ -58,7 +65,8 @@ class ExactSearch(Procedure):
     """The job of `qshard exact`.
 
     Every step commits the solver's numbers and its vectors' digests. New ranks load the last saved
-    vectors, repeat the steps since, and must arrive at those digests.
+    vectors, repeat the steps since, and must arrive at those digests. New machines must first
+    reproduce the proof.
     """
 
     command = "exact"
@@ -78,6 +86,8 @@ class ExactSearch(Procedure):
             codec.decode(self.entry.spec.settings, int),
         )
         sought = [latest.estimate] if latest.attempt and latest.estimate else []
+        if latest.warm_estimate and not latest.roots:
+            sought = sorted([*sought, latest.warm_estimate], key=lambda root: root.energy)[:1]
         return [*latest.roots, *sought][:count]
 
     @property
@@ -96,6 +106,15 @@ class ExactSearch(Procedure):
     def needs_ranks(self) -> bool:
         return super().needs_ranks or self._has_unsaved_states
 
+    @property
+    def own_rehearsal(self) -> tuple[Floats, float] | None:
+        recent = self.entry.steps.recent
+        seconds = recent[-1].phase_seconds.get("hamiltonian", 0.0) if recent else math.inf
+        return self.entry.spec.initial_params, seconds
+
+    def proof(self, plan: bytes) -> Ask | None:
+        return None if SearchRecord.of(self.entry).proof is None else self._ask_proof()
+
     def next_ask(self) -> Ask | None:
         latest = SearchRecord.of(self.entry).latest
         return self._ask_step(latest, self.step + 1) if self.has_steps_left else None
@@ -108,8 +127,21 @@ class ExactSearch(Procedure):
         interval_s = 0.0  # After a saved position, the stored vectors may be gone.
         if not self.is_inside_next_ask:
             interval_s = _UNSAVED_S
-            yield from self._catch_up(saved, latest)
-            if is_lost:
+            if record.proof is None:
+                proof = (yield self._ask_proof()).vectors[_PROOF_VECTOR].digest
+                record = replace(record, plan=self.entry.spec.plan, proof=proof)
+                yield Commit(Advance(data=codec.encode(record)))
+            if (repeated := (yield from self._catch_up(saved, latest))) is not latest:
+                message = (
+                    f"the steps up to {self.step} came out otherwise when tested machines repeated "
+                    "them, twice alike. The search goes on from the repetition"
+                )
+                events, latest = (StoredEvent("repaired", message),), repeated
+                if self.save_state == "never":
+                    yield Commit(Advance(data=self._encoded(latest, saved), events=events))
+                else:
+                    yield from self._save(saved := latest, events)
+            elif is_lost:
                 message = f"the vectors of step {self.step} were computed and saved again"
                 yield from self._save(saved := latest, (StoredEvent("repaired", message),))
             elif self._has_unsaved_states or self._has_worked(saved, latest, _REPEATED_S):
@@ -154,18 +186,45 @@ class ExactSearch(Procedure):
         """Tell whether the search has ended, and has made its states if they are to be saved."""
         return progress.is_finished and (bool(progress.slots) or not self._wants_states)
 
-    def _catch_up(self, saved: SearchProgress, latest: SearchProgress) -> Actions:
-        """Bring new ranks from the saved vectors to those of the last committed step."""
+    def _catch_up(
+        self, saved: SearchProgress, latest: SearchProgress
+    ) -> Generator[Ask, Any, SearchProgress]:
+        """Bring new ranks from the saved vectors to the last committed step, and return `latest`.
+
+        Damage that is too small for any check may have changed the committed steps. So a repetition
+        is returned instead if it comes out twice alike, on machines that pass the proof in between.
+        """
+        earlier = None
+        for _ in range(_MOST_REPETITIONS):
+            if earlier:
+                yield self._ask_proof()
+            progress = yield from self._repeat(saved, latest.applications)
+            if (found := codec.encode(progress)) == codec.encode(latest):
+                break
+            if found == earlier:
+                return progress
+            earlier = found
+        if progress is not saved and latest.digests:
+            yield self._ask_about_vectors(latest, {})
+        return latest
+
+    def _repeat(self, saved: SearchProgress, until: int) -> Generator[Ask, Any, SearchProgress]:
         if saved.digests:
             start = {name: vector.state for name, vector in self.entry.vectors.items()}
             yield self._ask_about_vectors(saved, start)
         progress = saved
-        while progress.applications < latest.applications:
-            step = self.step + 1 + progress.applications - latest.applications
+        while progress.applications < until and not (progress.is_finished and progress.slots):
+            step = self.step + 1 + progress.applications - until
             answer: JointAnswer = yield self._ask_step(progress, step)._replace(is_interlude=True)
             progress = codec.decode(answer.outcome.data, SearchProgress)
-        if progress is not saved and latest.digests:
-            yield self._ask_about_vectors(latest, {})
+        return progress
+
+    def _ask_proof(self) -> Ask:
+        data = codec.encode(Application(SearchProgress(), self.entry.spec.initial_params, True))
+        request = Operate(KIND, self.step, data, (vector_name(0), _PROOF_VECTOR))
+        digest = SearchRecord.of(self.entry).proof
+        digests = {} if digest is None else {_PROOF_VECTOR: digest}
+        return Ask(request, (), digests, "H times the search's test vector", is_interlude=True)
 
     def _ask_step(self, progress: SearchProgress, step: int) -> Ask:
         data = codec.encode(Application(progress, self.entry.spec.initial_params))
@@ -192,4 +251,5 @@ class ExactSearch(Procedure):
         )
 
     def _encoded(self, latest: SearchProgress, saved: SearchProgress) -> bytes:
-        return codec.encode(SearchRecord(self.entry.spec.plan, latest, saved))
+        proof = SearchRecord.of(self.entry).proof
+        return codec.encode(SearchRecord(self.entry.spec.plan, latest, saved, proof))

@@ -151,6 +151,11 @@ class Procedure:
         """The hash of the plan that `proof` needs."""
         return self.entry.spec.plan
 
+    @property
+    def own_rehearsal(self) -> tuple[Floats, float] | None:
+        """The parameters and seconds of a rehearsal, if that is no forward sweep of a training."""
+        return None
+
     def proof(self, plan: bytes) -> Ask | None:
         """Choose committed work that a machine must reproduce before it is trusted with more."""
         return None

@@ -68,10 +68,8 @@ class Program:
             placed_whole = place_whole(plan.whole, placement.ownership)
             self.whole = Program(plan.whole, replace(placed_whole, costs=placement.costs))
         singles = plan.last_singles and (plan.last_singles.gates, plan.last_singles.integrals)
-        guesses = plan.search and [
-            (guess.states, guess.amplitudes) for guess in plan.search.guesses
-        ]
-        self.seal: Seal = Seal("plan's tables", arrays_in(*tables, self.starts, guesses, singles))
+        known = plan.search and [(state.states, state.amplitudes) for state in plan.search.known]
+        self.seal: Seal = Seal("plan's tables", arrays_in(*tables, self.starts, known, singles))
 
     @property
     def scratch_doubles(self) -> int:

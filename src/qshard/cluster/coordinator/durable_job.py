@@ -75,6 +75,9 @@ class DurableJob(RunJob):
         return recent[-1].phase_seconds if (recent := self.entry.steps.recent) else {}
 
     def rehearsal_within(self, seconds: float) -> orders.Rehearse | None:
+        if own := self.procedure.own_rehearsal:
+            params, rehearsed_s = own
+            return orders.Rehearse(0, params) if rehearsed_s < seconds else None
         manifest, forward_s = self.entry.manifest, self._last_phase_seconds.get("forward", math.inf)
         if not (manifest and forward_s < seconds):
             return None
@@ -302,12 +305,14 @@ class DurableJob(RunJob):
         """Test the machines that took ranks over, before an answer of theirs is used.
 
         One whose rehearsal has not matched its predecessor's must reproduce a committed state.
+        That overwrites the vectors, so a job that goes on from them starts its ranks again.
         """
         while group.newcomers:
             verdicts, group.newcomers = group.newcomers, {}
             untested = {new for new, verdict in verdicts.items() if not (verdict and await verdict)}
             if untested and (ask := self.procedure.proof(self.load.plan)):
-                if self._begun or self.procedure.proof_plan != self.load.plan_hash:
+                is_in_the_way = self._begun or self.procedure.loads_vectors
+                if is_in_the_way or self.procedure.proof_plan != self.load.plan_hash:
                     raise RestartOnOtherRanks
                 worked_s = group.worked_s
                 group.checked_answer(ask, await self._ask(group, ask))

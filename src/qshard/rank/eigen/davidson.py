@@ -15,7 +15,7 @@ import numpy as np
 from qshard.arrays import Floats, Numbers
 from qshard.model.search import CONJUGATE_VECTORS, EigenSearch
 from qshard.numerics.eigen import eigh, product
-from qshard.rank.eigen.operators import Estimate, Operators, Staged
+from qshard.rank.eigen.operators import Operators, Staged
 from qshard.rank.eigen.progress import DavidsonBasis, Eigenvalue
 from qshard.rank.eigen.trips import LAM, PSI, HeldVector, VectorTrip
 from qshard.rank.health import expect
@@ -53,7 +53,7 @@ class Davidson:
     def begin(self) -> DavidsonBasis:
         return DavidsonBasis(np.zeros((0, 0)), np.zeros((0, len(self.found_slots))), np.zeros(0))
 
-    def advance(self, subspace: DavidsonBasis) -> Estimate | None:
+    def advance(self, subspace: DavidsonBasis) -> Eigenvalue | None:
         """Add the direction in psi to the basis, unless it is in its span, and find the next."""
         if not (staged := self._orthonormalise(subspace)):
             return None
@@ -67,8 +67,7 @@ class Davidson:
         subspace.couplings = np.vstack([subspace.couplings, couplings])
         values, vectors = eigh(subspace.matrix)
         residual = self._next_direction(subspace, values, vectors.real.T)
-        gap = float(values[1] - values[0]) if size else math.inf
-        return Estimate(float(values[0]) + self._operators.constant, residual, gap)
+        return Eigenvalue(float(values[0]) + self._operators.constant, residual)
 
     def gather(self, subspace: DavidsonBasis) -> None:
         """Make psi the subspace's lowest state."""
@@ -78,7 +77,7 @@ class Davidson:
         trip.run()
 
     def keep(self, subspace: DavidsonBasis, root: Eigenvalue) -> None:
-        """Diagonalise among the state in psi and those found, and keep as many as are wanted."""
+        """Diagonalise among the state in psi and those found, and keep them all."""
         candidates = [*self._roots, root]
         couplings: Numbers = product(subspace.state[None], subspace.couplings)[0]
         is_left_out = abs(couplings) < _NEGLIGIBLE_COUPLING * self._search.unit
@@ -91,14 +90,14 @@ class Davidson:
         )
         matrix[:-1, -1], matrix[-1, :-1] = couplings, couplings.conj()
         energies, vectors = eigh(matrix)
-        rows = vectors.T[: self._search.count].copy().view(float)
+        rows = vectors.T.copy().view(float)
         self._times_i(PSI)
         trip = self._operators.trip()
         sources = [*map(trip.read, (*self.found_slots, *range(self._planes)))]
         residuals = np.repeat([other.residual for other in candidates], self._planes)
         self._roots[:] = (
             Eigenvalue(root.energy + float(energy), math.fsum(abs(row) * residuals) + left_out)
-            for energy, row in zip(energies, rows, strict=False)
+            for energy, row in zip(energies, rows, strict=True)
         )
         for slot, row in zip(self.root_slots, rows, strict=True):
             trip.write(slot, trip.combine(zip(row, sources, strict=True)))

@@ -7,19 +7,17 @@ and forgets those. The second needs no third vector to add them up in: the parti
 
 import math
 
-from qshard.numerics.tridiagonal import eigenvalue, lowest_vector
-from qshard.rank.eigen.operators import Estimate, Operators
-from qshard.rank.eigen.progress import Recurrence, Tridiagonal
+from qshard.numerics.tridiagonal import lowest_eigenvalue, lowest_vector
+from qshard.rank.eigen.operators import Operators
+from qshard.rank.eigen.progress import Eigenvalue, Recurrence, Tridiagonal
 from qshard.rank.eigen.starts import normalise
 from qshard.rank.eigen.trips import LAM, PSI
 
 
-def advance(operators: Operators, recurrence: Recurrence) -> Estimate | None:
+def advance(operators: Operators, recurrence: Recurrence) -> Eigenvalue | None:
     """Apply H once. Return None while the state of an earlier cycle is being added up."""
     cycle = recurrence.cycles[recurrence.cycle]
     if cycle is recurrence.cycles[-1]:
-        if not cycle.alphas:
-            recurrence.impurity = operators.mean("penalty") or 0.0
         return _extend(operators, cycle)
     _add_next_vector(operators, cycle, recurrence.position)
     recurrence.position += 1
@@ -29,18 +27,12 @@ def advance(operators: Operators, recurrence: Recurrence) -> Estimate | None:
     return None
 
 
-def weight_of_start(cycle: Tridiagonal) -> float:
-    """Return the squared overlap of the cycle's start with its lowest state."""
-    first = _lowest(cycle)[1][0]
-    return first * first
-
-
 def _lowest(cycle: Tridiagonal) -> tuple[float, list[float]]:
-    energy = eigenvalue(cycle.alphas, cycle.betas, 0)
+    energy = lowest_eigenvalue(cycle.alphas, cycle.betas)
     return energy, lowest_vector(cycle.alphas, cycle.betas, energy)
 
 
-def _extend(operators: Operators, cycle: Tridiagonal) -> Estimate:
+def _extend(operators: Operators, cycle: Tridiagonal) -> Eigenvalue:
     """Go from v[j] in psi and beta[j] v[j + 1] in lam to the next two."""
     trip, bound = operators.trip(), operators.bound
     psi, lam = trip.read(PSI), None
@@ -60,8 +52,7 @@ def _extend(operators: Operators, cycle: Tridiagonal) -> Estimate:
     cycle.alphas.append(alpha())
     cycle.betas.append(math.sqrt(square()))
     energy, state = _lowest(cycle)
-    gap = eigenvalue(cycle.alphas, cycle.betas, 1) - energy if len(state) > 1 else math.inf
-    return Estimate(energy + operators.constant, abs(state[-1]) * cycle.betas[-1], gap)
+    return Eigenvalue(energy + operators.constant, abs(state[-1]) * cycle.betas[-1])
 
 
 def _add_next_vector(operators: Operators, cycle: Tridiagonal, position: int) -> None:

@@ -30,15 +30,6 @@ class Staged(NamedTuple):
     lam_sum: Callable[[], float]
 
 
-class Estimate(NamedTuple):
-    """The lowest state that a method has in hand after an application of H."""
-
-    energy: float
-    residual: float
-    gap: float
-    """To the next state that it sees."""
-
-
 class Operators:
     """The Hamiltonian plus a multiple of the penalty, and the operators that are only measured."""
 

@@ -12,18 +12,15 @@ from qshard.arrays import Floats
 class Start(Struct, frozen=True):
     """A vector from which one state is sought. Ranks can make it again at any time."""
 
-    weights: tuple[float, ...] = field(name="weights", default=())
-    """Of the guesses."""
-    is_warm: bool = field(name="is_warm", default=False)
     seed: int = field(name="seed", default=0)
-    """If not 0, a random vector is added."""
-    summed: int = field(name="summed", default=0)
-    """If not 0, it is the sum of so many guesses: all that may still hide a lower state."""
+    """If not 0, it is a random vector."""
+    known: int | None = field(name="known", default=None)
+    """The number of one of the search's known states."""
 
     @property
-    def is_broad(self) -> bool:
-        """Whether it has a part of every state that may still lie lower."""
-        return bool(self.summed or self.seed)
+    def is_warm(self) -> bool:
+        """Whether it is the circuit's state."""
+        return not self.seed and self.known is None
 
 
 class DavidsonBasis(Struct, eq=False, tag="DavidsonBasis"):
@@ -53,8 +50,6 @@ class Recurrence(Struct, tag="Recurrence"):
     cycle: int = field(name="cycle", default=0)
     position: int = field(name="position", default=0)
     """So many applications of this cycle are in the vectors. Only the last cycle grows."""
-    impurity: float = field(name="impurity", default=0.0)
-    """The mean of the penalty at the start of the last cycle."""
 
 
 class Attempt(Struct):
@@ -62,8 +57,6 @@ class Attempt(Struct):
 
     start: Start = field(name="start")
     method: DavidsonBasis | Recurrence = field(name="method")
-    weights: list[float] = field(name="weights", default_factory=list)
-    """The start's overlap with each guess."""
     penalty_weight: float = field(name="penalty_weight", default=0.0)
     applications: int = field(name="applications", default=0)
 
@@ -88,16 +81,12 @@ class SearchProgress(Struct):
     estimate: Eigenvalue | None = field(name="estimate", default=None)
     """That of the attempt."""
     attempts: int = field(name="attempts", default=0)
-    used: list[list[float]] = field(name="used", default_factory=list)
-    """The combinations of guesses that earlier attempts have dealt with."""
-    lowering: float = field(name="lowering", default=0.0)
-    """The most by which a state has turned out to lie below its guess."""
+    warm_estimate: Eigenvalue | None = field(name="warm_estimate", default=None)
+    """What became of a warm start."""
     penalty_weight: float = field(name="penalty_weight", default=0.0)
     """If it had to be raised."""
     recipe: Attempt | None = field(name="recipe", default=None)
     """The recurrence that found the root, from which its vector can be made."""
-    is_clear: bool = field(name="is_clear", default=False)
-    """Whether the guesses that are left have been shown to hide no lower state."""
     is_finished: bool = field(name="is_finished", default=False)
     slots: list[int] = field(name="slots", default_factory=list)
     """The number of the vector that holds each root, if their states were made."""
@@ -109,6 +98,8 @@ class Application(Struct, frozen=True, eq=False):
     progress: SearchProgress
     params: Floats
     """Of the circuit of a warm start."""
+    is_proof: bool = False
+    """Whether it is applied to a fixed random vector instead, which tests the machines."""
 
 
 def vector_name(slot: int) -> str:

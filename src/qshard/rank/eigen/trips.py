@@ -8,7 +8,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError
-from qshard.faults import memory_fault_point
+from qshard.faults import fault_point, memory_fault_point
 from qshard.kernels.state import combining as kinds
 from qshard.kernels.team import allocate
 from qshard.rank.eigen.grids import diagonal_unit, grid_tables
@@ -19,6 +19,8 @@ PSI, LAM = 0, 1
 
 _HEADROOM_BITS = 10
 _AMPLITUDES_PER_THREAD = 1 << 15
+_UNSEEN_DAMAGE = 1e-13
+"""A fault point adds this to an entry of H psi. No check can tell it from rounding."""
 
 
 class HeldVector(NamedTuple):
@@ -106,7 +108,7 @@ class VectorTrip:
 
     def run(self) -> None:
         state = self._state
-        self._sums = state.mesh.all_reduce(state.replay.result_of(Ints, self._run_here)).tolist()
+        self._sums = state.mesh.all_reduce(state.replay.result_of(Ints, self.run_here)).tolist()
         for slot, (at, _) in self._reads.items():
             found = self._sums[at][0] % (1 << 64)
             if self._digests.setdefault(slot, found) != found:
@@ -117,10 +119,13 @@ class VectorTrip:
             self._digests[slot] = self._sums[at][0] % (1 << 64)
         self.check()
 
-    def _run_here(self) -> Ints:
+    def run_here(self) -> Ints:
+        """Carry out this rank's part, unchecked, and return its sums."""
         state, team = self._state, self._state.team
         for slot in self._reads.keys() & self._digests.keys():
             memory_fault_point("memory.amplitude", self._shards(slot), vector=f"kept-{slot}")
+        if LAM in self._reads.keys() - self._digests.keys() and fault_point("search.applied"):
+            state.vectors[LAM][np.argmax(abs(state.vectors[LAM]))] += _UNSEEN_DAMAGE
         program = np.array(self._instructions, np.int64), np.array(self._numbers, float)
         scratch = allocate(team.size * self._registers * kinds.TILE).reshape(team.size, -1)
         sums = np.zeros((team.size, len(self._instructions), kinds.SUMS), np.int64)
