@@ -20,8 +20,24 @@ All figures are forecasts for 16 cores and 25 Gbit/s, relative to the planned ra
 | `ladder-28`, 16 to 15 | 1.60 | 1.40 |
 | `ladder-28`, 8 to 7 | 1.89 | 1.86 |
 
-An excursion must end in the home groups' layout, and cannot change bits for nothing in an outer remap. So the busiest link of 60 ranks carries 1.61 times what it did on 64, against 1.50.
 An outer remap may now swap an inner bit, which for small shards is a change of partner. Chains with streamed or density passes make no excursions.
+
+## Who chooses the layouts
+
+Such an excursion must end in the home groups' layout, and cannot change bits for nothing in an outer remap. So the busiest link of 60 ranks carried 1.61 times what it did on 64, and our bound is 1.5.
+
+| Option, for `ladder-34` on 60 of 64 ranks | Step | Busiest link | Step on 63 |
+| --- | --- | --- | --- |
+| Together | 1.64 | 1.50 | 1.49 |
+| The home groups lead | 1.34 | 1.61 | 1.15 |
+| The same, counting the zeros that an excursion's last remap leaves out | 1.33 | 1.58 | 1.15 |
+| Home groups meet the layouts of "together", and excursions are searched as before | 1.40 | 1.53 | 1.26 |
+| The overflow leads: it keeps every move of "together", and home groups make one more shuffle | 1.38 | 1.50 | 1.26 |
+
+We hoped that the last could replace the second. But its outer remaps swap up to 13 bits, which leaves few to slice by, so it hides less. Both stay, and the usual estimate chooses:
+the overflow leads where it is large, here from 4 lost ranks of 64. The estimate does not see the lost overlap, so at 25 Gbit/s that gives up 4% of a step for 5% of the busiest link's bytes.
+
+## Limits
 
 Far from a power of two nothing helps: 384 ranks take 86 s where 256 take 63, and 513 take 86 where 512 take 36. The leader now compares those counts.
 On 1,024 ranks the plan for 512 takes 50 s, where release 0.3.0 took 31. Room for that would need one more unturned row on the planned ranks too, so we left it to `--replan`.

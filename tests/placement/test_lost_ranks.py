@@ -12,9 +12,8 @@ from qshard.placement.traffic import Traffic
 from tests.support.families import plan_of
 
 
-def step_on(plan, ranks, gbit_s=25):
-    hardware = Hardware(network_bytes_per_s=gbit_s * 1e9 / 8)
-    return forecast(plan, place(plan, ranks, costs=hardware.costs), hardware)
+def step_on(plan, ranks):
+    return forecast(plan, place(plan, ranks), Hardware())
 
 
 @pytest.mark.parametrize(("family", "sent"), [("ladder", 2.2), ("scramble", 15), ("excite", 15.5)])
@@ -39,15 +38,11 @@ def test_38_qubits_on_512_ranks(family, sent):
     ],
 )
 def test_the_busiest_survivor_holds_and_sends_little_more(family, qubits, planned, left):
-    """On a quick network, excursions may send more in return for a shorter step."""
     plan = plan_of(family, qubits, planned)
     before, after = step_on(plan, planned), step_on(plan, left)
     assert after.active_ranks == left
     assert after.memory_per_rank_bytes <= 1.15 * before.memory_per_rank_bytes
     sent_before = before.busiest_exchanged_shards / planned
-    if after.busiest_exchanged_shards / left > 1.5 * sent_before:
-        assert after.step_seconds <= 1.4 * before.step_seconds
-        after = step_on(plan, left, gbit_s=1)
     assert after.busiest_exchanged_shards / left <= 1.5 * sent_before
 
 

@@ -1,11 +1,12 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.dealing import deal
 from qshard.placement.moves import PassRange, Remap, Shuffle, moves_between
-from qshard.placement.placement import most_ranks, place
+from qshard.placement.placement import most_ranks, ownerships, place, placements
 from qshard.placement.traffic import Traffic
 from qshard.state.layout import Shape, mask_of
 from qshard.state.ownership import Ownership, even_bounds, even_global_bits
@@ -49,13 +50,42 @@ def test_every_pass_runs_once_in_a_layout_that_it_accepts(seed):
     assert placement.ownership.ranks == min(ranks, most_ranks(plan))
     assert start in (None, placement.start_layout)
 
+    check_placement(placement, passes, shape)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_excursions_that_the_overflow_leads_send_no_more_and_can_stop(seed):
+    rng, shape = np.random.default_rng(seed), Shape(30, bool(seed % 2), 0)
+    passes = list(random_passes(rng, shape, 20, 17))
+    phase = Phase("gates", tuple(passes), stops=(1, 7, 8, 15))
+    plan = replace(plan_of(shape, passes), phases={"forward": phase})
+    *_, together, led, _ = placements(plan, ownerships(plan, int(rng.choice([3, 7, 15]))))
+    check_placement(led, passes, shape)
+    traffic, placed = Traffic(led.ownership), led.phases["forward"]
+    sent, usual = (
+        sum(traffic.sent(action, phase) for action in each.phases["forward"].counted_actions)
+        for each in (led, together)
+    )
+    np.testing.assert_allclose(sent, usual, atol=1e-9, rtol=0)
+    runs = {at: run for at, run in enumerate(placed.actions) if isinstance(run, PassRange)}
+    firsts = {run.start for at, run in runs.items() if at in placed.excursions}
+    assert firsts >= set(phase.stops)
+
+
+def check_placement(placement, passes, shape):
     placed, ownership = placement.phases["forward"], placement.ownership
     whole_bits = (ownership.of_home_groups if placed.excursions else ownership).shard_bits
-    check_walk([(action, whole_bits) for action in placed.actions], passes, shape, placement)
+
+    def bits_of(action):
+        """A remap that all shards make may swap inner bits too, as it does without excursions."""
+        has_inner = isinstance(action, Remap) and min(h for _, h in action.swaps) < whole_bits
+        return ownership.shard_bits if has_inner else whole_bits
+
+    check_walk([(action, bits_of(action)) for action in placed.actions], passes, shape, placement)
     if placed.excursions:
         of_overflow = []
         for index, action in enumerate(placed.actions):
-            of_overflow += [(action, whole_bits)] if isinstance(action, Remap) else []
+            of_overflow += [(action, bits_of(action))] if isinstance(action, Remap) else []
             of_overflow += [(own, ownership.shard_bits) for own in placed.excursions.get(index, ())]
         check_walk(of_overflow, passes, shape, placement)
 

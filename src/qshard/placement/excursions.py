@@ -2,7 +2,8 @@
 
 A home group holds all values of the inner bits, so it can run the passes as one large shard. Only
 overflow shards must trade inner bits for local ones. They do so on an *excursion*, which begins and
-ends in the home groups' layout, and whose remaps travel while the home groups compute.
+ends in the home groups' layout, and whose remaps travel while the home groups compute. Here the
+home groups lead, which hides most. In `detours.py` the overflow shards do, which sends least.
 See journal/excursions.md.
 """
 
@@ -77,6 +78,8 @@ class _Excursion:
                     layouts += one.layout, phase.passes[one.start].layout_after(one.layout)
                     self._indices.append(one.start)
                 self._last_vectors = phase.vectors_before(action.stop)
+        coming = phase.passes[self._indices[-1] + 1 :][:1] if self._indices else ()
+        self._last_reached = coming[0].reached if coming else ()
         self._start, self._end = layouts[0], layouts[-1]
 
     def cheapest(self) -> tuple[Action, ...]:
@@ -107,6 +110,9 @@ class _Excursion:
             yield PassRange(index, index + 1, shuffled)
             layout = stored.layout_after(shuffled)
         for move in moves_between(layout, self._end, self._inner.start):
+            if isinstance(move, Remap):
+                reached = conditions_at(self._last_reached, layout)
+                layout, move = move.layout_after(layout), replace(move, reached=reached)
             yield replace(move, vectors=self._last_vectors, scope="overflow")
 
 

@@ -20,9 +20,10 @@ from qshard.placement.dealing import (
     split,
     weighted_sector_ownerships,
 )
+from qshard.placement.detours import with_detours
 from qshard.placement.excursions import allows_excursions, with_excursions
 from qshard.placement.loads import in_turns
-from qshard.placement.moves import Remap, Shuffle
+from qshard.placement.moves import Remap, Scope, Shuffle
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
 from qshard.placement.timing import Workload
@@ -220,7 +221,7 @@ def _full_ownerships(plan: Plan, ranks: int) -> Iterator[Ownership]:
 def _placements(plan: Plan, ownership: Ownership, ranks_per_machine: int) -> Iterator[Placement]:
     """Place with no inner bits, with those of a rank's home group, and with a machine's as well.
 
-    Where a large full vector has overflow shards, the last two are also tried with excursions.
+    Where a large full vector has overflow shards, the last two also get both kinds of excursion.
     """
     rank_bits = (ownership.shards // ownership.ranks).bit_length() - 1
     machine_bits = ranks_per_machine.bit_length() - 1 if ranks_per_machine < ownership.ranks else 0
@@ -229,7 +230,9 @@ def _placements(plan: Plan, ownership: Ownership, ranks_per_machine: int) -> Ite
     inside = sorted({rank_bits, rank_bits + machine_bits} - {0}) if not ownership.sector else []
     may_travel = inside and _suits_excursions(grouped)
     found = [_place(plan, grouped, bits) for bits in inside]
-    found += [_place(plan, grouped, bits, makes_excursions=True) for bits in inside if may_travel]
+    leaders: tuple[Scope, ...] = ("overflow", "home") if may_travel else ()
+    for leader in leaders:
+        found += [_place(plan, grouped, bits, leader) for bits in inside]
     if not may_travel or ownership.global_bits <= plan.shape.global_bits:
         found.insert(0, _place(plan, ownership, 0))
     return filter(None, found)
@@ -277,9 +280,12 @@ def _estimate(
 
 
 def _place(
-    plan: Plan, ownership: Ownership, inner_bits: int, makes_excursions: bool = False
+    plan: Plan, ownership: Ownership, inner_bits: int, leader: Scope = "all"
 ) -> Placement | None:
-    """The lowest `inner_bits` global bits lie inside a rank or machine, and are cheap to change."""
+    """The lowest `inner_bits` global bits lie inside a rank or machine, and are cheap to change.
+
+    The layouts are chosen for the `leader`. Unless that is all shards, there are excursions.
+    """
     plan, start_layout = plan.on(ownership), plan.start_layout
     phases: dict[str, PlacedPhase] = {}
     chains = list(zip(plan.chains, BRANCH_POINTS, strict=False))
@@ -289,7 +295,7 @@ def _place(
         layout = phases[branch_point].layout_after if branch_point else start_layout
         passes = [each for name in chain for each in plan.phases[name].passes]
         walked = ownership
-        if makes_excursions and all(allows_excursions(plan.phases[name]) for name in chain):
+        if leader == "home" and all(allows_excursions(plan.phases[name]) for name in chain):
             walked = ownership.of_home_groups
         walked_bits = inner_bits - (walked.shard_bits - ownership.shard_bits)
         walk = (
@@ -302,11 +308,12 @@ def _place(
         if not phases:
             start_layout = walk.layout
         for name in chain:
-            phases[name] = walk.through(plan.phases[name])
+            phase, before = plan.phases[name], walk.layout
+            phases[name] = walk.through(phase)
             if walked is not ownership:
-                phases[name] = with_excursions(
-                    plan.phases[name], phases[name], plan.shape, ownership
-                )
+                phases[name] = with_excursions(phase, phases[name], plan.shape, ownership)
+            elif leader == "overflow" and allows_excursions(phase):
+                phases[name] = with_detours(phase, phases[name], before, ownership)
     assert start_layout is not None
     moves = (each for placed in phases.values() for each in placed.actions)
     spread = [each.after for each in moves if isinstance(each, Shuffle) and each.is_spread_after]
