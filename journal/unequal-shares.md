@@ -22,6 +22,19 @@ Weights only propose. The forecast chooses between them and even shares, since a
 The measured runs miss the goal of 1.36. Their steps on equal machines took 4.67 and 3.37 s, so they are noisy. The finer plan was worse in both, so only full vectors get one.
 Those gain nothing otherwise, because a shard that is cut travels at every pass.
 
+## A sector on one rank fewer
+
+Nineteen orbitals were forecast to take 1.202 times as long on 15 ranks as on 16. Only the smallest shard was cut, and its larger half made one rank 9% fuller than any before.
+
+| Change | 15 ranks over 16 |
+| --- | --- |
+| Cut all shards below a due share, and deal their halves | 1.217: the adjoint began with a remap of every cut shard |
+| The tour's last stop leaves a row unturned that the adjoint does not need | 1.204: the placement still took another row that was just as good |
+| And of equally good rows, the placement keeps the one that is global | 1.166 with one shard cut. But the estimate then chose an even deal of all halves, at 1.302 |
+| All three, and a cut that is as even replaces that deal | 1.091, with 9.7 GiB for 10.5 |
+
+A deal that parts the halves of every shard has no bit that lies inside all ranks, so no remap can be sliced. The estimate does not see that.
+
 ## Half storage
 
 Its density passes filled a shard, so no plan could be cut. Smaller blocks cost up to 20% on the planned ranks (`uccsd-32` on 16). Their results do not depend on the blocks,

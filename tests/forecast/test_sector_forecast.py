@@ -157,6 +157,4 @@ def test_a_lost_rank_adds_little_memory_and_little_traffic():
     plan = make_plan(problem_of(19, (9, 9), 30), 16, storage="sector")
     before, after = (forecast(plan, place(plan, ranks), Hardware()) for ranks in (16, 15))
     assert before.memory_per_rank_bytes < 10 * GIB and after.memory_per_rank_bytes < 11 * GIB
-    if 1.2 <= after.step_seconds / before.step_seconds < 1.205:
-        pytest.xfail("overlap between two remaps gains more on 16 ranks than on 15")
     assert after.step_seconds < 1.2 * before.step_seconds

@@ -68,11 +68,30 @@ def sector_ownerships(shape: Shape, tiles: Iterable[int], ranks: int) -> list[Ow
         chosen.insert(0, shape)
     found = [deal(each, ranks) for each in dict.fromkeys(chosen)]
     if shape in shapes and most_shards(shape) % ranks:
-        finer = _finer_splits(shape, rows, columns)
-        cut = (deal(each, ranks, whole=shape) for each in finer)
-        limit = _WORTHWHILE_RELIEF * found[0].most_doubles
-        found += [each for each in cut if each.most_doubles < limit]
+        cuts = [
+            cut
+            for finer in _finer_splits(shape, rows, columns)
+            for cut in _relieving_cuts(finer, shape, found[0])
+        ]
+        found = [own for own in found if not any(_is_no_better(own, cut) for cut in cuts)] + cuts
     return found
+
+
+def _relieving_cuts(finer: Shape, whole: Shape, uncut: Ownership) -> Iterator[Ownership]:
+    """Cut as few shards as possible, and then all small ones, if that relieves the fullest rank."""
+    fullest = uncut.most_doubles
+    for cuts_all_small in False, True:
+        cut = deal(finer, uncut.ranks, whole=whole, cuts_all_small=cuts_all_small)
+        if cut.most_doubles < _WORTHWHILE_RELIEF * fullest:
+            yield cut
+            fullest = cut.most_doubles
+
+
+def _is_no_better(other: Ownership, cut: Ownership) -> bool:
+    """Tell whether `other` has the same split, and scatters the shards without being more even."""
+    assert other.sector and cut.sector
+    is_same_split = replace(other.sector, prefixes=cut.sector.prefixes) == cut.sector
+    return is_same_split and other.most_doubles >= cut.most_doubles
 
 
 def weighted_sector_ownerships(
@@ -100,6 +119,7 @@ def deal(
     *,
     by_size: bool = False,
     whole: Shape | None = None,
+    cuts_all_small: bool = False,
     weights: Sequence[float] = (),
 ) -> Ownership:
     """Share a sector's work out among the ranks, or `by_size` its doubles, as `weights` say.
@@ -107,11 +127,11 @@ def deal(
     The shards are then stored in order of their owners, so that each rank has one range.
     With `whole`, a coarser split, each rank first gets equally many of its costliest shards uncut.
     Of 16 shards on 15 ranks only the cheapest is then cut, and the further global bits change
-    almost without traffic.
+    almost without traffic. If it `cuts_all_small`, only shards of at least a due share stay whole.
     """
     shard_format = _format_of(shape)
     costs = _sizes(shape) if by_size else shard_costs(shape)
-    lots = _lots(shape, whole or shape, costs, ranks)
+    lots = _lots(shape, whole or shape, costs, ranks, cuts_all_small)
     totals = [sum(costs[shard] for shard in lot) for lot in lots]
     owned: list[list[int]] = [[] for _ in range(ranks)]
     for lot, rank in zip(lots, balanced(totals, weights or [1] * ranks), strict=True):
@@ -152,7 +172,9 @@ def _sizes(shape: Shape) -> tuple[float, ...]:
     return tuple(map(shard_format.doubles, shard_format.prefixes))
 
 
-def _lots(shape: Shape, whole: Shape, costs: Sequence[float], ranks: int) -> list[list[int]]:
+def _lots(
+    shape: Shape, whole: Shape, costs: Sequence[float], ranks: int, cuts_all_small: bool
+) -> list[list[int]]:
     """The shards that go to a rank together. The further global bits are the lowest of a side."""
     column_bits = shape.global_bits - shape.global_row_bits
     row_cuts = shape.global_row_bits - whole.global_row_bits
@@ -163,6 +185,9 @@ def _lots(shape: Shape, whole: Shape, costs: Sequence[float], ranks: int) -> lis
         groups[prefix & ~cuts].append(shard)
     lots = sorted(groups.values(), key=lambda lot: -sum(costs[shard] for shard in lot))
     uncut = len(lots) - len(lots) % ranks
+    if cuts_all_small:
+        total = sum(costs)
+        uncut = sum(uncut * sum(costs[shard] for shard in lot) >= total for lot in lots[:uncut])
     return lots[:uncut] + [[shard] for lot in lots[uncut:] for shard in lot]
 
 

@@ -62,7 +62,8 @@ def choose_global_sets(
 def following(stored: Sequence[int], needs: Sequence[int], sides: Sequence[Side]) -> list[int]:
     """The `needs`, widened so that global axes can only come from each pass's `stored` ones.
 
-    A side with more global bits than that gets the further axes that stay out of tiles longest.
+    A side with more global bits than that gets the further axes that stay out of tiles longest,
+    and of equals those that it has already.
     """
     blocked, first_uses = list(needs), _first_uses(needs, sides)
     for side in sides:
@@ -71,8 +72,11 @@ def following(stored: Sequence[int], needs: Sequence[int], sides: Sequence[Side]
             if not wanted:
                 continue
             if wanted != last or allowed & needs[index]:
-                use, allowed = first_uses[index].tolist(), wanted & side.axes
-                others = sorted(members_of(side.axes & ~wanted), key=lambda axis: -use[axis])
+                use, were_allowed, allowed = first_uses[index].tolist(), allowed, wanted & side.axes
+                others = sorted(
+                    members_of(side.axes & ~wanted),
+                    key=lambda axis: (-use[axis], not were_allowed >> axis & 1),
+                )
                 allowed |= mask_of(others[: max(0, side.global_bits - allowed.bit_count())])
             blocked[index] |= side.axes & ~allowed
             last = wanted

@@ -1,7 +1,7 @@
 """The phases of a plan that stores one sector."""
 
 from collections.abc import Iterator
-from itertools import compress, count, pairwise
+from itertools import compress, count, pairwise, takewhile
 
 import numpy as np
 from msgspec.structs import replace
@@ -26,9 +26,9 @@ from qshard.compiler.sector.paulis import plan_paulis
 from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.numerics.gf2 import echelon_form
+from qshard.numerics.gf2 import echelon_form, union
 from qshard.placement.sector_walk import sector_layout
-from qshard.state.layout import Parities, mask_of
+from qshard.state.layout import Parities, Shape, mask_of
 
 
 def with_sector_phases(
@@ -63,8 +63,10 @@ def with_sector_phases(
         if shape.global_bits and has_exact_zeros:  # Gates and terms may share a symmetry.
             moves = {*_flips(gates, problem), *np.unique(terms.x).tolist()}
             reached = reached_by([*sorted(moves), shape.imaginary_mask], circuit.initial, shape)
-        molecular = plan_molecular(terms, shape, entry, flips, vectors, unit, not reached)
         is_closed = vectors == 2
+        # A growing circuit keeps one plan of its operator, whatever its last gates are.
+        idle = _idle_axes(gates, shape) if is_closed and not problem.adaptation else 0
+        molecular = plan_molecular(terms, shape, entry, flips, vectors, unit, not reached, idle)
         paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
         first = paulis[0] if paulis else ClearPass(tile=0)
         passes = molecular.passes or (ClearPass(tile=first.tile, global_axes=first.global_axes),)
@@ -118,6 +120,13 @@ def start_global_mask(plan: Plan) -> int | None:
     """Return the axes that the user's layout makes global, if there is one."""
     shape, order = plan.shape, plan.start_layout
     return None if order is None else mask_of(sector_layout(shape, order)[shape.shard_bits :])
+
+
+def _idle_axes(gates: GatePlan, shape: Shape) -> int:
+    """Return the local rows that the adjoint does not need before it changes the global axes."""
+    home = gates.last_global_mask
+    first_stage = takewhile(lambda each: each.global_axes == home, gates.adjoint)
+    return home and shape.sides[1].axes & ~(home | union(each.tile for each in first_stage))
 
 
 def _flips(gates: GatePlan, problem: Problem) -> Iterator[int]:

@@ -67,11 +67,13 @@ def plan_molecular(
     vectors: int = 2,
     unit: float = 1.0,
     may_turn: bool = True,
+    idle: int = 0,
 ) -> MolecularPlan:
     """Return the quickest of three: passes for each spin, one pass for all modes, or none at all.
 
     With two vectors the passes end in the layout of the entry, where the adjoint sweep begins.
-    Unless they `may_turn` psi, its zeros stay exact.
+    Unless they `may_turn` psi, its zeros stay exact. The `idle` axes are those that the adjoint
+    leaves alone until its first remap.
     """
     assert shape.sector
     terms = terms[labels_of(terms.x, shape.sector.labels) == 0]  # The others leave the irrep.
@@ -79,7 +81,8 @@ def plan_molecular(
     priced = partial(priced_pairs, shape, circuit_flips)
     if (time := _product_nanoseconds(shape)) < _pauli_nanoseconds(terms, shape):
         integrals = integrals_of(terms, shape, shape.sides[1].axes, unit)
-        plan = plan_by_spin(integrals, shape, entry_global_mask, priced, vectors, unit * may_turn)
+        rounding = unit * may_turn
+        plan = plan_by_spin(integrals, shape, entry_global_mask, priced, vectors, rounding, idle)
         options.append((time * len(integrals.one_body), plan))
         options += _mixing_spins(terms, shape, entry_global_mask, priced, unit)
     return min(options, key=lambda each: each[0] + _pauli_nanoseconds(each[1].rest, shape))[1]
@@ -116,6 +119,7 @@ def plan_by_spin(
     priced: _Pricing,
     vectors: int,
     rounding_unit: float,
+    idle: int = 0,
 ) -> MolecularPlan:
     """Take the quickest way between the spins: rotated bases, a pair pass, or blocks."""
     assert shape.sector
@@ -135,7 +139,7 @@ def plan_by_spin(
         return by_pairs
     by_blocks = cache(partial(tour_passes, terms, spins, shape, entry_global_mask, vectors))
     if rounding_unit and can_rotate(integrals, shape):
-        tour = RotatedRowTour(terms, spins, shape, entry_global_mask, vectors)
+        tour = RotatedRowTour(terms, spins, shape, entry_global_mask, vectors, idle)
         time = tour.nanoseconds()
         if time < pairs_time and (tour.beats_any_blocks() or time < by_blocks()[0]):
             rotated, missed = tour.fit(integrals)

@@ -78,6 +78,7 @@ class RotatedRowTour:
         shape: Shape,
         entry_global_mask: int,
         vectors: int,
+        idle: int,
     ) -> None:
         assert shape.sector
         self._shape, self._sector, self._spins, self._vectors = shape, shape.sector, spins, vectors
@@ -85,7 +86,7 @@ class RotatedRowTour:
         self._sizes = [side.axes.bit_count() for side in shape.sides]
         self._home, rows = home_of(shape, entry_global_mask), shape.sides[1]
         self.layouts = row_layouts(rows, self._home, closed=vectors == 2)
-        self._stops = with_room(self.layouts, rows) if shape.global_bits else self.layouts
+        self._stops = with_room(self.layouts, rows, idle) if shape.global_bits else self.layouts
         self._costs = SectorCostModel(shape, 1)
         self._moves = self._costs.of_tour(self.layouts, self._home, vectors)
         self._blocks = [self._own_blocks(on_rows) for on_rows in (False, True)]

@@ -16,18 +16,21 @@ def row_layouts(rows: Side, home: int, closed: bool) -> list[int]:
     return layouts[::-1] if closed else layouts
 
 
-def with_room(layouts: Sequence[int], rows: Side) -> list[int]:
+def with_room(layouts: Sequence[int], rows: Side, idle: int = 0) -> list[int]:
     """Return stops that each leave one more orbital unturned, for twice as many ranks.
 
     A layout takes several stops if no single further orbital leaves a stop for every pair. Three
-    always do, since no pair contains all three.
+    always do, since no pair contains all three. The last stop prefers an `idle` orbital, which can
+    stay global in the passes after the tour.
     """
     stops: list[int] = []
     for number, layout in enumerate(layouts):
         others = [*stops, *layouts[number + 1 :]]
         own_pairs = [pair for pair in _pairs(rows) if all(pair & stop for stop in others)]
+        taken, wanted = union(others), idle if number == len(layouts) - 1 else 0
         spares = sorted(
-            units(rows.axes & ~layout), key=lambda unit: (unit & union(others) > 0, -unit)
+            units(rows.axes & ~layout),
+            key=lambda unit: (unit & taken > 0, unit & ~wanted > 0, -unit),
         )
         choices = (choice for count in (1, 2, 3) for choice in combinations(spares, count))
         chosen = next(
