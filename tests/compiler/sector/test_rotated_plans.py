@@ -80,6 +80,11 @@ def test_ranks_stay_uneven_rather_than_borrow_for_every_basis():
     operator = 0.125 * jordan_wigner(random_molecule(np.random.default_rng(0), 14))
     plan = molecular_plan(operator, sector_shape(spin_qubits(14), [(7, 7)], global_bits=(3, 0)))
     assert is_rotated(plan)
-    assert place(plan, 12).ownership.shards == 16
-    quickest = Memory(plan, place(plan, 12).ownership, 16).fullest_machine(1)
-    assert place_on(plan, [Host(1, 16, quickest)] * 12, Hardware()).ownership.shards == 16
+    uneven = place(plan, 12).ownership
+    assert uneven.shards == 16
+    memory = Memory(plan, uneven, 16)
+    enough = memory.fullest_machine(1)
+    assert place_on(plan, [Host(1, 16, enough)] * 12, Hardware()).ownership.shards == 16
+    tight = enough - memory.bytes_a_double * (uneven.most_doubles // 10)
+    finer = place_on(plan, [Host(1, 16, tight)] * 12, Hardware()).ownership
+    assert finer.shards > 16 and finer.most_doubles <= uneven.most_doubles * 9 // 10
