@@ -81,6 +81,7 @@ class LocalState:
         self._integral_seals: list[Seal] = []
         self.integrals: SpinIntegrals | None = None
         """The Hamiltonian's at this point, if they depend on it."""
+        self._piece_hashes: dict[Program, bytes] = {}
         self.file_progress = 0
         self.stopwatch = Stopwatch()
         self.timeline = Timeline(
@@ -316,11 +317,14 @@ class LocalState:
         workload = Workload(plan, self.ownership)
         return list(interwoven(order, placed, slice(start, stop), plan.phases[phase], workload))
 
-    @cached_property
+    @property
     def hash_of_pieces(self) -> bytes:
-        orders = (self.instructions(phase, None, None) for phase in self.program.plan.phases)
-        pieces = [[getattr(each, "pieces", None) for each in order] for order in orders]
-        return sha256(repr(pieces).encode()).digest()
+        """Of the program that is running. It is worked out once for each."""
+        if self.program not in self._piece_hashes:
+            orders = (self.instructions(phase, None, None) for phase in self.program.plan.phases)
+            pieces = [[getattr(each, "pieces", None) for each in order] for order in orders]
+            self._piece_hashes[self.program] = sha256(repr(pieces).encode()).digest()
+        return self._piece_hashes[self.program]
 
     def meet_new_ranks(self) -> None:
         """Compare the pieces again after a pause, in which some ranks may have moved."""

@@ -66,6 +66,8 @@ class PanelDealer:
         self.strings, bounds = local_strings(
             self._side.local_labels, self._side.order, on_rows, ones
         )
+        owners = np.repeat(np.arange(binding.ownership.ranks), np.diff(binding.ownership.bounds))
+        self._owners = owners[binding.format.shard_of_prefix]
         self._spans = [
             {k: self._span(bounds, k, label) for k in self._prefixes}
             for label in range(self._side.order)
@@ -81,8 +83,6 @@ class PanelDealer:
     def schedule(self, rank: int, panels_a_round: int, part: Slice = WHOLE) -> PanelSchedule:
         """The slice is given in the local bits of the other side."""
         ownership = self._binding.ownership
-        owners = np.repeat(np.arange(ownership.ranks), np.diff(ownership.bounds))
-        self._owners = owners[self._binding.format.shard_of_prefix].tolist()
         matrices: _Matrices = defaultdict(list)
         for each in ownership.matrices_of(rank):
             (ones, other_ones), prefix = self._ones(each), self._side.prefix_of(each)
@@ -155,7 +155,7 @@ class PanelDealer:
             starts.append([0] * (1 << len(self._side.global_axes)) + [panel.live, panel.label])
             other = panel.prefix << self._other.prefix_shift
             for prefix in self._prefixes:
-                owner = self._owners[other | (prefix << self._side.prefix_shift)]
+                owner = int(self._owners[other | (prefix << self._side.prefix_shift)])
                 wanted.append((starts[-1], prefix, owner, borrowed[owner]))
                 borrowed[owner] += PANEL_ROW * self._spans[panel.label][prefix][1]
         for worker, panels in by_worker.items():
