@@ -10,6 +10,7 @@ from pathlib import Path
 
 from tests.compat import runs, specification
 from tests.support.commands import QSHARD, qshard, qshard_json
+from tests.support.etcd import eventually
 from tests.support.programs import require_programs
 
 LEDGERS = "directory", "etcd"
@@ -18,8 +19,10 @@ RUNS = {
     2: ("sector-adam", "adapt-sector-sweep"),
     3: ("adapt-start", "irrep-real"),
     4: ("adapt-settling", "drift-sector"),
+    5: ("states-orbitals", "half"),
 }
-"""By format. The first was at its `stored_steps`, on the way to its `steps`."""
+"""By format. The first was at its `stored_steps`, on the way to its `steps`.
+Since format 5 it has a saved position in the next step, and the second has unequal shares."""
 FOLDER_MARK = "@FOLDER@"
 """Stands for the cluster's folder in the stored cluster file."""
 
@@ -77,6 +80,10 @@ def start_and_check(number, file):
     else:
         qshard("status", unfinished, "--watch", *cluster)
         runs.assert_as_expected(unfinished, "resumed", unfinished, *cluster)
+        # The notice says whether it was used. Another release or placement starts the step again.
+        kinds = {row["kind"] for row in qshard_json("history", unfinished, "--notices", *cluster)}
+        assert ("position" in kinds) == (number >= 5)
+        eventually(lambda: not [*Path(file).parent.rglob("*.position")])
     runs.assert_as_expected(finished, "stored", finished, *cluster)
     for name in unfinished, finished:
         (verdict,) = qshard_json("verify", name, *cluster)

@@ -1,12 +1,13 @@
 """The runs that releases stored, and how to read a run without qshard's own readers.
 
 Release 0.1.0 (efa06bf) wrote format 1, release 0.2.0 (d89085f) format 2, and 4f6ec22 format 3.
-Format 4 was stored by the commit that added its folder.
+Formats 4 and 5 were stored by the last commits that changed their folders' runs.
 """
 
 import hashlib
 import io
 import json
+import os
 from contextlib import redirect_stdout
 from dataclasses import dataclass
 from functools import cache
@@ -23,7 +24,7 @@ from qshard.model.expression import linear_form
 from tests.support.clusters import steps_in
 from tests.support.commands import qshard_json
 
-FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4)}
+FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4, 5)}
 REPLANNED_FILE = FOLDERS[4] / "replanned.json"
 """Each growing run's generators, energies and digests, once release 0.3.0 had replanned it."""
 ENVELOPE_BYTES = 40
@@ -38,6 +39,8 @@ class Training:
     stored_steps: int = 2
     steps: int = 5
     format: int = 1
+    forced: str = ""
+    """Names what was planned as for a large state, in `forcing/sitecustomize.py`."""
 
 
 def _train(circuit, hamiltonian, options):
@@ -179,7 +182,33 @@ TRAININGS |= {
         ),
     ]
 }
+
+
+def _fifth(command, ranks=2, stored_steps=2, steps=4, forced=""):
+    return Training(command, ranks, stored_steps, steps, 5, forced)
+
+
+_SEVEN, _CONSERVING = _first("seven.fcidump"), "../../format-2/inputs/real-14"
+TRAININGS |= {
+    "rotated-sector": _fifth(_train("layers-16", "eight.fcidump", _SECTOR), forced="rotated"),
+    "rotated-full": _fifth(_train(_first("real-14"), _SEVEN, _NEVER), forced="rotated"),
+    "strips": _fifth(_train("doubles-16", "eight.fcidump", _SECTOR), 4, forced="strips"),
+    "late-terms": _fifth(f"solve nine.fcidump --ansatz lucj --no-exact {_NEVER}", 4),
+    "half": _fifth("solve h2o --ansatz uccsd --storage half"),
+    "states-orbitals": _fifth(
+        "solve h2o --active-space 6,5 --ansatz uccsd --states 2 --optimize-orbitals --no-exact"
+    ),
+    "adapt-inserting": _fifth("solve h2o --ansatz adapt", 2, 9, 16, "estimates"),
+}
 ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
+
+_WATER = "water.xyz --basis 6-31g --active-space 8,8"
+SEARCHES = {
+    "exact-davidson": _fifth(f"exact {_WATER} --irrep A1 {_IRREP} --states 2 --vectors 8", 2, 7),
+    "exact-lanczos": _fifth(f"exact {_WATER} --vectors 2 --save-state 1000", 2, 6),
+    "exact-warm": _fifth("exact eight.fcidump --vectors 4 --warm-start ../runs/rotated-sector", 1),
+}
+"""Each was stopped at its `stored_steps`, and went on to its end."""
 
 RETIRED = "sector-electrons", "solve-lih"
 """Their plans have passes that no kernel runs any more."""
@@ -192,6 +221,8 @@ SIMULATE = {
     "--amplitudes 0,1365,4095 --shots 40 --seed 3",
     4: f"simulate {_first('deep.qasm')} --params {_first('deep.params')} --amplitudes 0,77,511 "
     "--shots 40 --seed 3",
+    5: f"simulate {_first('deep.qasm')} --params {_first('deep.params')} --amplitudes 1,76,510 "
+    "--shots 40 --seed 4",
 }
 SIMULATIONS = {
     "simulation-finished": 1,
@@ -202,6 +233,8 @@ SIMULATIONS = {
     "flipped-simulation-interrupted": 3,
     "deep-simulation-finished": 4,
     "deep-simulation-interrupted": 4,
+    "staged-simulation-finished": 5,
+    "staged-simulation-interrupted": 5,
 }
 """With their formats."""
 
@@ -219,11 +252,18 @@ def inputs(number):
     return FOLDERS[number] / "inputs"
 
 
-def train(name, *options):
+def train(name, *options, **settings):
     """With the command that began the run."""
-    training = TRAININGS[name]
+    training = (TRAININGS | SEARCHES)[name]
     command = *training.command.split(), *options, "--threads", 1
-    return qshard_json(*command, cwd=inputs(training.format))
+    return qshard_json(*command, cwd=inputs(training.format), **settings)
+
+
+def forcing(name):
+    """Return the variables with which all processes treat a small state as a large one."""
+    folders = Path(__file__).with_name("forcing"), Path(__file__).parents[2]
+    paths = [*map(str, folders), *filter(None, [os.environ.get("PYTHONPATH")])]
+    return {"PYTHONPATH": os.pathsep.join(paths), "FORCED": name} if name else {}
 
 
 def train_in_python(run, steps):
@@ -271,6 +311,21 @@ def outcome(*run, read=read_by_commands):
         "optimizer": manifest["optimizer"],
         "result": manifest["result"],
         "best": manifest["best"],
+    }
+
+
+def finish_search(run, ranks):
+    qshard_json("resume", run, "--steps", 1000, "--ranks", ranks, "--threads", 1)
+
+
+def search_outcome(run):
+    """Return what must keep its bits in a run of `exact`, from the solver's own record."""
+    latest = msgspec.msgpack.decode(newest_entry(run)["data"])["latest"]
+    return {
+        "history": [[row["step"], row["energy"]] for row in read_in_process(run)[1]],
+        "roots": latest["roots"],
+        "digests": sorted(latest["digests"].values()),
+        "is_finished": latest["is_finished"],
     }
 
 
@@ -327,7 +382,7 @@ def _chosen(run):
 
 
 def simulation_key(number):
-    return ["simulation", "sector-simulation", "flipped-simulation", "deep-simulation"][number - 1]
+    return ["", "sector-", "flipped-", "deep-", "staged-"][number - 1] + "simulation"
 
 
 def simulation_outcome(number, run, ranks):

@@ -1,6 +1,8 @@
 """Wrote each format's cluster-*.tar.xz with its release, after `store_runs` had run.
 
 PYTHONPATH=CHECKOUT_OF_THE_RELEASE/src python -m tests.compat.store_clusters FORMAT
+
+It needs format 5 or later. Git has the script that stored the earlier ones.
 """
 
 import os
@@ -9,12 +11,13 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from qshard import faults
+from tests.cluster.test_saved_positions import ForcedSave
 from tests.compat import clusters, runs
 from tests.support.commands import QSHARD, qshard
-from tests.support.etcd import eventually
 
 LEFT_OUT = re.compile(r"\.(log|tmp|pem)$")
 """Messages, which name the machine's folders, and files that are made anew at each start."""
@@ -26,19 +29,39 @@ def train_until_the_power_cut(number, ledger, folder, faults_folder):
     file = Path(folder, "cluster.toml")
     qshard("cluster", "init", file, "--ledger", ledger, "--hosts", ",".join(["127.0.0.1"] * 3))
     file.write_text(re.sub("[0-9a-f]{64}", "0" * 64, file.read_text()))
-    qshard("cluster", "up", file, "--nodes", 4)
 
     def arguments(name):
         training = runs.TRAININGS[name]
         steps = training.steps if name == unfinished else training.stored_steps
-        options = f"--run {name} --steps {steps} --ranks {training.ranks} --threads 1"
+        options = f"--run {name} --steps {steps} --ranks {training.ranks}"
         return *training.command.split(), *options.split(), "--cluster", file
 
+    nodes = start_nodes(file, [1, 1, 1, 3], runs.forcing("shares"))
     qshard(*arguments(finished), cwd=inputs)
-    last = runs.TRAININGS[unfinished].stored_steps
-    hang = faults.arm(Path(faults_folder), "commit.after", "hang", step=last)
+    qshard("cluster", "down", file)
+    assert not any(node.wait() for node in nodes)
+
+    usual = file.read_text()
+    file.write_text(re.sub("settle_s = .*", "settle_s = 1e-4", usual))  # Any step is worth saving.
+    start_nodes(file, [1, 1, 1, 1], {})
+    step = runs.TRAININGS[unfinished].stored_steps + 1
+    save = ForcedSave(partial(faults.arm, Path(faults_folder)), step=step, phase="backward")
     subprocess.Popen([*QSHARD, *arguments(unfinished), "--save-state=7"], cwd=inputs)
-    eventually(lambda: hang.firings)
+    save.make()
+    file.write_text(usual)
+
+
+def start_nodes(file, cores_by_node, variables):
+    """Start them under the names that `cluster up` gives, and return once all take ranks."""
+    nodes = []
+    for index, cores in enumerate(cores_by_node):
+        options = f"--name node{index} --coordinator {index if index < 3 else -1} --cores {cores}"
+        command = *QSHARD, "node", "--cluster", file, *options.split()
+        nodes.append(subprocess.Popen(command, env=os.environ | variables))
+    on_all = "solve h2o --run gone --steps 1 --no-exact --ranks 4 --min-ranks 4"
+    qshard(*on_all.split(), "--cluster", file)
+    qshard("delete", "gone", "--cluster", file)
+    return nodes
 
 
 def main(number):

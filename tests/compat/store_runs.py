@@ -5,10 +5,11 @@
 
 Runs record their host's name, so the script sets a neutral one in a namespace of its own.
 To pin a later format, add its folder and its trainings to `runs`, and run this with that release.
-It adds only what the folder lacks.
+It adds only what the folder lacks. `store_anew` replaces the folder of a format not yet released.
 """
 
 import json
+import os
 import shutil
 import signal
 import socket
@@ -25,6 +26,7 @@ from tests.compat import (
     growing,
     inputs,
     irrep_inputs,
+    rotated_inputs,
     runs,
     sector_inputs,
     start_inputs,
@@ -35,12 +37,22 @@ from tests.support.commands import QSHARD, qshard
 def store_training(name):
     training = runs.TRAININGS[name]
     run = runs.FOLDERS[training.format] / "runs" / name
-    runs.train(name, "--run", run, "--ranks", training.ranks, "--steps", training.stored_steps)
+    options = "--run", run, "--ranks", training.ranks, "--steps", training.stored_steps
+    runs.train(name, *options, env=os.environ | runs.forcing(training.forced))
     with tempfile.TemporaryDirectory() as scratch:
         copy = shutil.copytree(run, Path(scratch, name))
         stored = runs.outcome(copy)
         qshard("resume", copy, "--steps", training.steps, "--threads", 1)
         return {"stored": stored, "resumed": runs.outcome(copy)}
+
+
+def store_search(name):
+    search = runs.SEARCHES[name]
+    run = runs.FOLDERS[search.format] / "runs" / name
+    runs.train(name, "--run", run, "--ranks", search.ranks, "--steps", search.stored_steps)
+    with tempfile.TemporaryDirectory() as scratch:
+        runs.finish_search(copy := shutil.copytree(run, Path(scratch, name)), search.ranks)
+        return {"stored": runs.search_outcome(run), "resumed": runs.search_outcome(copy)}
 
 
 def store_python_run():
@@ -74,7 +86,7 @@ def main(number):
     socket.sethostname("example")
     (folder := runs.FOLDERS[number] / "runs").mkdir(parents=True, exist_ok=True)
     if not runs.inputs(number).exists():
-        writers = {1: inputs, 2: sector_inputs, 3: irrep_inputs, 4: drift_inputs}
+        writers = {1: inputs, 2: sector_inputs, 3: irrep_inputs, 4: drift_inputs, 5: rotated_inputs}
         writers[number].write_inputs(runs.inputs(number))
     if number == 3:
         start_inputs.write_inputs(runs.inputs(number))
@@ -85,6 +97,9 @@ def main(number):
     with ThreadPoolExecutor(6) as pool:
         results = {n: pool.submit(store, n) for n, store in stores.items() if n not in expected}
     expected |= {name: result.result() for name, result in results.items()}
+    for name, search in runs.SEARCHES.items():
+        if search.format == number and name not in expected:
+            expected[name] = store_search(name)
     if (key := runs.simulation_key(number)) not in expected:
         expected[key] = runs.simulation_outcome(number, folder / f"{key}-finished", ranks=4)
         interrupt_simulation(number, folder / f"{key}-interrupted")

@@ -154,7 +154,9 @@ def test_every_stored_field_and_tag_is_specified():
     stored = set()
     for run in runs.stored_runs().values():
         objects = [runs.stored_object(run, name) for name in ("problem", "plan")]
-        stored |= {*keys_and_tags([*objects, runs.newest_entry(run) | {"steps": None}])}
+        entry = runs.newest_entry(run)
+        vectors = [*entry.get("other_vectors", {}).values()]
+        stored |= {*keys_and_tags([*objects, entry | {"steps": None, "other_vectors": vectors}])}
     assert stored - set(re.findall(r"[`.](\w+)`", page)) == set()
 
 

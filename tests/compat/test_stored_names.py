@@ -52,7 +52,7 @@ def stored_entry(name):
 
 
 def test_runs_of_earlier_formats_get_their_kinds_and_positions():
-    for name, run in runs.stored_runs().items():
+    for name, run in runs.stored_runs(1, 2, 3, 4).items():
         kind = "adapt" if runs.stored_object(run, "problem").get("adaptation") else "train"
         assert stored_entry(name).spec.kind == ("simulate" if name in runs.SIMULATIONS else kind)
     for key in map(runs.simulation_key, range(1, 5)):

@@ -215,6 +215,19 @@ def test_a_saved_simulation_with_retired_passes_is_planned_anew(name, tmp_path):
     assert kinds.count("replanned") == 1 and "damaged" not in kinds
 
 
+@pytest.mark.parametrize("name", runs.SEARCHES)
+def test_a_search_opens_whole_and_goes_on_with_its_bits_on_other_ranks(name, tmp_path):
+    run, wanted = copy_of(name, tmp_path), runs.expected()[name]
+    assert runs.search_outcome(run) == wanted["stored"] and not wanted["stored"]["is_finished"]
+    (verdict,) = qshard_json("verify", run)
+    assert verdict["problems"] == [] and verdict["files"] == len([*run.glob("shards/*/*.shard")])
+    runs.finish_search(run, runs.SEARCHES[name].ranks % 3 + 1)
+    assert runs.search_outcome(run) == wanted["resumed"] and wanted["resumed"]["is_finished"]
+    assert not {"damaged", "repaired", "replanned"} & {
+        notice["kind"] for notice in qshard_json("history", run, "--notices")
+    }
+
+
 def features_of_format(number):
     plans = (runs.stored_object(run, "plan") for run in runs.stored_runs(number).values())
     return set().union(*map(runs.plan_features, plans))

@@ -11,15 +11,19 @@ from qshard.compiler.sector.molecular import planner, rotated
 from qshard.placement.dealing import split
 
 
+def force_rotated_sectors(patch, in_pieces=False):
+    patch.setattr(rotated, "_FEWEST_STATES", 0)
+    patch.setattr(rotated, "_FEWEST_LOCAL_ORBITALS", 4)
+    patch.setattr(rotated, "_MOST_UNCUT_STRINGS", 0 if in_pieces else math.inf)
+    patch.setattr(rotated.RotatedRowTour, "nanoseconds", lambda _: -math.inf)
+    patch.setattr(rotated.RotatedRowTour, "_saving", lambda *_: 1.0)
+    patch.setattr(planner, "_UNSEARCHED_NS", 0)
+    patch.setattr(planner, "_WIDE_UNSEARCHED_NS", 0)
+
+
 def rotated_plan(problem, row_bits, gradient=True, in_pieces=False):
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(rotated, "_FEWEST_STATES", 0)
-        patch.setattr(rotated, "_FEWEST_LOCAL_ORBITALS", 4)
-        patch.setattr(rotated, "_MOST_UNCUT_STRINGS", 0 if in_pieces else math.inf)
-        patch.setattr(rotated.RotatedRowTour, "nanoseconds", lambda _: -math.inf)
-        patch.setattr(rotated.RotatedRowTour, "_saving", lambda *_: 1.0)
-        patch.setattr(planner, "_UNSEARCHED_NS", 0)
-        patch.setattr(planner, "_WIDE_UNSEARCHED_NS", 0)
+        force_rotated_sectors(patch, in_pieces)
         recent_results.cache_clear()
         try:
             own = Planner(problem, gradient=gradient, storage="sector")
