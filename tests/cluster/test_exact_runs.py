@@ -111,6 +111,21 @@ def test_damage_that_no_check_sees_does_not_stop_a_search(standing, arm, step, i
         assert (bits_of(connection, "hit") == bits_of(connection, "twin")) == is_repeated
 
 
+def test_a_drained_machine_that_holds_a_state_is_named(standing):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, slots=0)
+    cluster.start(1, 2, slots=1)
+    found = qshard.exact("hubbard 2", run="a", ranks=1, cluster=cluster.path)
+    with qshard.Connection(cluster.path) as connection:
+        (home,) = stored_states(connection.client.look_up("a")[1])[0].nodes
+        connection.client.drain(home)
+        with pytest.raises(qshard.QshardError, match=f"files are on {home}.*cluster lift"):
+            qshard.analyze(run="a", cluster=connection)
+        connection.client.lift(home)
+        energy = qshard.analyze(run="a", cluster=connection).energy
+    assert energy == pytest.approx(found.energies[0], abs=1e-10, rel=0)
+
+
 def test_the_search_for_a_yardstick_leaves_no_run_on_a_cluster(standing, monkeypatch):
     monkeypatch.setattr("qshard.chemistry.fci.CHEAP_DETERMINANTS", 0)
     cluster = standing(timeouts=PATIENT)

@@ -150,6 +150,19 @@ def test_the_crowded_states_of_distant_atoms_are_told_apart(states, vectors):
     assert_energies(last, wanted)
 
 
+def test_a_symmetry_beyond_those_that_get_guesses_is_searched(monkeypatch):
+    """Pairs hop, so each set of open shells is a symmetry. Closed shells only look highest."""
+    for module in "chemistry.states.guesses", "api.search_problem":
+        monkeypatch.setattr(f"qshard.{module}.MOST_SYMMETRIES", 2)
+    same, hops = np.eye(4), 1 - np.eye(4)
+    two_body = np.einsum("pq,qr,rs->pqrs", same, same, same) / 2
+    for places in "ps,qr", "pr,qs":
+        two_body = two_body + np.einsum(f"pq,{places}->pqrs", hops, same, same) * -0.5
+    one_body = np.diag([0.0, 0.01, 0.02, 0.03])
+    system = qshard.Molecule.from_integrals(0.0, one_body, two_body, (1, 1))
+    assert_energies(run_search(search_plan(system, 1), 1)[-1], spectrum(system, 0))
+
+
 def test_more_states_than_have_the_spin_are_refused():
     with pytest.raises(InputError, match="the space has only 3 states"):
         run_search(search_plan(qshard.hubbard(2).with_target(1), 1, states=4), 1)

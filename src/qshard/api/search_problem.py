@@ -23,7 +23,7 @@ from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.fci import determinant_count
 from qshard.chemistry.molecule import Occupation, check_size
 from qshard.chemistry.operators import spin_squared_operator, state_penalty
-from qshard.chemistry.states.guesses import Guess, lowest_guesses
+from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, lowest_guesses
 from qshard.chemistry.states.survey import lowest_levels, state_name
 from qshard.chemistry.symmetry import symmetry_labels
 from qshard.errors import InputError
@@ -158,22 +158,26 @@ def _of_molecule(
         penalty = state_penalty(molecule, axial, order)
         search = replace(search, penalty=penalty, penalty_weight=search.unit / 2)
     own_symmetry = _keeping(span, symmetry_labels(molecule).tolist(), order)
+    group, allowed = molecule.point_group, span
+    is_own = target.keeps_reference and not (target.in_point_group and group)
+    if is_own:
+        allowed = own_symmetry
+    elif group and (target.keeps_reference or target.irrep is not None):
+        allowed = _keeping(span, [*group.abelian.orbitals] * 2, order)
     if not (molecule.on_sites or molecule.is_complex):
         guesses = lowest_guesses(molecule, wanted.states, order)
         if len(guesses) >= wanted.states:
-            return _with_guesses(molecule, own_symmetry, search, guesses)
+            return _with_guesses(molecule, own_symmetry, allowed, search, guesses)
         if guesses and not any(guess.doubt for guess in guesses):
             raise InputError(
                 f"the active space has only {counted(len(guesses), 'state')} of the kind that is "
                 f"asked for: {state_name(molecule)}"
             )
-    if target.keeps_reference and not (target.in_point_group and molecule.point_group):
-        return own_symmetry, search
-    if molecule.point_group and (target.keeps_reference or target.irrep is not None):
+    if not is_own and allowed is not span:
         occupied = reference_occupation(lowest_levels(molecule)[0].molecule)
-        span = _span_of_spins(molecule.orbitals, occupied, order)
-        return _keeping(span, [*molecule.point_group.abelian.orbitals] * 2, order), search
-    return span, search
+        reference = _span_of_spins(molecule.orbitals, occupied, order).reference
+        allowed = allowed._replace(reference=reference)
+    return allowed, search
 
 
 def _keeping(span: Span, labels: list[int], order: SpinOrder) -> Span:
@@ -187,30 +191,29 @@ def _keeping(span: Span, labels: list[int], order: SpinOrder) -> Span:
 
 
 def _with_guesses(
-    molecule: Molecule, symmetry: Span, search: EigenSearch, guesses: list[Guess]
+    molecule: Molecule, symmetry: Span, allowed: Span, search: EigenSearch, guesses: list[Guess]
 ) -> tuple[Span, EigenSearch]:
     """Span the symmetries that may have a wanted state, and start from the guesses if exact."""
     unit, within = search.unit, Basis(symmetry.flips)
     lowest = sorted(guesses, key=lambda guess: guess.energy)[: search.count]
     reference, ceiling = int(lowest[0].states[0]), lowest[-1].energy
-    is_small = determinant_count(molecule) <= _FEW_DETERMINANTS
-    rivals = [
-        guess
-        for guess in guesses
-        if guess.doubt
-        and (is_small or guess.energy - guess.doubt <= ceiling + _SYMMETRY_MARGIN * unit)
-    ]
-    for guess in *lowest, *rivals:
+    doubtful = [guess for guess in guesses if guess.doubt]
+    has_each_symmetry = 2 ** (len(allowed.flips) - len(symmetry.flips)) <= MOST_SYMMETRIES
+    is_known = has_each_symmetry and not doubtful
+    limit = ceiling + _SYMMETRY_MARGIN * unit
+    for guess in *lowest, *(guess for guess in doubtful if guess.energy - guess.doubt <= limit):
         within.add(int(guess.states[0]) ^ reference)
+    is_large = determinant_count(molecule) > _FEW_DETERMINANTS
+    flips = tuple(within.vectors) if is_known or (is_large and has_each_symmetry) else allowed.flips
     signs = 1 - 2.0 * (np.bitwise_count(search.diagonal.z & reference) & 1)
     own = math.fsum([search.diagonal.constant, *(signs * search.diagonal.coefficients)])
     search = replace(
         search,
         level=max(own, ceiling),
-        known=() if rivals else tuple(KnownState(*guess[:2]) for guess in lowest),
+        known=tuple(KnownState(*guess[:2]) for guess in lowest if is_known),
         penalty_weight=search.penalty_weight and _FIRST_PENALTY * unit + ceiling - lowest[0].energy,
     )
-    return symmetry._replace(reference=reference, flips=tuple(within.vectors)), search
+    return symmetry._replace(reference=reference, flips=flips), search
 
 
 def _spin_averaged(diagonal: PauliSum, orbitals: int, order: SpinOrder) -> PauliSum:

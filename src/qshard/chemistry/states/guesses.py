@@ -25,7 +25,7 @@ from qshard.numerics.eigen import eigh, product
 SIZES = 48, 160, 400
 """Spin functions in each round."""
 _SPARE_ROOTS = 4
-_MOST_SYMMETRIES = 256
+MOST_SYMMETRIES = 256
 _MOST_ARRANGEMENTS = 252
 """Of one configuration's spins: those of ten open shells."""
 _LEAST_DOUBT, _DOUBTED_CORRELATION = 0.02, 0.25
@@ -57,7 +57,7 @@ def lowest_guesses(
     Fewer `rounds` give rougher ones.
     """
     hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
-    spaces = [*islice(spaces_of(molecule, hamiltonian, _SpinAdaptedCi), _MOST_SYMMETRIES + count)]
+    spaces = [*islice(spaces_of(molecule, hamiltonian, _SpinAdaptedCi), MOST_SYMMETRIES + count)]
     spin = Couplings(state_penalty(molecule, None, "blocked"))
     growing = spaces
     for size in SIZES[:rounds]:

@@ -9,7 +9,7 @@ from enum import Enum
 from typing import TYPE_CHECKING, TypeAlias
 
 from qshard.cluster.coordinator.membership import Machine
-from qshard.cluster.coordinator.rank_group import RankGroup, Reports
+from qshard.cluster.coordinator.rank_group import RankGroup, Reports, listing
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Event, JobState, Notice, NoticeKind, Result
@@ -268,7 +268,7 @@ class ComputeJob(Job):
 
     def __init__(self, call: calls.Compute, load: orders.Load, home: tuple[str, ...] = ()) -> None:
         super().__init__("", call.options)
-        self._home = home
+        self._home, self._absent = home, list[str]()
         self.load, self._request = load, call.request
         parts = call.request.requests if isinstance(call.request, RequestSeries) else [call.request]
         self.queries = tuple(q for each in parts if isinstance(each, Prepare) for q in each.queries)
@@ -278,12 +278,18 @@ class ComputeJob(Job):
         return self._home
 
     def failed(self, cause: orders.Cause, message: str) -> None:
+        if cause == "stored" and cause in self.causes and self._absent:
+            raise QshardError(
+                f"the state's files are on {listing(self._absent)}, where no rank could start. Ask "
+                "again when that has room, is back, or has had its drain lifted (qshard cluster "
+                "lift). If it is gone, qshard verify --repair computes the run's states again"
+            )
         if cause == "stored" and cause in self.causes:
             raise QshardError(f"{message}. qshard verify --repair computes the run's states again")
         super().failed(cause, message)
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
-        started = clock.now()
+        started, self._absent = clock.now(), sorted({*self._home} - group.names)
         reports = await group.ask(self._request)
         self.add_to_result(reports, clock.now() - started)
         reason_to_leave()
