@@ -83,7 +83,7 @@ def start_and_check(number, file):
         # The notice says whether it was used. Another release or placement starts the step again.
         kinds = {row["kind"] for row in qshard_json("history", unfinished, "--notices", *cluster)}
         assert ("position" in kinds) == (number >= 5)
-        eventually(lambda: not [*Path(file).parent.rglob("*.position")])
+        eventually(lambda: not [*Path(file).parent.rglob("position-*")])
     runs.assert_as_expected(finished, "stored", finished, *cluster)
     for name in unfinished, finished:
         (verdict,) = qshard_json("verify", name, *cluster)
