@@ -204,8 +204,9 @@ ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
 
 _WATER = "water.xyz --basis 6-31g --active-space 8,8"
 SEARCHES = {
-    "exact-davidson": _fifth(f"exact {_WATER} --irrep A1 {_IRREP} --states 2 --vectors 8", 2, 7),
-    "exact-lanczos": _fifth(f"exact {_WATER} --vectors 2 --save-state 1000", 2, 6),
+    "exact-davidson": _fifth(f"exact {_WATER} --irrep A1 {_IRREP} --states 2 --vectors 8", 2, 45),
+    "exact-lanczos": _fifth(f"exact {_WATER} --vectors 2 --save-state 1000", 2, 100),
+    "exact-known": _fifth("exact lih --states 2", 1, 1),
     "exact-warm": _fifth("exact eight.fcidump --vectors 4 --warm-start ../runs/rotated-sector", 1),
 }
 """Each was stopped at its `stored_steps`, and went on to its end."""

@@ -28,10 +28,9 @@ ALWAYS_AT_THEIR_DEFAULTS = """
     ElectronPass.modes Growth.has_converged Growth.is_last OptimizerSettings.beta2
     OptimizerSettings.epsilon OptimizerSettings.patience OptimizerSettings.perturbation
     OptimizerState.stalled OptimizerState.trials_on_estimates Ownership.home PairPass.parities
-    Recurrence.cycle Recurrence.impurity RotatedRowsPass.overwrites RunSpec.labels RunSpec.origin
-    Screening.negated SearchProgress.is_clear SearchProgress.is_finished
-    SearchProgress.penalty_weight Space.irrep Start.seed Start.summed StoredEvent.nodes
-    StoredEvent.seconds
+    Recurrence.cycle RotatedRowsPass.overwrites RunSpec.labels RunSpec.origin Screening.negated
+    SearchProgress.is_finished SearchProgress.penalty_weight SearchProgress.warm_estimate
+    Space.irrep Start.known StoredEvent.nodes StoredEvent.seconds
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 
