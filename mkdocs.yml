@@ -62,8 +62,6 @@ nav:
       - reference/etcd.md
       - reference/security.md
       - reference/performance.md
-      - reference/capacity.md
-      - reference/scaling.md
   - Developers' guide:
       - internals/index.md
       - internals/architecture.md

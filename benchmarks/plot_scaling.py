@@ -1,4 +1,4 @@
-"""Draws docs/reference/scaling.svg from scaling.jsonl: python benchmarks/plot_scaling.py"""
+"""Draws journal/earlier-figures/scaling.svg: python benchmarks/plot_scaling.py"""
 
 import json
 from collections import defaultdict
@@ -46,7 +46,7 @@ def main() -> None:
         axes.grid(alpha=0.3)
         axes.legend(fontsize="small")
     left.set_ylabel("seconds a step")
-    figure.savefig(HERE.parent / "docs/reference/scaling.svg", metadata={"Date": None})
+    figure.savefig(HERE.parent / "journal/earlier-figures/scaling.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":

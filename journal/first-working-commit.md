@@ -6,7 +6,7 @@
 
 to its end on the 24-qubit `ladder` workload: eight processes, tiled vector kernels, a manifest at
 every step. Later versions are measured against it. It took about 1.3 s a step on a 32-core machine
-that was busy with other work; [docs/performance.md](../docs/reference/performance.md) has it timed properly.
+that was busy with other work; [release-figures.md](release-figures.md) has it timed properly.
 
 The commits just before it failed on this very command while passing their tests. A heartbeat
 listed the ranks that were waiting in a dict with integer keys, which the encoder refused, and it is

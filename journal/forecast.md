@@ -25,7 +25,7 @@ Rates were fitted with 32 vCPUs busy, each sharing a core. On a 2-core machine w
 the same model was 52% too slow, which is why `--core-speed` exists.
 
 For the network, the plain sockets' rate was too optimistic: inside a step we got 72% of it, since
-every remap waits for the slowest rank. [docs/capacity.md](../docs/reference/capacity.md) has today's errors.
+every remap waits for the slowest rank. [The earlier figures](earlier-figures/capacity.md) have its errors.
 
 ## Refitting the network
 

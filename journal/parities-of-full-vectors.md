@@ -43,7 +43,7 @@ In H the wide term is streamed, which sends one more tapered vector. So an Ising
 
 ## Measured
 
-`docs/reference/performance.md` has the table: 1.3 to 2.5 times quicker for one parity, and 2.0 to 4.0 for two, at 24 to 28 qubits.
+`earlier-figures/performance.md` has the table: 1.3 to 2.5 times quicker for one parity, and 2.0 to 4.0 for two, at 24 to 28 qubits.
 On 8 ranks the XY and pairing circuits of 12 layers sent no less than the whole vector. With parities of Z the rest of that is zeros,
 which the exchange already leaves out. So those save memory and time, and only other parities save bytes.
 

@@ -2,7 +2,7 @@
 
 These were the manual's figures for one machine when every state was a full vector. Circuits that conserve electrons or
 Sz then ran on a kernel that has since been retired, so their times say nothing about sector storage. The method was that of
-[today's page](../docs/reference/performance.md#method).
+[the page of that time](earlier-figures/performance.md#method).
 
 | Machine | Cores | Peak arithmetic | Memory, read and written |
 | --- | --- | --- | --- |
@@ -10,7 +10,7 @@ Sz then ran on a kernel that has since been retired, so their times say nothing 
 | B: AMD EPYC, AVX2 only | 32 virtual | 200 to 310 G FMA/s | 100 to 115 GB/s |
 
 Both share their hosts, and repeated timings differ by about a tenth. Figures for A are from commit
-`fc8337d`, and those of `volume` from `6a5201e`. For separate machines see [scaling.md](../docs/reference/scaling.md).
+`fc8337d`, and those of `volume` from `6a5201e`. For separate machines see [scaling.md](earlier-figures/scaling.md).
 
 ## Training steps
 

@@ -14,4 +14,4 @@ amplitudes of a wide state would each lose their digits to the grid.
 The same kernel takes a bra and a ket that differ, and keeps the spins apart. Opposite spins are measured in one pass for each layout.
 
 **Cost.** Four orbitals of a spin must be local together, so a sharded state needs up to 11 layouts where H psi needs nine.
-[docs/performance.md](../docs/reference/performance.md#circuits-that-conserve-electrons) has the time against PySCF.
+[The earlier figures](earlier-figures/performance.md#circuits-that-conserve-electrons) have the time against PySCF.

@@ -94,7 +94,7 @@ that breaks the symmetry still pays for the noise.
 
 On a sector a line is summed for the imaginary weights, multiplied by i, and summed on for the real ones. The full vector now does
 the same. Separate passes for the imaginary part would have been simpler, but cost twice a complex state with real integrals, which
-could reach the limit of 4 times a real one. [the manual](../docs/reference/performance.md#applying-a-hamiltonian) has the ratios.
+could reach the limit of 4 times a real one. [The earlier figures](earlier-figures/performance.md#applying-a-hamiltonian) have the ratios.
 
 ## Spin-orbit coupling
 

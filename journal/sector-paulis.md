@@ -25,7 +25,7 @@ terms never limit the rank count.
 
 **Against dense products.** On one thread a flip costs about 0.4 ns an amplitude, and each term 40 ns once. For a random molecule at 16 qubits that is 489 ns
 an amplitude, against 52 for molecular passes ([choices.py](sector-hamiltonian/choices.py)). A Hubbard ladder has so few flips that Pauli passes
-win at every width. [the manual](../docs/reference/performance.md#applying-a-hamiltonian) has its times.
+win at every width. [The earlier figures](earlier-figures/performance.md#applying-a-hamiltonian) have its times.
 
 **Terms that leave the sector** add nothing to the energy or the gradient, but they do add to the variance. Their part is computed only when a variance is
 asked for, by the cheaper of two methods. Applying them onto the neighbouring counts suits many narrow terms. Measuring their square suits a few wide ones,

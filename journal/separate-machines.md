@@ -3,7 +3,7 @@
 Tests on one machine share a kernel, a clock and a page cache, and their sockets never lose a packet.
 These tests ask what is left of the promises without that. They ran on virtual machines whose
 traffic goes through tunnels that use the machines' own cores, so the network is slow and variable.
-Current figures are in [docs/scaling.md](../docs/reference/scaling.md).
+The runs are among [the earlier figures](earlier-figures/scaling.md).
 
 ## Method
 
@@ -130,7 +130,7 @@ where the one on 51 had sent 4.6.
 
 We wanted 256 and could get 255: 191 with one core and 64 with two, one of which ran two ranks. The
 faults, their order, their gaps and their machines were drawn from a seed beforehand. An independent
-checker judged the record ([audit.md](audit.md)); [docs/scaling.md](../docs/reference/scaling.md) has the times.
+checker judged the record ([audit.md](audit.md)); [the earlier figures](earlier-figures/scaling.md) have the times.
 A rehearsal on 159 machines, with five faults, had needed no change either.
 
 ## Exchange, at 8baf578 and 1f540f1
@@ -190,7 +190,7 @@ Every remap waits for all ranks, so a step goes at the pace of the slowest. It r
 
 ## 36 to 40 qubits, at a7f172e and 14f08fe
 
-The results are in [the manual](../docs/reference/scaling.md). This is what went otherwise than we expected.
+The results are in [the earlier figures](earlier-figures/scaling.md). This is what went otherwise than we expected.
 
 | What we saw | What came of it |
 | --- | --- |

@@ -4,7 +4,7 @@
 
 Through PennyLane, a new 12-qubit circuit took 150 to 240 ms a call in 0.2.0, and its arithmetic under 1 ms. A molecule's
 energy from shots on 8 qubits took over 400 ms. `benchmarks/small_calls.py` has 21 forms of the two. Its current figures are in
-docs/reference/performance.md. Those below were taken on a busy machine while the changes were made, mostly once, and
+earlier-figures/performance.md. Those below were taken on a busy machine while the changes were made, mostly once, and
 scatter by up to a factor of 1.5.
 
 We expected the planners' searches to be most of it. A log of every message between the processes showed otherwise:

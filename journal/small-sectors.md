@@ -56,7 +56,7 @@ With ancillas among the columns, threads share cache lines: `excite-22-free3` ro
 with the limit, 56 to 58 in release 0.2.0, and 50 to 52 in 0.1.0. That is too close to call.
 
 **Not reached.** On a busy machine one thread shares its core, and the gain in place shrinks. On 8 threads spin-orbit circuits are level with release 0.1.0 only at 14 qubits, and
-at 18 as slow as they were ([the figures](../docs/reference/performance.md#circuits-that-conserve-electrons)). The slow case with ancillas proved to be `spinorbit-22-free3`, which is too large to run in place. What is left to try is a scalar block in scratch with five spectators, as 0.1.0 had, or
+at 18 as slow as they were ([the figures](earlier-figures/performance.md#circuits-that-conserve-electrons)). The slow case with ancillas proved to be `spinorbit-22-free3`, which is too large to run in place. What is left to try is a scalar block in scratch with five spectators, as 0.1.0 had, or
 vector compression of the column pairs in place, whose sums would need an order that no layout changes.
 
 ## A forced sector with no columns

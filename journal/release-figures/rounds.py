@@ -21,7 +21,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 CASE = re.compile(r"([^@/]+)(?:@(\d+))?(?:/(\d+))?")
-FULL_VECTORS = ("ladder", "scramble", "su2")
+FULL_VECTORS = ("ladder", "scramble", "su2", "qft", "random", "volume")
 CORES = len(os.sched_getaffinity(0))
 
 

@@ -30,7 +30,7 @@ class Hardware(Struct, frozen=True):
     network_bytes_per_s: float = PLANNED_BYTES_PER_S
     """What one machine sends in an all-to-all with plain sockets."""
     core_speed: float = 1.0
-    """Relative to the core that the model was fitted on; see docs/reference/capacity.md."""
+    """Relative to the core that the model was fitted on; see docs/reference/performance.md."""
     failures_per_day: float = 0.0
     """In the whole cluster."""
     cores_per_machine: int | None = None

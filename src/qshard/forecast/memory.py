@@ -1,4 +1,4 @@
-"""How much memory a placed plan needs. docs/reference/capacity.md has the measurements."""
+"""How much memory a placed plan needs. docs/reference/performance.md has the measurements."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator

@@ -1,4 +1,4 @@
-"""The memory that requests take beyond their plan's. See docs/reference/capacity.md."""
+"""The memory that requests take beyond their plan's. See docs/reference/performance.md."""
 
 from collections.abc import Iterable
 from typing import NamedTuple

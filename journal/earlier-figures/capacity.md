@@ -1,4 +1,6 @@
-# Capacity
+# Capacity, before release 0.4.0
+
+This was a page of the manual. It is kept for its runs, each of which holds for the commit that it names. [Performance](../../docs/reference/performance.md) has the current figures.
 
 What a run needs, what `qshard plan` predicts, and how well. [Scaling](scaling.md) has the runs on separate
 machines. The workloads are those of [Performance](performance.md): about 1,200 angles on a molecular Hamiltonian.
@@ -12,12 +14,12 @@ qshard cluster probe cluster.toml && qshard plan circuit.qasm FCIDUMP --cluster 
 ```
 
 `plan` needs no state. At 42 and 44 qubits on 512 ranks it takes 8 to 50 s and 400 MiB (at `32369cb`).
-The [command line](cli.md) lists its options.
+The command line lists its options.
 
 | Part | Model |
 | --- | --- |
 | Computing | Counts of work on the busiest rank, times rates. `python -m benchmarks.calibrate` fitted them to the processor time of each pass of ten real shards of up to 38 qubits. It matches their totals within 12%, and the two smallest sectors within 22% |
-| Exchange | The [92.5% of the bytes that travel](../internals/exchange.md#chunks), over 90% of the network's rate, plus a round trip for each eight peers in each piece of a remap (one for all peers below 64 KiB) or what the probe found a message to cost the link, less what overlap hides. Bytes and messages also take [processor time](performance.md#exchange-on-one-machine). [Zeros](#bytes) are left out |
+| Exchange | The 92.5% of the bytes that travel, over 90% of the network's rate, plus a round trip for each eight peers in each piece of a remap (one for all peers below 64 KiB) or what the probe found a message to cost the link, less what overlap hides. Bytes and messages also take [processor time](performance.md#exchange-on-one-machine). [Zeros](#bytes) are left out |
 | A slow machine | Half a step at a third of the speed, and a quarter of a step for a spare to start, [as measured](scaling.md) |
 
 The *reference core*, `--core-speed 1`, is one vCPU of a
@@ -38,7 +40,7 @@ Losses come at random times, and find a spare.
 | A failure | The work since the last commit or saved position, and 13 s to give the machine up and launch again. Positions are saved as often as pays |
 | Spares | Enough for 99 bursts in 100, beside the earlier ones whose machines have not been replaced yet |
 
-| Losses on [eight machines with steps of 29 s](../internals/handover.md#measured) | Useful time: forecast | Measured |
+| Losses on eight machines with steps of 29 s | Useful time: forecast | Measured |
 | --- | --- | --- |
 | One a step, with 10 s of notice | 96% | 93% |
 | Three every three steps, with 10 s of notice | 96% | 93% |
@@ -93,7 +95,7 @@ Other zeros that no parity explains are counted as if they were sent. Examples a
 ## How many ranks
 
 No forecast overrides a number in `--ranks`. A job takes fewer, and says so, only if its plan has too few shards, or if machines are
-[lost, slow](failures.md) or taken by other jobs; `--min-ranks` is the floor for those. Without `--ranks`, a job
+lost, slow or taken by other jobs; `--min-ranks` is the floor for those. Without `--ranks`, a job
 on a standing cluster compares all slots but `--spares` with each lower power of two that holds the state. It takes the fewest ranks
 whose forecast step is within 5% of the shortest, and says so when it leaves slots free.
 `--min-ranks` is the floor, and `--ranks all` turns this off.
@@ -105,7 +107,7 @@ times its own passes and the links for a second for each doubling of the machine
 vectors take 64 MiB or more, since the speeds also steer its placement and its use of the links. The ledger keeps the result for later jobs and leaders. After an hour the
 next new job measures again.
 
-No measurement changes a plan, so two runs that are [started alike](promises.md#resuming) have the same bits on any network, even if they run on different numbers of ranks. Without `--ranks`, the client takes the plan
+No measurement changes a plan, so two runs that are started alike have the same bits on any network, even if they run on different numbers of ranks. Without `--ranks`, the client takes the plan
 that is least far behind the best at 1, 10 and 100 Gbit/s. By the forecast that costs up to a quarter of a step, so give `--ranks` for a long run whose best count you know.
 On four network namespaces at 1 and 10 Gbit/s, steps took 0.8 to 1.3 times as long as with the best `--ranks` (`python -m benchmarks.rank_choice`, at `6d57385`).
 With unlimited links they took 0.8 to 1.1 times as long, and once 1.6 for a dilute sector.
@@ -170,7 +172,7 @@ a rank, 10 MiB a thread and 320 MiB a machine. These may need more, and are coun
 | --- | --- | --- |
 | A sector's largest pass and its tables | With few strings on one side, as for a high spin, for each string of the other: 320 bytes on each machine, and 512 on each rank that multiplies a panel | yes |
 | Density matrices, and ADAPT-VQE's pool in a sector | 480 bytes times the fourth power of the orbitals on each rank. Twice that for a pool, and again if complex | yes |
-| [Half storage](../guide/large-runs.md#half-storage) | Density matrices, and for turned integrals up to 560 bytes times that power, or 1,360 for a variance | yes |
+| Half storage | Density matrices, and for turned integrals up to 560 bytes times that power, or 1,360 for a variance | yes |
 | ADAPT-VQE's next round | 24 times the stored problem on each machine, and 5 times on each rank. That problem has 24 bytes for a Pauli term, and about 72 for a gate of the pool | no |
 | Reading amplitudes, marginals or shots | Eight times the answer on each machine. On each rank 24 bytes for a marginal's entry, 256 for one of `--largest`, and 40 for a listed amplitude | no |
 

@@ -1,4 +1,6 @@
-# Scaling on separate machines
+# Scaling on separate machines, before release 0.4.0
+
+This was a page of the manual. It is kept for its runs, each of which holds for the commit that it names. [Performance](../../docs/reference/performance.md) has the current figures.
 
 These figures come from virtual machines with 2 or 3 cores (AMD EPYC, AVX-512) and 4 GiB a core, with nothing shared.
 Their network is tunnelled, slow and variable. The tunnels use the machines' own cores, and plain sockets move 115 to 220 MiB/s
@@ -114,7 +116,7 @@ The leader changed four times. All 51 runs and their 10,200 steps had the bits o
 
 `ladder-20` trained on 256 ranks on 255 machines (191 of them with one core), with default timeouts and
 the etcd ledger, at `37c7514`. A step took 5.6 s. Through these faults, in a seeded random order, each of the 56 steps
-was reported to the client exactly once, and was bit-identical to a run without faults ([the check](../internals/fault-testing.md#on-real-machines)).
+was reported to the client exactly once, and was bit-identical to a run without faults (the check).
 
 | Seconds from the fault | To the step running again | To the next commit |
 | --- | --- | --- |
