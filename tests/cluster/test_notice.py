@@ -3,6 +3,7 @@
 import signal
 from unittest.mock import Mock
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -37,14 +38,17 @@ def held_in_step(standing, arm):
     return start
 
 
-def give_notice(cluster):
-    cluster.nodes[1].terminate()
+def give_notice(cluster, to_every_process=False):
+    children = psutil.Process(cluster.nodes[1].pid).children(recursive=True)
+    for process in [*(children if to_every_process else []), cluster.nodes[1]]:
+        process.terminate()
     eventually(lambda: cluster.client.cluster_status().nodes[1].leaving)
 
 
-def test_a_node_finishes_its_step_and_an_idle_one_leaves_at_once(held_in_step):
+@pytest.mark.parametrize("to_every_process", [False, True])
+def test_a_node_finishes_its_step_and_an_idle_one_leaves_at_once(held_in_step, to_every_process):
     cluster, events, rank = held_in_step(A_DAY_S)
-    give_notice(cluster)
+    give_notice(cluster, to_every_process)
     rank.resume()
     seen = list(events)
     assert cluster.nodes.pop(1).wait(60) == 0

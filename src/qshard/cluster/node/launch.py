@@ -17,6 +17,9 @@ from qshard.lifeline import die_with
 def main() -> None:
     die_with(int(sys.argv[2]))
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # Ignoring it is inherited, and breaks waiting.
+    # SLURM and systemd signal every process of a node. Its first process decides when they end.
+    for number in signal.SIGTERM, signal.SIGINT:
+        signal.signal(number, signal.SIG_IGN)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     parent = socket.socket(fileno=os.dup(0))
