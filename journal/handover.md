@@ -75,7 +75,17 @@ nothing where the cores set the pace.
 
 ## Evidence
 
-[The manual](../docs/internals/handover.md#measured) has the useful time. The twelve `handover` trials of `faultlab` struck 132 blows and broke no promise.
+`ladder-20` trained on eight network namespaces, with etcd, default timeouts, and links of 12 Mbit/s. A step took 29 s. Machines got SIGTERM at random times, and vanished 10 s later.
+Useful time is committed steps times an undisturbed step, over the time that passed. Each row is one run of 15 minutes on four shared cores, and had the bits of its undisturbed twin.
+
+| Withdrawn | Spares | Machines in all | Steps run again | Useful time |
+| --- | --- | --- | --- | --- |
+| One machine a step | 2 | 30 | 0 | 93% |
+| Three machines every three steps | 4 | 30 | 0 | 93% |
+
+These runs had a cheaper test of the successor, without remaps or digests. Ranks paused for 0.8 s in the forward sweep, and for 1.5 s with two vectors. One vector takes 0.7 s on such a link. With two vectors of 256 MiB, a handover raised the peak memory of either end by 7 MiB at most.
+
+The twelve `handover` trials of `faultlab` struck 132 blows and broke no promise.
 The leader's simulation passed seeds 100,000 to 109,999, with about 12,000 handovers.
 
 With a silent loss every three steps and three spares, one run had 80% of useful time, where release 0.3.0 had 62% with other moments of loss. But its twin's step of 30.5 s was timed on

@@ -50,7 +50,16 @@ Other kinds keep vectors between requests, so their spares get tables and memory
 
 ## Evidence
 
-[The manual](../docs/internals/positions.md#measured) has the latest run of each kind. Before the ring and the fix for slow holders, a loss every step left 50% with steps of 192 s (6 commits in 12 steps' time) and 64% with 179 s (7 in 11).
+The rig is that of [handovers](handover.md#evidence), with three spares. Machines vanished at random times. Each row is one run on crowded cores, and had its twin's bits.
+
+| Step | Links | Silent losses | A save | Useful time |
+| --- | --- | --- | --- | --- |
+| 31 s | 12 Mbit/s | 15 in 45 steps' time | 2 s | 78% |
+| 165 s | 2.1 Mbit/s | 9 in 9 steps' time | 11 s | 56%, or 61% up to its last commit |
+
+With two vectors of 128 MiB, a save raised a rank's peak memory by 8 MiB, and a restore not at all.
+
+Those are the latest runs of each kind. Before the ring and the fix for slow holders, a loss every step left 50% with steps of 192 s (6 commits in 12 steps' time) and 64% with 179 s (7 in 11).
 Before the fix for the lost notice, bursts of three left 87%. Steps of 30 s with a silent loss in each kept 50% (4 in 8). All had their twins' bits.
 
 The twelve `position` trials of `faultlab` struck 132 blows and broke no promise; four of them ran only before the ring. The leader's simulation passed seeds 200,000 to 209,999, before the shorter wait.

@@ -14,7 +14,7 @@ from qshard.forecast.hardware import Hardware
 
 STEP_S = 29
 NAMESPACES = Hardware(network_bytes_per_s=1.5e6, notice_s=10)
-"""The machines of the measurements in docs/internals/handover.md."""
+"""The machines of the measurements in journal/handover.md."""
 
 
 def churn_of(step_s=STEP_S, **changes):
