@@ -7,7 +7,7 @@ for several. The goals were 45 applications of H for a state, and 8 times PySCF'
 
 ## One state
 
-H psi is only 7.5 times quicker than PySCF's on 8 cores, so the count of applications decides the speed. These counts are without trials.
+H psi is only 7.5 times quicker than PySCF's on 8 cores, so the count of applications decides the speed. These counts are from guesses, and for a loose residual. [Random starts](exact-starts.md) take two to five times as many.
 
 | Applications, for 1e-8 | Lanczos, energy alone | With its state | Preconditioned, with its state |
 | --- | --- | --- | --- |
@@ -47,8 +47,21 @@ digits of 50 bits, whose sums no layout changes. The same trip takes the digest 
   would have filled the disk. Now it is ten minutes and twenty times, or at once after a failure has cost 30 s. `--save-state never` turns it off.
 - The hint at a lower triplet was 540 mHa off for that Cr2: the second-order energy of 48 functions overshoots. At most 0.1 hartree of it is now trusted.
 
+## Machines that compute wrongly
+
+A training's proof repeats a committed forward sweep. A search has none, and the steps that new ranks repeat are no proof when they start from a fresh save.
+
+| Option | Outcome |
+| --- | --- |
+| Repeat the first step | Free to record, but a sparse or warm start leaves whole ranks with zeros. Rejected on paper |
+| H times a fixed random vector, whose digest the first machines commit | Chosen. It costs one application at the start, and one whenever a machine is new |
+| For a handover: that proof after the step | It overwrites the vectors. So it is the fallback, with new ranks |
+| For a handover: the training's rehearsal, with H and one trip in place of the forward sweep | Chosen. The search goes on in the middle of its application |
+
+Damage to H psi below 1e-10 of its length goes unseen, as in training. It is harmless to the result, but ranks that later repeated that step got other digests, and the run stopped until `--replan`.
+Now they pass the proof and repeat the steps once more. If they match the ledger, the damage was in the repetition. If they match the first repetition, the search goes on from that, with a notice.
+
 ## Not done
 
-- Stretched chains of hydrogen and C2 at 2.4 Å take 78 to 105 applications for one state. Half or more of those are trials.
-- A machine that joins is tested only by the steps that it repeats. A training's proof would destroy the vectors.
-- Damage to H psi below 1e-10 of its length goes unseen, as in training. If ranks later repeat that step, the digests differ, and the run needs `resume --replan`.
+- The goal of 45 applications is met only by molecules with a wide gap.
+- A state on the disks of a drained machine cannot be read until the drain is lifted.

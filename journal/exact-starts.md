@@ -5,6 +5,42 @@
 No test of a residual finds a state that the start lacks. From Hartree-Fock, N2 and C2 skip one, and one recurrence finds only one component of a degenerate state.
 Lz, non-Abelian groups and translations hide further symmetries inside an irrep. A trained circuit's spin is impure, so it can lead to a triplet.
 
+## The choice: random starts for everything
+
+The first design, below, started from a selected CI and refined further guesses as trials. It was mended twice, and still ended stretched H8 1.4e-7 too high.
+Its first attempt had stopped after 12 applications at a residual of 2e-5, on a mixture of 14 singlets within 5e-6. The guesses had promised a wide gap, and were themselves 0.2 hartree off.
+
+The wrong guess was that poor guesses are the trouble, and can be recognised. A version that began again from random vectors at any sign of them (little weight, many applications, a trial inside a supposed gap) mended H8.
+Then came 40 random arrangements of 7 or 8 hydrogen atoms in distant fragments, against dense matrices. In 5 the lowest state was 9 to 23 mHa too high, and in a sixth one of the lowest three.
+The guesses held all of the state that was found, and had its energy to 1e-4. A selected CI grows around what it has, and fragments nearly keep their own spins and charges. Nothing in such a run shows the loss.
+
+| Option | Outcome |
+| --- | --- |
+| Begin again at signs of poor guesses | Skipped the ground state in 3 of the first 16 arrangements |
+| A guess, and then always one random trial orthogonal to it | For one state it costs what a random start does, and needs more than four vectors. For three it would take about 65 applications for 125. It still needs the gaps, which degenerate states of other symmetries hide. Rejected on paper |
+| A guess with some noise | The noise must decay as far as a whole random start, and the guess only lowers a hidden state's share. Rejected on paper |
+| A random start for each state, to a residual of 1e-10 | Chosen. It needs no gap. A state that lies d lower is missed by a chance of about 1e-10 over d |
+
+That chance holds for Lanczos's method, which can only raise a lower state's share. For the preconditioned methods it is an estimate.
+All 74 test molecules were then within 1e-10 of dense matrices, by each of the three methods. Three states of H8 at 4.5 Å stalled in 12 basis vectors, and take 753 applications in 24, which small vectors now get.
+
+| Applications for one state, by Davidson's method | From guesses | Random, to 1e-4 | To 1e-7 | To 1e-10 | Damped, with a penalty of 0.15 for 0.5 |
+| --- | --- | --- | --- | --- | --- |
+| NH3 (8, 8) | 6 | 14 | 20 | 26 | 20 |
+| Water (8, 10) | 8 | 17 | 24 | 30 | 26 |
+| N2 at 1.1 Å | 7 | 17 | 24 | 31 | 27 |
+| N2 at 2.0 Å | 13 | 31 | 46 | 61 | 55 |
+| CO at 2.2 Å | 16 | 48 | 75 | 103 | 65 |
+| H9 at 1.8 Å | 78 | 49 | 79 | 104 | 103 |
+
+The damping lowers the start's part in determinants more than a hartree above the lowest, and alone saves up to 3 applications. The rest comes from the smaller penalty. With none, N2 at 2.0 Å takes 86.
+Floors of 0.03 to 0.5 in the preconditioner, and a penalty of 0.07, gained at most 1% over 13 molecules. Water's three states (8, 12) take 123, and a cluster of 14 hydrogen atoms 73 in four vectors.
+So the goal of 45 is given up for the right answer. A warm start is a guess too, and now only gives an early estimate.
+
+The selected CI still serves twice. Where it is the whole space, its states are the starts. Above 4 million determinants it decides which symmetries are stored, with 0.1 hartree more margin than before. That remains an estimate.
+
+The rest of this entry is the first design. Its code is in [exact-starts/](exact-starts/).
+
 ## Molecules
 
 Each Abelian symmetry gets a selected CI (`chemistry/states/guesses.py`). The survey of `solve` could not serve: it uses LAPACK, whose degenerate vectors differ by CPU.

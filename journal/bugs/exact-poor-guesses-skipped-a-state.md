@@ -9,6 +9,6 @@ State: fixed
 **Cause.** Trials were sums of guesses, and no guess had that component's hidden symmetry.
 
 **Fix.** If the guesses hold under half of a state that was found, or of a start, trials start from random vectors until one finds nothing lower.
-The skips went from 7 in 331 searches to none in 513. Good guesses can still lack a state, which the manual says.
+The skips went from 7 in 331 searches to none in 513. Good guesses could still lack a state, so [a later fix](exact-trusted-its-guesses.md) replaced this one.
 
-**Test.** `test_poor_guesses_do_not_hide_a_state_of_a_symmetry_that_they_lack` in `tests/rank/test_eigen.py`.
+**Test.** `test_the_lowest_state_is_found_though_perfect_guesses_lack_it` in `tests/rank/test_eigen.py`.

@@ -11,6 +11,7 @@ import qshard
 from qshard import codec
 from qshard.api.search_problem import Wanted, search_problem
 from qshard.chemistry import jordan_wigner
+from qshard.chemistry.fci import target_energies
 from qshard.chemistry.operators import spin_squared_operator
 from qshard.chemistry.states import guesses
 from qshard.compiler.sector.molecular import planner, rotated
@@ -138,12 +139,21 @@ def test_two_states_that_nearly_coincide_are_told_apart(field, vectors):
     assert last.roots[0].energy == pytest.approx(wanted[0], abs=1e-10, rel=0)
 
 
+def distant_atoms(hopping):
+    energies, orbitals = np.linalg.eigh(-hopping * (np.eye(6, k=1) + np.eye(6, k=-1)))
+    repulsion = 0.7 * np.einsum("ip,iq,ir,is->pqrs", *[orbitals] * 4)
+    return qshard.Molecule.from_integrals(0.0, np.diag(energies), repulsion, (3, 3))
+
+
+def test_the_clients_full_ci_tells_crowded_states_apart_too():
+    chain = distant_atoms(1e-4)
+    found = target_energies(chain.with_target(1), 3)
+    np.testing.assert_allclose(found, spectrum(chain, 0)[:3], rtol=0, atol=1e-10)
+
+
 @pytest.mark.parametrize(("states", "vectors"), [(1, 2), (1, 4), (3, None)])
 def test_the_crowded_states_of_distant_atoms_are_told_apart(states, vectors):
-    hopping = -1e-3 * (np.eye(6, k=1) + np.eye(6, k=-1))
-    energies, orbitals = np.linalg.eigh(hopping)
-    repulsion = 0.7 * np.einsum("ip,iq,ir,is->pqrs", *[orbitals] * 4)
-    chain = qshard.Molecule.from_integrals(0.0, np.diag(energies), repulsion, (3, 3))
+    chain = distant_atoms(1e-3)
     wanted = spectrum(chain, 0)
     assert wanted[4] - wanted[0] < 2e-5
     *_, last = run_search(search_plan(chain, 1, states=states, vectors=vectors), 1)

@@ -34,15 +34,20 @@ CHEAP_DETERMINANTS = 1_000_000
 _CHEAP_PRODUCTS = 2e9
 """Without PySCF's full CI, an iteration takes the determinants times the integrals."""
 _QUICK_DETERMINANTS, _PYSCF_DETERMINANTS = 5000, 50_000_000
+_IN_MEMORY = 1_000_000
+"""Beyond so many determinants PySCF's Davidson method is used too, with its looser tolerance."""
 _MAX_ITERATIONS = 3000
-_RESIDUAL = 1e-7
+_RESIDUAL, _ROUNDING = 1e-10, 1e-13
+"""A state that lies d lower is missed by a chance of about the residual over d. That cannot fall
+below the second, times the size of the diagonal."""
 _LARGEST_COUPLING = 1e4
 """In units that make it larger, rounding could keep the residual above its limit."""
 _PYSCF_TOLERANCE = 1e-11
 """Of the energy. Its root is that of the residual."""
 _PURITY = 1e-3
 """The length of a state's part outside the target. Its square bounds the effect on the energy."""
-_LARGEST_SUBSPACE, _KEPT_AT_RESTART = 24, 8
+_LARGEST_SUBSPACE = 24
+"""Up to `MAX_DETERMINANTS` it is twice that, so that a restart keeps a crowd of close states."""
 _BLOCK_DETERMINANTS = 512
 
 _Operator: TypeAlias = Callable[[Numbers], Numbers]
@@ -149,11 +154,12 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
         )
         return molecule.constant + unit * energy, state
 
+    solve: _Solver = partial(_lowest_by_own, is_complex=molecule.is_complex)
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:
             with single_threaded_pyscf("full CI") as pyscf:
-                return lowest(partial(_lowest_by_pyscf, pyscf), _pyscf_hamiltonian(pyscf, molecule))
-        solve = partial(_lowest_by_own, is_complex=molecule.is_complex)
+                solve = partial(_lowest_by_pyscf, pyscf) if size > _IN_MEMORY else solve
+                return lowest(solve, _pyscf_hamiltonian(pyscf, molecule))
         return lowest(solve, _hamiltonian(molecule, alpha, beta))
     finally:
         progress.report(None)
@@ -236,12 +242,12 @@ def _davidson(
 ) -> _Eigenpair:
     """The start is random and the preconditioner positive, so that no symmetry is favoured."""
     excess = diagonal - diagonal.min()
-    basis, images = np.empty(
-        (2, _LARGEST_SUBSPACE, len(diagonal)), complex if is_complex else float
-    )
-    projected = np.zeros((_LARGEST_SUBSPACE, _LARGEST_SUBSPACE), basis.dtype)
+    most = _LARGEST_SUBSPACE * (2 if len(diagonal) <= MAX_DETERMINANTS else 1)
+    basis, images = np.empty((2, most, len(diagonal)), complex if is_complex else float)
+    projected = np.zeros((most, most), basis.dtype)
     direction = _random_start(diagonal, 3).astype(basis.dtype)
-    used, convergence = 0, _Convergence(_RESIDUAL)
+    tolerance = max(_RESIDUAL, _ROUNDING * float(abs(diagonal).max()))
+    used, convergence = 0, _Convergence(tolerance)
     for _ in range(_MAX_ITERATIONS):
         direction = project(direction)
         for _ in range(2):  # The second round removes the first one's rounding.
@@ -252,12 +258,12 @@ def _davidson(
         projected[used - 1, :used] = basis[:used] @ images[used - 1].conj()
         values, vectors = np.linalg.eigh(projected[:used, :used])
         residual = vectors[:, 0] @ images[:used] - values[0] * (vectors[:, 0] @ basis[:used])
-        if (length := float(np.linalg.norm(residual))) < _RESIDUAL or used == len(diagonal):
+        if (length := float(np.linalg.norm(residual))) < tolerance or used == len(diagonal):
             return float(values[0]), vectors[:, 0] @ basis[:used]
         convergence.note(length)
         direction = residual / (excess + max(diagonal.min() - values[0], 0.05))
-        if used == _LARGEST_SUBSPACE:
-            used = _KEPT_AT_RESTART
+        if used == most:
+            used = 5 * most // 12
             basis[:used], images[:used] = vectors[:, :used].T @ basis, vectors[:, :used].T @ images
             projected[:used, :used] = np.diag(values[:used])
     raise QshardError(f"the exact energy did not converge in {_MAX_ITERATIONS} iterations")
