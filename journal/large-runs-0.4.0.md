@@ -20,3 +20,9 @@ Open are the launch, when each rank calls up to 996 others, the time of a commit
 The state is small, and the bits must be those of a twin on one machine.
 
 Nothing under 1,000 machines answers this. With one core each they cost 17 core-hours a minute, so we allow 25 minutes with their start, or 420 core-hours.
+
+**We could not have them:** no more than 500 machines were available, which is fewer than have already run a job. So this question stays open.
+
+A narrower one can be answered. Do 1,000 real nodes, each with a rank and its own TCP links, launch, commit and survive those losses with the twin's bits?
+Their processes need about 600 GiB, five times our machine. We put four nodes on each of 250 machines with 2 cores, and the coordinators on three more.
+That is 506 cores for about 20 minutes, or 170 core-hours. The times will be those of half a core a node.
