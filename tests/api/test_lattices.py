@@ -3,6 +3,7 @@ import pytest
 
 import qshard
 from qshard import chemistry
+from qshard.api.sources import load_system
 from qshard.formats.lattices import parse_lattice
 
 
@@ -93,3 +94,8 @@ def test_solve(text, ansatz, error, cluster, tmp_path):
 def test_bad_lattices_are_refused(text):
     with pytest.raises(qshard.InputError):
         parse_lattice(text)
+
+
+def test_a_lattice_of_spins_names_the_option_that_it_does_not_take():
+    with pytest.raises(qshard.InputError, match=r"takes no --active-space.*down=N"):
+        load_system("heisenberg 8", basis=None, active_space=(2, 2))

@@ -152,9 +152,14 @@ def load_system(source: Any, **options: Any) -> Molecule | SpinLattice:
     """As `load_molecule`, but a lattice of spins passes too."""
     if isinstance(source, str) and is_lattice(source) and not os.path.isfile(source):  # noqa: PTH113
         source = parse_lattice(source)
-    if isinstance(source, SpinLattice) and all(each is None for each in options.values()):
-        return source
-    return load_molecule(source, **options)
+    if not isinstance(source, SpinLattice):
+        return load_molecule(source, **options)
+    if given := [name for name, value in options.items() if value is not None]:
+        raise InputError(
+            f"a lattice of spins has no orbitals, and takes no --{given[0].replace('_', '-')}. "
+            "Its down=N sets how many spins are down"
+        )
+    return source
 
 
 def _selection(

@@ -364,7 +364,10 @@ def _advice(solution: "Solution") -> str | None:
             "The error of this energy is not known. The same command with --exact computes it. "
             "The most accurate ansatz is adapt, with a small --pool-gain."
         )
+    remedy = "--ansatz adapt"
+    if solution.status.round is not None:
+        remedy = "a smaller --pool-gain or --pool-gradient, or a larger --max-angles"
     return (
         "The optimizer has found a minimum of this circuit, which need not be the ground state. "
-        "For a lower energy, use --ansatz adapt, or tighten its limits."
+        f"For a lower energy, start a new run with {remedy}."
     )
