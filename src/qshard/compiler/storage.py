@@ -15,6 +15,7 @@ from qshard.compiler.sector.detection import find_sector
 from qshard.compiler.sector.subgroups import padded_size, subgroups
 from qshard.errors import InputError
 from qshard.model.problem import Problem
+from qshard.model.relaxation import Relaxation
 from qshard.placement.dealing import candidate_splits, most_shards
 from qshard.state.layout import Shape, mask_of, members_of
 from qshard.state.sector import Sector, Storage
@@ -54,12 +55,21 @@ def with_group(
     """The counts alone for "sector", the whole group for "irrep", and else the part that pays."""
     if storage == "sector" or (storage == "auto" and _is_small(sector)):
         return sector
-    for smaller in subgroups(sector, circuit, measured_flips(problem)):
+    within = _parities_of(problem.relaxation) if problem.relaxation else None
+    for smaller in subgroups(sector, circuit, measured_flips(problem), within=within):
         gain = padded_size(sector) / padded_size(smaller)
         if storage == "auto" and gain < LEAST_GAIN_OF_A_PARITY:
             break
         sector = smaller
     return sector
+
+
+def _parities_of(space: Relaxation) -> list[int]:
+    """List those that every step's integrals keep. Its H psi has no way to leave the storage."""
+    qubits = qubit_map(space.active, space.spin_order)
+    irreps = np.array(space.irreps[space.core : space.occupied])
+    bits = range(int(irreps.max()).bit_length())
+    return [mask_of(qubits[:, irreps >> bit & 1 == 1].ravel().tolist()) for bit in bits]
 
 
 def _is_small(sector: Sector) -> bool:

@@ -27,16 +27,23 @@ _COST_OF_LEAVING = 1.2
 
 
 def subgroups(
-    sector: Sector, circuit: LoweredCircuit, flips: Ints, most: int = MOST_PARITIES
+    sector: Sector,
+    circuit: LoweredCircuit,
+    flips: Ints,
+    most: int = MOST_PARITIES,
+    within: Sequence[int] | None = None,
 ) -> Iterator[Sector]:
     """The `sector` with one parity more each time: that which then leaves the least to store.
 
-    `flips` are the distinct X masks of the operators to be measured.
+    `flips` are the distinct X masks of the operators to be measured. If parities are given
+    `within`, only their sums are taken.
     """
     # A gate that cannot act, as on an empty spin, need not keep a parity that the counts fix.
     proved = Basis(circuit_parities(circuit))
     known = [each for each in count_parities(sector) if each in proved]
     kept = circuit_parities(circuit, known)
+    if within is not None:
+        kept = Basis(known).extend(intersection([*known, *kept], [*known, *within]))
     measured = Basis(kept_parities(flips, sector.row_axes | sector.column_axes))
     shared = Basis(known).extend(intersection([*known, *kept], measured.vectors))
     options = sorted({_without(each, known) for each in (*sums_of(shared), *sums_of(kept))})
