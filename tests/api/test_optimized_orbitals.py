@@ -14,6 +14,7 @@ from qshard.api import relaxation
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 
 LIH = "Li 0.1 0.2 0; H 1.0 1.2 1.1"
+WATER = "O 0 0 0.1173; H 0 0.7572 -0.4692; H 0 -0.7572 -0.4692"
 METHYLENE = "C 0 0 0.1; H 0 0.99 -0.33; H 0 -0.99 -0.33"
 
 
@@ -72,11 +73,27 @@ def test_energy_dipole_and_gradient_are_those_of_casscf(system, space, ansatz, t
 
 
 @pytest.mark.parametrize("ansatz", ["uccsd", "adapt"])
-def test_a_circuit_keeps_no_symmetry_that_the_orbitals_may_leave(ansatz, tmp_path, cluster):
-    """Without labels, rounding lets water's orbitals fall out of C2v, to 37 mHa lower."""
-    field = mean_field("O 0 0 0.1173; H 0 0.7572 -0.4692; H 0 -0.7572 -0.4692")
+@pytest.mark.parametrize("is_adapted", [True, False])
+def test_a_circuit_and_its_orbitals_keep_the_same_symmetry(ansatz, is_adapted, tmp_path, cluster):
+    """Water's orbitals gain 37 mHa if they fall out of C2v, which rounding is enough to start."""
+    field = mean_field(WATER)
+    if not is_adapted:  # No active integral shows this mixture of empty orbitals.
+        turn = np.linalg.qr(np.random.default_rng(0).normal(size=(6, 6)))[0]
+        field.mo_coeff[:, 7:] = field.mo_coeff[:, 7:] @ turn
     found = solve(field, (4, 4), tmp_path, cluster, ansatz=ansatz)
     assert found.converged and found.error < 1e-4
+    if is_adapted:
+        symmetric = casscf(mean_field(WATER, symmetry=True), (4, 4))
+        assert found.energy == pytest.approx(symmetric.e_tot, abs=1e-5)
+
+
+def test_a_parity_that_only_the_circuit_keeps_is_not_stored(tmp_path, cluster):
+    field, ansatz = mean_field("N 0 0 0; N 0 0 1.3", symmetry=True), {"threshold": 0.05}
+    irrep, sector = (
+        solve(field, (6, 6), tmp_path / storage, cluster, ansatz=ansatz, steps=2, storage=storage)
+        for storage in ("irrep", "sector")
+    )
+    assert irrep.status.energy == pytest.approx(sector.status.energy, abs=1e-10)
 
 
 def test_adapt_relaxes_orbitals_for_which_the_pool_promises_nothing(tmp_path, cluster):

@@ -32,7 +32,7 @@ from qshard.api.relaxation import (
     RELAXING_TOLERANCES,
     all_orbitals_of,
     require_same_surroundings,
-    with_lasting_symmetry,
+    with_common_symmetry,
     with_relaxation,
 )
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
@@ -229,7 +229,8 @@ def solve(
             aim = aim_at_several(system, count, choice.name, choice.spin_order)
         else:
             aim = aim_at(system, grows, choice.spin_order)
-        aim = with_lasting_symmetry(aim, all_orbitals) if all_orbitals else aim
+        if all_orbitals:
+            aim, all_orbitals = with_common_symmetry(aim, all_orbitals, earlier)
         weights = _weights(penalties, stored.penalties if earlier else aim.penalties)
         asked, loaded = _asked_of(loaded, aim.state is not None, stored), aim.system
         reference = _reference_of(loaded, aim.state, weights)
@@ -297,7 +298,8 @@ def solve(
                     problem = with_pool(problem, pool, limits, optimizer, ceiling=ceiling)
             total = steps or default_steps
             problem = replace(problem, notes=notes.stored())
-            problem = with_relaxation(problem, loaded, all_orbitals) if all_orbitals else problem
+            if all_orbitals:  # Their integrals are large, so they are let go.
+                problem, all_orbitals = with_relaxation(problem, loaded, all_orbitals), None
             if entry and damage:
                 candidates = _as_releases_made_it(problem, basis, recipes)
                 problem = _with_stored_bytes(run, entry.spec.problem, candidates, damage)

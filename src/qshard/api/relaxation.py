@@ -13,6 +13,7 @@ from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
 from qshard.chemistry.active_space import surroundings_in
 from qshard.chemistry.molecule import LARGEST_ROUNDING, SYMMETRY_TOLERANCE
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
+from qshard.chemistry.symmetry import irreps_in
 from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import EXCITATIONS
 from qshard.model.circuit import Circuit
@@ -45,17 +46,25 @@ def all_orbitals_of(system: Molecule | SpinLattice) -> AllOrbitals:
     return found
 
 
-def with_lasting_symmetry(aim: Aim, found: AllOrbitals) -> Aim:
-    """Let the circuit keep only the symmetry that the orbitals keep, or that its target needs.
+def with_common_symmetry(
+    aim: Aim, found: AllOrbitals, earlier: Problem | None
+) -> tuple[Aim, AllOrbitals]:
+    """Settle the irreps that the orbitals keep, and let the circuit keep no others.
 
-    Orbitals without labels may leave a symmetry that their first integrals have.
+    The active integrals may have more, which would not last. An `earlier` run has settled them.
     """
     molecule = aim.system
     assert isinstance(molecule, Molecule)
-    if molecule.target.irrep is not None and not any(found.irreps):
-        return aim
-    irreps = found.irreps[found.core :][: molecule.orbitals]
-    return aim._replace(system=replace(molecule, relaxing_irreps=irreps))
+    if earlier is None:
+        by_pairs = found.pair_integrals()
+        irreps = _kept_irreps(found, by_pairs, molecule.energy_unit)
+        found = found._replace(irreps=irreps, pair_integrals=lambda: by_pairs)
+    elif (space := earlier.orbital_space) and len(space.relaxation.irreps) == len(found.irreps):
+        found = found._replace(irreps=space.relaxation.irreps)
+    if molecule.target.irrep is None or any(found.irreps):
+        active = found.irreps[found.core :][: molecule.orbitals]
+        aim = aim._replace(system=replace(molecule, relaxing_irreps=active))
+    return aim, found
 
 
 def with_relaxation(
@@ -72,8 +81,7 @@ def with_relaxation(
     by_pairs, numbers = found.pair_integrals(), OrbitalPairs((0,) * len(found.irreps)).numbers
     occupied = numbers[: found.core + molecule.orbitals, : found.core + molecule.orbitals]
     _require_own_integrals(molecule, found, by_pairs[occupied[..., None, None], occupied])
-    irreps = _kept_irreps(found, by_pairs, molecule.energy_unit)
-    active = irreps[found.core :][: molecule.orbitals]
+    irreps, active = found.irreps, found.irreps[found.core :][: molecule.orbitals]
     if molecule.target.irrep is None and _mixes_irreps(problem.circuit, active, notes.spin_order):
         irreps = (0,) * len(irreps)  # Symmetric orbitals would not be stationary for such a state.
     _require_room(irreps)
@@ -128,7 +136,12 @@ def _mixes_irreps(circuit: Circuit, irreps: tuple[int, ...], order: SpinOrder) -
 
 
 def _kept_irreps(found: AllOrbitals, by_pairs: Floats, unit: float) -> tuple[int, ...]:
-    """Drop the point group if the integrals break it by more than a rounded geometry does."""
+    """Drop the point group if the integrals break it by more than a rounded geometry does.
+
+    Orbitals without labels get those that their integrals show.
+    """
+    if not any(found.irreps):
+        return irreps_in(found.one_body, by_pairs, SYMMETRY_TOLERANCE * unit)
     labels = np.bitwise_xor.outer(found.irreps, found.irreps)
     of_pairs = labels[np.tril_indices(len(labels))]
     rows = (row[of_pairs != label] for label, row in zip(of_pairs, by_pairs, strict=True))

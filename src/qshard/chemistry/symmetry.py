@@ -7,13 +7,16 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from qshard.arrays import Ints
+from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import Molecule, Occupation
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.point_groups import PointGroup
-from qshard.model.symmetry import NEGLIGIBLE, kept_labels, label_of
+from qshard.model.symmetry import NEGLIGIBLE, kept_labels, label_of, labels_of
+from qshard.numerics.gf2 import echelon_form, null_space, units
 
 _LARGEST_FORBIDDEN = 1e-5
+_MOST_PARITIES = 3
+"""As in D2h, the largest Abelian point group."""
 
 
 def symmetry_labels(molecule: Molecule) -> Ints:
@@ -48,6 +51,26 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     if molecule.target.irrep is not None or (group and _fits(molecule, group)):
         flips = flips[label_of(flips, _irreps(molecule)) == 0]
     return kept_labels(flips, 2 * count)
+
+
+def irreps_in(one_body: Floats, by_pairs: Floats, noise: float) -> tuple[int, ...]:
+    """Label any number of real orbitals, so that the labels of each integral XOR to zero.
+
+    `by_pairs` is (pq|rs) over the pairs p >= q. Integrals up to `noise` count as zero.
+    """
+    count, (p, q) = len(one_body), np.tril_indices(len(one_body))
+    hops = np.array([1 << k for k in range(count)], object)
+    hops = hops[p] ^ hops[q]
+    flips = {*hops[abs(one_body[p, q]) > noise]}
+    unseen = np.ones(len(hops), bool)
+    for first in range(len(hops)):  # Pairs that a chain of integrals joins are of one irrep.
+        waiting, unseen[first] = [first] * int(unseen[first]), False
+        while waiting:
+            joined = np.flatnonzero(unseen & (abs(by_pairs[waiting.pop()]) > noise))
+            flips.update(hops[joined] ^ hops[first])
+            waiting, unseen[joined] = waiting + joined.tolist(), False
+    parities = null_space(units((1 << count) - 2), sorted(flips))
+    return labels_of(echelon_form(parities[:_MOST_PARITIES]), count)
 
 
 def with_point_group(molecule: Molecule, group: PointGroup) -> Molecule:
