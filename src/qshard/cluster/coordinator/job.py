@@ -278,7 +278,7 @@ class ComputeJob(Job):
         return self._home
 
     def failed(self, cause: orders.Cause, message: str) -> None:
-        if cause == "stored" and cause in self.causes and self._absent:
+        if cause == "stored" and self._absent:
             raise QshardError(
                 f"the state's files are on {listing(self._absent)}, where no rank could start. Ask "
                 "again when that has room, is back, or has had its drain lifted (qshard cluster "
