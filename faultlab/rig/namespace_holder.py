@@ -6,7 +6,6 @@ So nothing outlives a harness that is killed. Its argument is the harness's own 
 import os
 import sys
 from contextlib import suppress
-from pathlib import Path
 
 import psutil
 
@@ -14,7 +13,7 @@ import psutil
 def namespace_of(pid: int, kind: str) -> str | None:
     """None for a process that has ended, or that belongs to somebody else."""
     with suppress(OSError):
-        return str(Path(f"/proc/{pid}/ns/{kind}").readlink())
+        return os.readlink(f"/proc/{pid}/ns/{kind}")  # noqa: PTH115  A `Path` is five times slower.
     return None
 
 

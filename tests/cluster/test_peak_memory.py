@@ -19,6 +19,7 @@ from qshard.rank.requests import Evaluate, Prepare
 from tests.compiler import pinned
 from tests.support.clusters import service_of
 from tests.support.molecules import random_molecule
+from tests.support.process_tree import Descendants
 
 QUBITS = 22
 MANY = queries.MAX_STATES
@@ -34,10 +35,11 @@ def own_bytes(process):
 
 def peak_and_reserved(client, work):
     agent, peak, reserved = service_of(client, "node.agent"), 0, 0
+    descendants = Descendants(agent)
     with ThreadPoolExecutor(1) as pool:
         working = pool.submit(work)
         while not wait([working], 0.01).done:
-            peak = max(peak, sum(map(own_bytes, [agent, *agent.children(recursive=True)])))
+            peak = max(peak, sum(map(own_bytes, [agent, *descendants()])))
             reserved = max(reserved, client.cluster_status().nodes[0].reserved_bytes)
         working.result()
     return peak, max(reserved, client.cluster_status().nodes[0].reserved_bytes)

@@ -29,6 +29,7 @@ from qshard.wire.cluster_file import (
     write_cluster_file,
 )
 from tests.support.etcd import eventually, free_ports
+from tests.support.process_tree import Descendants
 from tests.support.programs import require_programs
 from tests.support.random_problems import random_circuit, random_params, random_pauli_sum
 
@@ -141,15 +142,16 @@ def sleeping_leader(fault):
     eventually(lambda: are_gone([leader]))
 
 
-def role(root, module):
+def role(root, module, descendants=None):
     """The oldest process under `root` that runs this module of the cluster.
 
     Job servers have the fork server's command line, and lower ids if those have wrapped round.
     """
+    descendants = descendants or Descendants(root)
 
     def find():
         found = []
-        for process in root.children(recursive=True):
+        for process in descendants():
             with suppress(psutil.Error):
                 if module in process.cmdline():
                     found.append((process.create_time(), process))
@@ -180,9 +182,9 @@ def _listens(coordinator):
         return probe.connect_ex((coordinator.host, coordinator.port)) == 0
 
 
-def _has_dialled(node):
+def _has_dialled(node, descendants):
     with suppress(psutil.Error):
-        return role(node, "node.agent").net_connections("tcp")
+        return role(node, "node.agent", descendants).net_connections("tcp")
     return False
 
 
@@ -212,18 +214,22 @@ class StandingCluster:
             program = (
                 "import pathlib, sys; from qshard.lifeline import die_with; "
                 f"die_with({psutil.Process().pid}); "
-                "from qshard.cluster.admin.standing import run_node; "
+                "from qshard.cluster.node.main import run_node; "
                 f"run_node(pathlib.Path(sys.argv[1]), 'n{index}', {slots}, {coordinator}, "
                 f"**{settings!r})"
             )
             command = [sys.executable, "-c", program, str(self.path)]
-            self.nodes[index] = psutil.Popen(command, stdin=subprocess.DEVNULL)
+            # As under `cluster up`. Linux shares the processors between sessions first.
+            self.nodes[index] = psutil.Popen(
+                command, stdin=subprocess.DEVNULL, start_new_session=True
+            )
         # A client that has never heard of the cluster soon gives up, so let Python start first.
         for coordinator in (each for i, each in enumerate(self.file.coordinators) if i in indices):
             eventually(functools.partial(_listens, coordinator))
         # On a busy machine one node may start so much later than another that a job is refused.
         for index in indices if min(self.nodes) < len(self.file.coordinators) else ():
-            eventually(functools.partial(_has_dialled, self.nodes[index]))
+            node = self.nodes[index]
+            eventually(functools.partial(_has_dialled, node, Descendants(node)))
 
     def processes(self, index):
         return [self.nodes[index], *self.nodes[index].children(recursive=True)]

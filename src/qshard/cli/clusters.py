@@ -195,7 +195,7 @@ def node(
     ] = DEFAULT_NOTICE_S,
 ) -> None:
     """Be one node of a standing cluster. Run it on each machine."""
-    from qshard.cluster.admin.standing import run_node
+    from qshard.cluster.node.main import run_node
 
     memory = None if memory_gib is None else int(memory_gib * (1 << 30))
     run_node(

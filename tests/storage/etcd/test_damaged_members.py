@@ -525,6 +525,15 @@ def test_the_checksum_is_crc_32c():
     assert crc32c(b"123456789") == crc32c(b"6789", crc32c(b"12345")) == 0xE3069283
 
 
+def test_the_checksum_of_any_length_is_that_of_a_division_bit_by_bit():
+    data, remainder = random.Random(0).randbytes(2100), 0xFFFFFFFF
+    for length, byte in enumerate(data):
+        assert crc32c(data[:length]) == remainder ^ 0xFFFFFFFF
+        remainder ^= byte
+        for _ in range(8):
+            remainder = remainder >> 1 ^ (remainder & 1) * 0x82F63B78
+
+
 def test_no_flipped_bit_changes_what_a_witness_or_a_label_says(tmp_path):
     seen, record = witness.Testimony((5, 100), "0123456789abcdef"), tmp_path / "position"
     witness.remember(record, seen)

@@ -4,16 +4,19 @@ import asyncio
 import errno
 import os
 import signal
+import subprocess
+import sys
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 
-from qshard.cluster.etcd import member, member_status
+from qshard.cluster.etcd import member, member_status, program
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import (
     ASK_S,
     LONGEST_ASK_S,
+    MemberStatus,
     PatientDialer,
     StatusQuery,
     ask_member_statuses,
@@ -114,6 +117,57 @@ def test_members_whose_every_handshake_is_late_still_found_a_generation(tmp_path
         cluster.start(0, 1, 2)
         cluster.await_serving(0)
         assert saved_steps(cluster) == 2
+
+
+def test_a_waiting_member_asks_on_one_connection_and_takes_no_late_answer(monkeypatch):
+    channels = []
+
+    class Supervisor:
+        """It numbers its answers by their connection."""
+
+        is_paused = is_closed = False
+
+        def post(self, query):
+            assert not self.is_closed
+
+        async def receive(self, timeout_s):
+            if self.is_paused:
+                assert timeout_s == ASK_S
+                raise TimeoutError
+            return MemberStatus(snapshot=channels.index(self))
+
+        def close(self):
+            self.is_closed = True
+
+    async def connect(cluster, index, timeout_s):
+        channels.append(Supervisor())
+        return channels[-1]
+
+    async def ask_thrice():
+        return [(await ask_member_statuses(cluster, [1], dialer=dialer))[1] for _ in range(3)]
+
+    monkeypatch.setattr(member_status, "connect_to_supervisor", connect)
+    cluster, dialer = with_timeouts(), PatientDialer()
+    assert asyncio.run(ask_thrice()) == 3 * [MemberStatus(snapshot=0)]
+    channels[0].is_paused = True
+    assert asyncio.run(ask_thrice()) == 3 * [MemberStatus(snapshot=1)]
+    dialer.reset()
+    assert [channel.is_closed for channel in channels] == [True, True]
+
+
+def test_a_supervisor_starts_without_numba():
+    check = "import sys, qshard.cluster.etcd.member; sys.exit('numba' in sys.modules)"
+    subprocess.run([sys.executable, "-c", check], check=True)
+
+
+@pytest.mark.parametrize("is_busy", [True, False])
+def test_a_slow_start_of_etcd_is_given_up_only_if_it_sleeps(is_busy, tmp_path, monkeypatch):
+    """Spinning stands for a wait for the processor. A lone member may take 2 s to join."""
+    waiting = "pass" if is_busy else "time.sleep(3)"
+    delay = f"import time\nend = time.monotonic() + 3\nwhile time.monotonic() < end: {waiting}\n"
+    monkeypatch.setattr(program, "_DIE_WITH_PARENT", delay + program._DIE_WITH_PARENT)
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        assert any("got stuck" in line for line in cluster.news) != is_busy
 
 
 def with_timeouts(**timeouts):

@@ -16,7 +16,6 @@ from contextlib import suppress
 import psutil
 
 from qshard import faults
-from qshard.cluster.etcd import wal
 from qshard.cluster.etcd.member import EtcdMember
 from qshard.storage.disk import file_stamp
 from qshard.storage.etcd.access import own_client
@@ -24,7 +23,6 @@ from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
 from tests.storage.histories.weakenings import WEAKENINGS
 from tests.support.etcd import eventually
 
-wal.crc32c(b"")  # The fork server loads this kernel once for all supervisors.
 PROCESSES = multiprocessing.get_context("forkserver")
 PROCESSES.set_forkserver_preload([__name__])
 

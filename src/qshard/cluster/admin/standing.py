@@ -19,7 +19,6 @@ import psutil
 from qshard.cluster.client.leader import Leader, dial
 from qshard.cluster.node.children import child_environment
 from qshard.cluster.node.identity import is_local, living_nodes, make_node_folder
-from qshard.cluster.node.main import run_node as run_node
 from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.status import ClusterStatus

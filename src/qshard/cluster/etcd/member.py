@@ -14,7 +14,7 @@ from typing import Literal, NoReturn
 
 from msgspec.structs import replace
 
-from qshard.cluster.etcd import advice, launch, maintenance, rejoin, wal
+from qshard.cluster.etcd import advice, launch, maintenance, rejoin
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.disk_status import status_of
@@ -36,6 +36,7 @@ from qshard.cluster.etcd.program import FULL_DISK, EtcdProcess, find_etcd
 from qshard.cluster.etcd.rejoin import DEADLOCKS, MemberAction, Quorum
 from qshard.cluster.etcd.remote_copy import ListingQuery, ValuesQuery, serve_copy
 from qshard.cluster.etcd.voting import MemberVote
+from qshard.cluster.node.children import is_working
 from qshard.errors import InputError, QshardError
 from qshard.faults import fault_point
 from qshard.storage.disk import make_folder
@@ -46,6 +47,7 @@ from qshard.storage.etcd.voters import VoteQuery, VotingRight, supervisor_label
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile
+from qshard.wire.timeouts import BUSY_PATIENCE
 
 _POLL_S = 0.1
 _TIDY_S = 1.0
@@ -84,7 +86,6 @@ class EtcdMember:
         self._others = [member for member in range(self._size) if member != index]
         self._addresses = peer_urls(cluster)
         self._program = find_etcd()
-        wal.crc32c(b"")  # Compiling it later would keep the others waiting for a status.
         self._disk = MemberDisk(folder)
         self._client = own_client(cluster)
         self._dialer = PatientDialer()
@@ -154,6 +155,7 @@ class EtcdMember:
         self._listening.set_result(lambda: loop.call_soon_threadsafe(task.cancel))
         with closing(server), closing(self._client), suppress(asyncio.CancelledError):
             await task
+        self._dialer.reset()
 
     async def _supervise(self) -> None:
         cluster, index = self._cluster, self._index
@@ -313,9 +315,14 @@ class EtcdMember:
         duties = self._keep_tidy(), self._await_reason_to_stop(), audits, keeping
         tasks = [asyncio.create_task(duty) for duty in duties]
         try:
-            deadline = time.monotonic() + self._join_s + self._silent_peers_s
+            left_s, looked_at = self._join_s + self._silent_peers_s, time.monotonic()
             while process.poll() is None:
-                if time.monotonic() > deadline and not self._disk.has_log():
+                before, looked_at = looked_at, time.monotonic()
+                if left_s > 0:  # One that waits for its peers sleeps. A starved one does not.
+                    left_s -= (looked_at - before) / (
+                        BUSY_PATIENCE if is_working(process.pid) else 1
+                    )
+                elif not self._disk.has_log():
                     self._join_s = min(2 * self._join_s, _LONGEST_JOIN_S + self._index)
                     raise UnavailableError("etcd got stuck while it asked its peers who they are")
                 if ended := [task for task in tasks if task.done()]:

@@ -123,14 +123,24 @@ def longest_handshake_s(cluster: ClusterFile) -> float:
 
 
 class PatientDialer:
-    """Connects to supervisors, and waits longer for those that have lately been slow.
+    """Asks supervisors again and again, and waits longer for those that have lately been slow.
 
+    It keeps its connections, since a handshake for each question would starve busy machines.
     Only a finished handshake earns more time, so a dead or paused member earns none.
     """
 
     def __init__(self) -> None:
         self._timeouts_s: dict[int, float] = {}
         self._probes: dict[int, asyncio.Task[None]] = {}
+        self._idle: dict[int, Channel[MemberStatus]] = {}
+
+    async def ask(self, cluster: ClusterFile, member: int, query: StatusQuery) -> MemberStatus:
+        """Ask on the kept connection. Redial if it fails, or is slower than a handshake may be."""
+        if kept := self._idle.pop(member, None):
+            with suppress(OSError):
+                return await self._ask_on(kept, member, query, self._timeouts_s.get(member, ASK_S))
+        channel = await self.connect(cluster, member)
+        return await self._ask_on(channel, member, query, cluster.timeouts.connect_s)
 
     async def connect(self, cluster: ClusterFile, member: int) -> Channel[MemberStatus]:
         """Open a channel. After a timeout, find out in the background whether it is only slow."""
@@ -143,8 +153,24 @@ class PatientDialer:
             raise
 
     def reset(self) -> None:
-        """Go back to the shortest timeout for every member."""
+        """Close the kept connections, and go back to the shortest timeout for every member."""
         self._timeouts_s.clear()
+        while self._idle:
+            self._idle.popitem()[1].close()
+
+    async def _ask_on(
+        self, channel: Channel[MemberStatus], member: int, query: StatusQuery, timeout_s: float
+    ) -> MemberStatus:
+        """Keep a channel only once it has answered, so no late answer passes for a new one."""
+        try:
+            channel.post(query)
+            status = await channel.receive(timeout_s)
+        except BaseException:
+            channel.close()
+            raise
+        if self._idle.setdefault(member, channel) is not channel:
+            channel.close()
+        return status
 
     async def _probe(self, cluster: ClusterFile, member: int) -> None:
         with suppress(OSError):
@@ -168,12 +194,17 @@ async def ask_member_statuses(
 ) -> dict[int, MemberStatus]:
     """The statuses of those that answer. Neither silence nor a closed port shows a stop."""
     statuses: dict[int, MemberStatus] = {}
-    dial = dialer.connect if dialer else connect_to_supervisor
+    query = StatusQuery(wants_audit)
+
+    async def ask_once(member: int) -> MemberStatus:
+        with closing(await connect_to_supervisor(cluster, member)) as channel:
+            channel.post(query)
+            return await channel.receive(cluster.timeouts.connect_s)
 
     async def ask(member: int) -> None:
-        with suppress(OSError), closing(await dial(cluster, member)) as channel:
-            channel.post(StatusQuery(wants_audit))
-            if (status := await channel.receive(cluster.timeouts.connect_s)).is_known:
+        with suppress(OSError):
+            status = await (dialer.ask(cluster, member, query) if dialer else ask_once(member))
+            if status.is_known:
                 statuses[member] = status
 
     await asyncio.gather(*map(ask, members))

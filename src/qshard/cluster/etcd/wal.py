@@ -8,7 +8,7 @@ that fails this check, so nothing beyond it counts here.
 import os
 import threading
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,7 +16,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.cluster.etcd.database import only_deletes
-from qshard.numerics.jit import kernel
 from qshard.storage.disk import BAD_DATA
 from qshard.storage.ledger import NOWHERE, Position
 
@@ -26,6 +25,8 @@ _LONGEST_RECORD_BYTES = 1 << 26
 _BLOCK_BYTES = 1 << 20
 _CASTAGNOLI = 0x82F63B78
 _ALL_ONES = 0xFFFFFFFF
+_SPAN_BYTES = 1 << 10
+_ROW_STARTS = 256 * np.arange(_SPAN_BYTES)
 
 
 class WriteAheadLog:
@@ -170,25 +171,31 @@ class WriteAheadLog:
 
 
 def crc32c(data: bytes | memoryview, crc: int = 0) -> int:
-    """Goes on from `crc`, which is that of the data before."""
-    return _divide(crc ^ _ALL_ONES, np.frombuffer(data, np.uint8), _TABLE) ^ _ALL_ONES
+    """Go on from `crc`, which is that of the data before.
+
+    The checksum is linear, so NumPy looks up a span's bytes at once. A kernel would be quicker, but
+    loading Numba took longer than all the rest of a supervisor's start.
+    """
+    remainder, table = crc ^ _ALL_ONES, _remainders()
+    for start in range(0, len(data), _SPAN_BYTES):
+        span = data[start : start + _SPAN_BYTES]
+        mixed, length = int.from_bytes(span, "little") ^ remainder, len(span)
+        values = np.frombuffer(mixed.to_bytes(length + 4, "little"), np.uint8, length)
+        parts = table.take(_ROW_STARTS[-length:] + values)
+        remainder = mixed >> 8 * length ^ int(np.bitwise_xor.reduce(parts))
+    return remainder ^ _ALL_ONES
 
 
-@kernel
-def _divide(remainder: int, data: NDArray[np.uint8], table: NDArray[np.int64]) -> int:
-    for place in range(len(data)):
-        remainder = table[(remainder ^ data[place]) & 255] ^ (remainder >> 8)
-    return remainder
-
-
-def _remainders_of_bytes() -> NDArray[np.int64]:
-    table = np.arange(256, dtype=np.int64)
+@cache
+def _remainders() -> NDArray[np.uint32]:
+    """Tabulate the remainder of each byte at each place of a span that is otherwise zero."""
+    last = np.arange(256, dtype=np.uint32)
     for _ in range(8):
-        table = (table >> 1) ^ (table & 1) * _CASTAGNOLI
-    return table
-
-
-_TABLE = _remainders_of_bytes()
+        last = (last >> 1) ^ (last & 1) * _CASTAGNOLI
+    rows = [last]
+    while len(rows) < _SPAN_BYTES:
+        rows.append(last[rows[-1] & 255] ^ (rows[-1] >> 8))
+    return np.concatenate(rows[::-1])
 
 
 def _read_frame(file: BinaryIO) -> tuple[int, int]:
