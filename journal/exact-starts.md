@@ -35,7 +35,7 @@ All 74 test molecules were then within 1e-10 of dense matrices, by each of the t
 
 The damping lowers the start's part in determinants more than a hartree above the lowest, and alone saves up to 3 applications. The rest comes from the smaller penalty. With none, N2 at 2.0 Å takes 86.
 Floors of 0.03 to 0.5 in the preconditioner, and a penalty of 0.07, gained at most 1% over 13 molecules. Water's three states (8, 12) take 123, and a cluster of 14 hydrogen atoms 73 in four vectors.
-So the goal of 45 is given up for the right answer. A warm start is a guess too, and now only gives an early estimate.
+Of the 30 targets of `benchmarks.exact_states`, 18 take at most 45 for one state, and the worst 158. So the goal of 45 is given up for the right answer. A warm start is a guess too, and now only gives an early estimate.
 
 The selected CI still serves twice. Where it is the whole space, its states are the starts. Above 4 million determinants it decides which symmetries are stored, with 0.1 hartree more margin than before. That remains an estimate.
 
