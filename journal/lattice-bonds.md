@@ -25,6 +25,8 @@ Hubbard's `hva` shares its angles between the spins of a closed shell, and stays
 
 Sites counted from 1, and bonds listed in both directions, are both common. Guessing would add a free spin or double a coupling in silence, so each is refused.
 
+The first reader took each line alone, and let any line leave out its strength. That [misread tables](bugs/bond-tables-were-read-by-position.md), so a file now has one set of columns.
+
 ## Correlations
 
 For electrons they are elements of the density matrices by spin, so the ranks need no new request. For spins each pair has two observables. On a periodic 6×4 lattice those 576 took 5 s on three shared cores,

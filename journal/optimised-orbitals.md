@@ -29,6 +29,16 @@ The goal was 1.6 times a step without orbitals. These are core-seconds for UCCSD
 - **Estimates** leave out light cores. They only steer, so energies and the angles' gradient stay exact. Leaving out a share of 1e-4 cost 2e-8 hartree, far less than we had feared.
 - **Still slow.** About 0.12 s of a step is serial, so methylene (6,16) takes 0.13 s for 0.023. On four ranks the density matrices cost three times as much for each amplitude. They do not use rotated bases.
 
+Whole steps, by `python -m benchmarks.optimized_orbitals speed`, took this long on four cores of a shared Xeon. Each figure is a run's median step, in cc-pVDZ.
+
+| Case | Seconds without orbitals | Ratio with them, in each run |
+| --- | --- | --- |
+| N2 (10,16), UCCSD | 0.25 to 0.28 | 1.54, 1.52, 1.49; on four ranks 1.58 |
+| Water (10,16) | 0.53 to 0.55 | 1.35, 1.09, 1.25; on four ranks 1.41 |
+| Ammonia (10,16), C1 | 3.2 | 1.12 |
+| Ethylene (16,16) | 2.0 | 1.15 |
+| Methylene (6,16) | 0.027 | **4.0**, from about 0.08 s that do not grow with the state |
+
 ## What went wrong
 
 - ADAPT-VQE left orbitals exactly empty or full, where they feel no force. LiH (2,5) in aug-cc-pVDZ ended 8 mHa above a minimum, and HI 0.5 mHa. Giving each orbital a generator in the first round cured both, but delayed N2's 1.6 mHa from step 17 to 28. So that waits until the pool has nothing else.
