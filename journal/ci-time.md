@@ -1,6 +1,6 @@
 # Where CI's time goes
 
-State: the last whole run took 24 minutes and 540 core-minutes, and had failures. The goal of 20 minutes is not met. [The second round](#the-second-round) says what is left.
+State: a whole run passed in 1,249 s before [the third round](#the-third-round), for a goal of 1,200. The second and third rounds say what is left.
 
 CI took 42 minutes with 12 workers. With 28 workers the tests took 20 minutes and 494 core-minutes, so more workers alone could not bring all of CI under 20. Processor time had to fall.
 
@@ -110,6 +110,26 @@ So such a trial burns about half a core for as long as it lasts. About 230 threa
 
 **What is left.** Imports are about 40% of a trial's Python time, spread over NumPy, Pydantic, Numba, asyncio and X.509. etcd's supervisors are 10 to 15%, with no single hot spot.
 `test_150000_controlled_phases` spends half of its lowering on other openings.
+
+## The third round
+
+CI had passed in 1,249 s. No whole run was made for this round, so nothing here says what the whole gains. The guess was that some costs grow with the crowd, and so hide from a profile of one test.
+
+| Change | Measured on | Before | After |
+| --- | --- | --- | --- |
+| Ranks do not spin while the machine has over 1.5 runnable threads a core | ranks' processor-ms for a step of the trials' `ladder`; three ranks and nine busy loops on three cores, in turn | 38.8, 43.3, 36.3 | 35.7, 31.5, 31.7 |
+| | the same steps' wall-ms | 125, 223, 117 | 78, 69, 102 |
+| [etcd's supervisors](bugs/ledger-founding-starves-itself.md) start without Numba, and keep their connections | a supervisor, up to the first leader | 1.2 | 0.75 |
+| That, and a session for each node of a test | wall time of founding a ledger on a crowded core | 67 | 27 |
+| Polling tests read each process once, not all at every look | one look, among 560 processes | 0.012 | not timed |
+| The harness reads namespaces without `pathlib` | µs for each process at each look | 10 | 1.8 |
+| A replanned stored run is read in the test's process | commands | 4 a test | 1 |
+
+The spins were switched by hand for that comparison. One pair that relied on the machine's real load, which was near the limit, showed no gain: 36.5 and 37.5.
+On a crowded machine the other tests now never spin, so `test_machine_load.py` forces both ways.
+
+**Looked at, and left.** A fork server's 1.4 s has no hot spot. A worker's collection takes 14 s, of which PennyLane's import is 6 and pytest's rewriting of assertions 4. Sharing either needs workers that are forked, or pytest's private functions.
+No test compiles more than a few kernels again. Planning `scramble` at 38 qubits takes 42 s, in each worker that needs it.
 
 ## Luck
 

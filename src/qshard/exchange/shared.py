@@ -1,5 +1,6 @@
 """The transport within a machine: direct swaps or ring buffers, in shared memory."""
 
+import math
 import mmap
 import time
 from collections.abc import Callable
@@ -10,6 +11,7 @@ import numpy as np
 from qshard.arrays import Ints
 from qshard.exchange.fabric import Fabric
 from qshard.exchange.fault_hook import FaultHook
+from qshard.exchange.machine_load import is_machine_overloaded
 from qshard.exchange.monitor import WaitMonitor
 from qshard.exchange.primitive import UNKNOWN, Exchange, addresses_of
 from qshard.kernels.movement import direct, mailboxes, rings
@@ -20,6 +22,7 @@ _GOOD_CHUNK_ROWS = 258  # one chunk of this size for each peer is better than tw
 _CACHED_ROWS = 1 << 13
 _ROWS_PER_CHANNEL = 1 << 13  # less is not worth waking a thread for
 _SPINS = 4000
+_LOOK_S = 1.0
 _MOST_MAPPED_BYTES = 32 << 20
 _FAULT_AROUND_BYTES = 64 << 10
 
@@ -50,9 +53,8 @@ class SharedTransport:
         states[:, mailboxes.SLOTS] = fabric.count
         states[:, mailboxes.OWN_SLOT] = slots[monitor.rank]
         states[:, mailboxes.CHANNEL] = range(fabric.channels)
-        states[:, mailboxes.SPINS] = 0 if fabric.crowded else _SPINS
         states[:, mailboxes.SEND_HOOK] = hook.address or 0
-        self._states = states
+        self._states, self._next_look_at = states, -math.inf
 
     @property
     def bytes_sent(self) -> int:
@@ -63,6 +65,7 @@ class SharedTransport:
         return int(self._states[:, mailboxes.PROGRESS].sum())
 
     def run(self, exchange: Exchange, spec: Ints, team: Team | None) -> None:
+        self._choose_spins()
         jobs = exchange.jobs.copy()
         jobs[:, mailboxes.SLOT] = self.slots[jobs[:, 0]]
         is_known = exchange.volume_rows != UNKNOWN
@@ -97,6 +100,13 @@ class SharedTransport:
             team.run(lambda _, thread: self._monitor.guard(work, thread), threads=threads)
         else:
             work(0)
+
+    def _choose_spins(self) -> None:
+        """Spin before sleeping only while that keeps nobody from a core, a peer least of all."""
+        if (now := time.monotonic()) >= self._next_look_at:
+            is_crowded = self._fabric.crowded or is_machine_overloaded()
+            self._states[:, mailboxes.SPINS] = 0 if is_crowded else _SPINS
+            self._next_look_at = now + _LOOK_S
 
     def _fit_chunk(self, most_peers: int) -> int:
         peers = min(most_peers, self._fabric.count - 1)
