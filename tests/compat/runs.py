@@ -20,6 +20,7 @@ import qshard
 from qshard import Connection
 from qshard.arithmetic.planner_version import PLANNER_VERSION
 from qshard.cli.output import print_json
+from qshard.cluster.protocol.events import Notice
 from qshard.model.expression import linear_form
 from tests.support.clusters import steps_in
 from tests.support.commands import qshard_json
@@ -295,6 +296,12 @@ def read_in_process(folder):
     with redirect_stdout(io.StringIO()) as printed:
         print_json([status, steps_in(events)])
     return json.loads(printed.getvalue())
+
+
+def notice_kinds(folder):
+    with Connection() as connection:
+        events = connection.client.history(str(folder))
+    return {event.kind for event in events if isinstance(event, Notice)}
 
 
 def outcome(*run, read=read_by_commands):

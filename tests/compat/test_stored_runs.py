@@ -139,9 +139,9 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
     options = "--steps", training.steps, "--ranks", ranks, "--threads", 1
     qshard("resume", run, "--replan", *options, *["--storage", "full"] * (name == "adapt-full"))
     assert runs.stored_object(run, "plan") != runs.stored_object(runs.stored_runs()[name], "plan")
-    assert "replanned" in {row["kind"] for row in qshard_json("history", run, "--notices")}
+    assert "replanned" in runs.notice_kinds(run)
 
-    found = runs.outcome(run)
+    found = runs.outcome(run, read=runs.read_in_process)
     assert found["history"][: training.stored_steps] == stored["history"]
     assert found["settings"].items() >= stored["settings"].items()
     pairs = [(found[key], resumed[key]) for key in ("history", "energy")]
@@ -223,9 +223,7 @@ def test_a_search_opens_whole_and_goes_on_with_its_bits_on_other_ranks(name, tmp
     assert verdict["problems"] == [] and verdict["files"] == len([*run.glob("shards/*/*.shard")])
     runs.finish_search(run, runs.SEARCHES[name].ranks % 3 + 1)
     assert runs.search_outcome(run) == wanted["resumed"] and wanted["resumed"]["is_finished"]
-    assert not {"damaged", "repaired", "replanned"} & {
-        notice["kind"] for notice in qshard_json("history", run, "--notices")
-    }
+    assert not {"damaged", "repaired", "replanned"} & runs.notice_kinds(run)
 
 
 def features_of_format(number):
