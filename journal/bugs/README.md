@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, the fix and the test. Those that users can still meet are under
-[Known issues](../../README.md#known-issues).
+[Known issues](../../README.md#known-issues) if they can give a wrong value, and otherwise under [Troubleshooting](../../docs/guide/troubleshooting.md).
 
 ## Open
 
@@ -13,6 +13,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 - [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
+- [The command's own full CI ended on a mixture of close states](exact-energy-of-the-client-too-loose.md)
+- [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [Nodes and clients of different releases were not refused](operator-mixed-releases-are-not-refused.md)
@@ -66,6 +68,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
 - [A spreadsheet's strength was read as another in silence](bond-strengths-were-misread.md)
+- [A table of bonds with a gap or other columns was misread in silence](bond-tables-were-read-by-position.md)
 - [Calibrating the forecast changed plans, and so the bits of growing runs](calibration-changes-plans.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
 - [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
@@ -232,6 +235,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
 - [`exact` ended on a mixture of nearly equal states](exact-mixed-nearly-equal-states.md)
 - [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
+- [`exact` trusted its guesses, and skipped ground states](exact-trusted-its-guesses.md)
+- [`exact` did not test new machines, and unseen damage stopped it](exact-untested-machines.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
 - [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
 - [Without encryption, chunks that changed places between links passed their checksums](exchange-crossed-links-pass-checksum.md)
@@ -309,6 +314,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
 - [A worker that had served another cluster under 0.3.0 would stop a sound one](ledger-foreign-old-position-stops-a-cluster.md)
+- [Coordinators that were short of processor time took over a minute to found a ledger](ledger-founding-starves-itself.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
 - [A ledger got a new identity if its first generation ended within a second](ledger-identity-changed-after-a-short-first-generation.md)
@@ -362,6 +368,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
 - [A new leader started a drain's notice again](new-leader-restarts-a-drains-notice.md)
 - [A node on crowded cores could miss its SIGTERM](notice-lost-in-a-timeout.md)
+- [A given mean field could spoil the nuclear gradient](nuclear-gradient-of-a-given-mean-field.md)
 - [The nuclear gradient could be that of another energy](nuclear-gradient-of-another-energy.md)
 - [`rz(3 f - g)` lost digits at large parameters](numbers-plain-sum-divided-by-first-weight.md)
 - [`--offline` could not read a write-protected backup, and left its copy behind](offline-failed-on-a-write-protected-backup.md)
@@ -420,6 +427,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
 - [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
+- [Optimised orbitals left a symmetry that the circuit kept](orbitals-left-the-circuit-s-symmetry.md)
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
@@ -428,6 +436,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
 - [A direct pass in the background could lose another pass's addition to a derivative](ranks-background-pass-loses-an-addition.md)
 - [Damage to tables that a rank builds on first use was missed](ranks-cached-tables-unchecked.md)
+- [With half storage, ranks compare the pieces of another program](ranks-compare-the-pieces-of-another-program.md)
 - [Damage to the sums of the derivatives was missed while they were added up](ranks-derivative-sums-unchecked.md)
 - [A high-spin sector took many times the memory that `plan` and admission allowed](ranks-high-spin-sector-exceeds-plan.md)
 - [Ranks that share a sweep mix their schedules of panels](ranks-in-threads-mix-their-panel-schedules.md)
@@ -462,6 +471,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Threads that shared a connection got the energy of another Hamiltonian](record-threads-get-other-problem.md)
 - [A bit that flipped while a variance was formed gave a wrong variance](record-variance-outside-parities-unchecked.md)
 - [A rehearsal passed machines that the proof would have refused](rehearsal-skips-remaps-and-digests.md)
+- [With optimised orbitals, H psi could leave the stored irrep](relaxing-terms-left-the-stored-irrep.md)
 - [A `train` that had finished stopped a later `resume` on the same Connection](requests-finished-call-stops-later-resume.md)
 - [A hung shard folder on one drained node held every submission for 30 s at each stop](requests-idle-hung-mount-blocks-all-commands.md)
 - [A refused call on a shared Connection stopped another thread's training](requests-refused-call-stops-other-thread.md)
@@ -475,6 +485,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A replaced leader restarted a run whose stop it had just recorded](simulation-recorded-stop-undone.md)
 - [A sound machine was set aside, and a finished run was started again](simulation-seeds-18479-and-19353.md)
 - [A job that was requeued while it started trained an earlier, cancelled run](slurm-early-requeue-revives-cancelled-run.md)
+- [SLURM's notice killed the ranks that it was meant to warn](slurm-notice-killed-the-ranks.md)
 - [A requeue put back the `--steps` of `sbatch`](slurm-requeue-undoes-new-length.md)
 - [A requeued job trained the run of another, cancelled job](slurm-requeued-job-trains-another-jobs-run.md)
 - [One dead or hung node kept a SLURM job from being requeued](slurm-silent-node-prevents-requeue.md)

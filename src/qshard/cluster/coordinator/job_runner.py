@@ -219,7 +219,8 @@ class JobRunner:
         assert self.group and self._departures
         self._departures.raise_failure()
         if names := listing(self._departures.overdue()):
-            job.announce("leaving", f"the notice of {names} is over, so the step starts again")
+            again = "the step starts again, or goes on from a saved position"
+            job.announce("leaving", f"the notice of {names} is over, so {again}")
             return True
         if self._finds_slow(job, self._stragglers.should_restart):
             return not self._departures.can_replace_all()
