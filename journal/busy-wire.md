@@ -118,6 +118,37 @@ With all changes, on 12 ranks. Energies agreed between the releases to all 11 pr
 Where wire and processor take equally long, the ratio is no better than before. The sweeps' ends compute with nothing to send, and H's tour sends with little to compute.
 No order of work moves the one behind the other, so a step's real floor is the sum of its stretches' floors.
 
+## With a vCPU for each rank
+
+`python -m benchmarks.busy_links WORKLOAD... --machines N --mbit 500 --balance --probe-seconds 5` at `b9a94008`, on a quiet EPYC with 32 vCPUs and AVX2. Each row is one run of two timed steps, in seconds.
+A workload's second rate is where wire and processor take equally long. ADAPT is `benchmarks.adapt_stand_in 28`, and the others had a fresh seed. Energies agreed between rates and rank counts to all 11 printed decimals.
+
+| Workload | Ranks | Mbit/s | Steps | Wire | Processor | Over the floor | `plan` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `uccsd-28` | 12 | 500 | 3.48, 3.30 | 2.44 | 1.63 | 1.39 | +12% |
+| `uccsd-28` | 12 | 750 | 2.47, 2.56 | 1.63 | 1.51 | 1.54 | +15% |
+| `lucj-28` | 12 | 500 | 3.87, 3.78 | 2.80 | 2.23 | 1.37 | +8% |
+| `lucj-28` | 12 | 627 | 3.40, 3.30 | 2.23 | 2.42 | 1.38 | +7% |
+| ADAPT | 12 | 500 | 4.58, 4.44 | 2.63 | 2.29 | 1.71 | +14% |
+| ADAPT | 12 | 575 | 4.13, 4.02 | 2.29 | 2.27 | 1.78 | +12% |
+| `su2-linear-24` | 12 | 500 | 7.09, 7.14 | 4.75 | 3.73 | 1.50 | +1% |
+| `su2-linear-24` | 12 | 637 | 6.14, 6.11 | 3.73 | 3.68 | 1.64 | 0% |
+| `uccsd-mp2-28` | 12 | 500 | 19.03, 18.62 | 12.83 | 7.80 | 1.47 | +4% |
+| `uccsd-mp2-28` | 12 | 822 | 12.98, 12.70 | 7.80 | 7.98 | 1.61 | +16% |
+| `uccsd-28` | 31 | 500 | 1.68, 1.83 | 0.97 | 0.71 | 1.81 | +1% |
+| `uccsd-28` | 31 | 683 | 1.67, 1.69 | 0.71 | 0.71 | 2.36 | 0% |
+| `lucj-28` | 31 | 500 | 1.82, 1.89 | 1.19 | 1.12 | 1.56 | +6% |
+| `lucj-28` | 31 | 528 | 1.81, 1.72 | 1.13 | 1.20 | 1.48 | +6% |
+| ADAPT | 31 | 500 | 2.26, 2.17 | 1.18 | 1.15 | 1.87 | +19% |
+| ADAPT | 31 | 517 | 2.05, 2.03 | 1.15 | 1.08 | 1.78 | +27% |
+| `su2-linear-24` | 31 | 500 | 3.73, 3.78 | 2.79 | 1.88 | 1.34 | +1% |
+| `su2-linear-24` | 31 | 745 | 3.77, 3.87 | 1.88 | 1.77 | 2.04 | -19% |
+| `uccsd-mp2-28` | 31 | 500 | 8.63, 8.61 | 6.51 | 4.25 | 1.32 | +23% |
+| `uccsd-mp2-28` | 31 | 765 | 9.03, 8.61 | 4.26 | 4.35 | 2.03 | -7% |
+
+No row reaches the goal of 1.15, and `plan` is within 10% in 11 of 20. The ratios are worse than those above, which shared cores and so were lower bounds.
+On 31 ranks a quicker link shortened no step by more than 8%, even at 1.5 times the rate. Something else limits those steps, perhaps the one host's switch or the cost of small messages. We did not find out which.
+
 ## Projections
 
 By `plan`, for 40 qubits on 32 machines of 64 vCPUs and 30 Gbit/s. ADAPT is `benchmarks/adapt_stand_in.py`, whose gain is from [its order](adapt-insertion.md).

@@ -22,6 +22,20 @@ Weights only propose. The forecast chooses between them and even shares, since a
 The measured runs miss the goal of 1.36. Their steps on equal machines took 4.67 and 3.37 s, so they are noisy. The finer plan was worse in both, so only full vectors get one.
 Those gain nothing otherwise, because a shard that is cut travels at every pass.
 
+Five more runs of `uccsd-30` on 8, at `b9a94008` on a quiet EPYC with 32 vCPUs, all missed too. The last three also gave every machine two cores, to see what threads can gain at all.
+They are medians of four steps, and the first two of three. Energies agreed.
+
+| Seconds on equal machines | Gain with half of them doubled | With `--ranks all` | With all doubled. Ideal: 2 |
+| --- | --- | --- | --- |
+| 3.37 | 0.85 | 0.91 | |
+| 3.41 | 1.14 | 1.11 | |
+| 4.66 | 1.18 | | 1.64 |
+| 3.52 | 0.90 | | 1.20 |
+| 4.65 | 1.28 | | 1.58 |
+
+Equal machines took either about 3.4 or 4.7 s, and mixed ones 3.0 to 4.0. The host hides which vCPUs share a core, which may explain that. Exchange and waiting were 35 to 45% of a step.
+So the gain is not shown, and twice the mixed machines were slower. A sixth run and one of `ladder-26` passed their limits of time.
+
 ## A sector on one rank fewer
 
 Nineteen orbitals were forecast to take 1.202 times as long on 15 ranks as on 16. Only the smallest shard was cut, and its larger half made one rank 9% fuller than any before.
@@ -34,6 +48,7 @@ Nineteen orbitals were forecast to take 1.202 times as long on 15 ranks as on 16
 | All three, and a cut that is as even replaces that deal | 1.091, with 9.7 GiB for 10.5 |
 
 A deal that parts the halves of every shard has no bit that lies inside all ranks, so no remap can be sliced. The estimate does not see that.
+Over five other plans on 9 rank counts each, forecasts fell by up to 12%. Three rose: by 2% twice, and by 5% on 24 of 32 ranks, where the fullest rank then holds 9% less.
 
 ## Half storage
 
