@@ -8,6 +8,7 @@ from pyscf import fci
 
 import qshard
 from qshard.api import exact_checks
+from qshard.api.search_problem import _FIRST_PENALTY
 from qshard.chemistry.states import guesses
 from qshard.formats import write_operator
 from tests.support.searches import dense_matrix, random_operator
@@ -142,7 +143,9 @@ def test_a_trained_run_is_the_first_start(cluster, tmp_path, water, ansatz):
     )
     assert found.energies == pytest.approx(water.energies[:1], abs=1e-8, rel=0)
     if ansatz == "uccsd":
-        assert 0 <= steps[0].energy - solved.energy < 1e-8  # The penalty on its other spins.
+        spin_squared = qshard.analyze(run=trained, cluster=cluster).sector.spin_squared
+        penalised = solved.energy + _FIRST_PENALTY * spin_squared / 2
+        assert steps[0].energy == pytest.approx(penalised, abs=1e-10, rel=0)
         early = qshard.exact(
             WATER, run=tmp_path / "early", warm_start=trained, steps=4, cluster=cluster
         )

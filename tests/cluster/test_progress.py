@@ -109,7 +109,6 @@ def test_a_client_that_waits_for_a_request_is_told_its_progress(client, arm, cap
 @pytest.mark.parametrize("most_without_pyscf", [0, 5000])
 def test_the_exact_energy_reports_its_share(caplog, monkeypatch, most_without_pyscf):
     monkeypatch.setattr(fci, "_QUICK_DETERMINANTS", most_without_pyscf)
-    monkeypatch.setattr(fci, "_IN_MEMORY", 0)
     caplog.set_level(logging.INFO, "qshard.progress")
     ticks = iter(range(10**6))
     monkeypatch.setattr(fci, "time", SimpleNamespace(monotonic=lambda: next(ticks)))

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 import qshard
 from qshard import codec
 from qshard.api.search_problem import Wanted, search_problem
-from qshard.chemistry import jordan_wigner
-from qshard.chemistry.fci import target_energies
+from qshard.chemistry import fci, jordan_wigner
 from qshard.chemistry.operators import spin_squared_operator
 from qshard.chemistry.states import guesses
 from qshard.compiler.sector.molecular import planner, rotated
 from qshard.compiler.space_planner import planner_for
 from qshard.errors import CorruptionError, InputError
+from qshard.numerics.gf2 import Basis
 from qshard.placement.dealing import split
 from qshard.placement.placement import place
 from qshard.rank.eigen.progress import SearchProgress
@@ -145,10 +145,17 @@ def distant_atoms(hopping):
     return qshard.Molecule.from_integrals(0.0, np.diag(energies), repulsion, (3, 3))
 
 
-def test_the_clients_full_ci_tells_crowded_states_apart_too():
+@pytest.mark.parametrize("is_large", [False, True])
+def test_the_clients_full_ci_finds_crowded_and_hidden_states_too(is_large, monkeypatch):
+    if is_large:
+        monkeypatch.setattr(fci, "_QUICK_DETERMINANTS", 0)
+        monkeypatch.setattr(fci, "_IN_MEMORY", 0)
+        monkeypatch.setattr(fci, "_RESTART_DETERMINANTS", 64)
     chain = distant_atoms(1e-4)
-    found = target_energies(chain.with_target(1), 3)
+    found = fci.target_energies(chain.with_target(1), 3)
     np.testing.assert_allclose(found, spectrum(chain, 0)[:3], rtol=0, atol=1e-10)
+    bands = two_bands(6, 2, 3, 3, (2, 2))
+    assert fci.exact_energy(bands) == pytest.approx(spectrum(bands)[0], abs=1e-10, rel=0)
 
 
 @pytest.mark.parametrize(("states", "vectors"), [(1, 2), (1, 4), (3, None)])
@@ -171,6 +178,32 @@ def test_a_symmetry_beyond_those_that_get_guesses_is_searched(monkeypatch):
     one_body = np.diag([0.0, 0.01, 0.02, 0.03])
     system = qshard.Molecule.from_integrals(0.0, one_body, two_body, (1, 1))
     assert_energies(run_search(search_plan(system, 1), 1)[-1], spectrum(system, 0))
+
+
+def two_bands(orbitals, low, height, pairing, electrons):
+    """Pairs hop in the upper band, which no electron of the lower one can reach."""
+    same, is_upper = np.eye(orbitals), np.arange(orbitals) >= low
+    hops = -pairing * np.outer(is_upper, is_upper) * (1 - same)
+    two_body = 0.3 * np.einsum("pq,qr,rs->pqrs", same, same, same)
+    for places in "ps,qr", "pr,qs":
+        two_body = two_body + np.einsum(f"pq,{places}->pqrs", hops, same, same)
+    mixing = 0.02 * np.random.default_rng(0).normal(size=same.shape)
+    one_body = (mixing + mixing.T) * np.equal.outer(is_upper, is_upper) + same * is_upper * height
+    return qshard.Molecule.from_integrals(0.0, one_body, two_body, electrons)
+
+
+@pytest.mark.parametrize("vectors", [2, 4, 7])
+def test_a_state_far_below_its_determinants_is_found(vectors):
+    system = two_bands(6, 2, 30, 30, (2, 2))
+    *_, last = run_search(search_plan(system, 1, vectors=vectors), 1)
+    assert_energies(last, spectrum(system, 0))
+
+
+def test_a_large_space_keeps_a_symmetry_whose_guesses_lie_high():
+    """The lowest state has all nine electrons in the upper band, and the lowest guess none."""
+    space = search_problem(two_bands(16, 5, 1, 0.5, (5, 4)), Wanted()).space
+    upper = ((1 << 9) - 1) << 10
+    assert upper ^ space.reference in Basis(space.flips)
 
 
 def test_more_states_than_have_the_spin_are_refused():

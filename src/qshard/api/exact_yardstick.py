@@ -20,7 +20,7 @@ from qshard.procedures.exact import ONLY_UNASKED
 _LAST_RESORT_STATES = 20_000_000
 """Up to here the search is made after any training, if nothing else can judge it."""
 _ENOUGH_STEPS = 100
-"""A search takes as long as 15 to 30 steps, and so little beside a training of this many."""
+"""A search takes as long as 15 to 30 steps for each symmetry that the target allows."""
 _LONG_STEP_S = 5.0
 
 

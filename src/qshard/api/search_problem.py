@@ -20,7 +20,6 @@ from qshard.api.search_space import (
 )
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
 from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.fci import determinant_count
 from qshard.chemistry.molecule import Occupation, check_size
 from qshard.chemistry.operators import spin_squared_operator, state_penalty
 from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, lowest_guesses
@@ -40,10 +39,6 @@ System = Molecule | SpinLattice | PauliSum
 
 _TOLERANCES = 1e-10, 1e-6
 """Residuals: for the energy, and for the state that Lanczos's method makes afterwards."""
-_FEW_DETERMINANTS = 1 << 22
-"""Up to here all symmetries are searched. Beyond, those far higher must not cost memory."""
-_SYMMETRY_MARGIN = 0.1
-"""In hartree, beyond a guess's own doubt."""
 _FIRST_PENALTY = 0.15
 """In hartree. It puts most states of other spins above the wanted ones, and more slows a search."""
 
@@ -167,7 +162,7 @@ def _of_molecule(
     if not (molecule.on_sites or molecule.is_complex):
         guesses = lowest_guesses(molecule, wanted.states, order)
         if len(guesses) >= wanted.states:
-            return _with_guesses(molecule, own_symmetry, allowed, search, guesses)
+            return _with_guesses(hamiltonian, own_symmetry, allowed, search, guesses)
         if guesses and not any(guess.doubt for guess in guesses):
             raise InputError(
                 f"the active space has only {counted(len(guesses), 'state')} of the kind that is "
@@ -191,27 +186,26 @@ def _keeping(span: Span, labels: list[int], order: SpinOrder) -> Span:
 
 
 def _with_guesses(
-    molecule: Molecule, symmetry: Span, allowed: Span, search: EigenSearch, guesses: list[Guess]
+    hamiltonian: PauliSum, symmetry: Span, allowed: Span, search: EigenSearch, guesses: list[Guess]
 ) -> tuple[Span, EigenSearch]:
-    """Span the symmetries that may have a wanted state, and start from the guesses if exact."""
-    unit, within = search.unit, Basis(symmetry.flips)
+    """Start from the guesses if they are exact, and span only their symmetries.
+
+    Other guesses can lack a state altogether, and only bound the energies from above. A state's
+    mean of the diagonal exceeds its energy by at most the weight of the Hamiltonian's other terms.
+    """
     lowest = sorted(guesses, key=lambda guess: guess.energy)[: search.count]
     reference, ceiling = int(lowest[0].states[0]), lowest[-1].energy
-    doubtful = [guess for guess in guesses if guess.doubt]
     has_each_symmetry = 2 ** (len(allowed.flips) - len(symmetry.flips)) <= MOST_SYMMETRIES
-    is_known = has_each_symmetry and not doubtful
-    limit = ceiling + _SYMMETRY_MARGIN * unit
-    for guess in *lowest, *(guess for guess in doubtful if guess.energy - guess.doubt <= limit):
-        within.add(int(guess.states[0]) ^ reference)
-    is_large = determinant_count(molecule) > _FEW_DETERMINANTS
-    flips = tuple(within.vectors) if is_known or (is_large and has_each_symmetry) else allowed.flips
-    signs = 1 - 2.0 * (np.bitwise_count(search.diagonal.z & reference) & 1)
-    own = math.fsum([search.diagonal.constant, *(signs * search.diagonal.coefficients)])
+    is_known, flips = has_each_symmetry and not any(guess.doubt for guess in guesses), allowed.flips
+    if is_known:
+        within = Basis([*symmetry.flips, *(int(guess.states[0]) ^ reference for guess in lowest)])
+        flips = tuple(within.vectors)
+    penalty_weight = _FIRST_PENALTY * search.unit + ceiling - lowest[0].energy
     search = replace(
         search,
-        level=max(own, ceiling),
+        level=ceiling + math.fsum(abs((hamiltonian - search.diagonal).coefficients)),
         known=tuple(KnownState(*guess[:2]) for guess in lowest if is_known),
-        penalty_weight=search.penalty_weight and _FIRST_PENALTY * unit + ceiling - lowest[0].energy,
+        penalty_weight=search.penalty_weight and penalty_weight,
     )
     return symmetry._replace(reference=reference, flips=flips), search
 

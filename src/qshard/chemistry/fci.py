@@ -1,10 +1,12 @@
 """Full configuration interaction: the exact ground-state energy of a small molecule.
 
 The Hamiltonian is applied as by Knowles and Handy, and Davidson's method finds its lowest level.
-PySCF is quicker, and takes over where that is worth its import and it accepts the integrals.
+PySCF applies it sooner, and does so where that is worth its import and it accepts the integrals.
 """
 
 import math
+import os
+import tempfile
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -34,25 +36,24 @@ CHEAP_DETERMINANTS = 1_000_000
 _CHEAP_PRODUCTS = 2e9
 """Without PySCF's full CI, an iteration takes the determinants times the integrals."""
 _QUICK_DETERMINANTS, _PYSCF_DETERMINANTS = 5000, 50_000_000
-_IN_MEMORY = 1_000_000
-"""Beyond so many determinants PySCF's Davidson method is used too, with its looser tolerance."""
+_IN_MEMORY = 1 << 32
+"""A subspace of more bytes is kept in a temporary file."""
 _MAX_ITERATIONS = 3000
 _RESIDUAL, _ROUNDING = 1e-10, 1e-13
 """A state that lies d lower is missed by a chance of about the residual over d. That cannot fall
 below the second, times the size of the diagonal."""
 _LARGEST_COUPLING = 1e4
 """In units that make it larger, rounding could keep the residual above its limit."""
-_PYSCF_TOLERANCE = 1e-11
-"""Of the energy. Its root is that of the residual."""
+_HIGHEST_EXCESS = 10.0
+"""A start has as much of any higher determinant as of one that lies so far above the lowest."""
 _PURITY = 1e-3
 """The length of a state's part outside the target. Its square bounds the effect on the energy."""
 _LARGEST_SUBSPACE = 24
 """Up to `MAX_DETERMINANTS` it is twice that, so that a restart keeps a crowd of close states."""
-_BLOCK_DETERMINANTS = 512
+_BLOCK_DETERMINANTS, _RESTART_DETERMINANTS = 512, 1 << 16
 
 _Operator: TypeAlias = Callable[[Numbers], Numbers]
 _Eigenpair: TypeAlias = tuple[float, Numbers]
-_Solver: TypeAlias = Callable[[_Operator, Floats, _Operator], _Eigenpair]
 
 
 def determinant_count(molecule: Molecule) -> int:
@@ -141,11 +142,13 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
     if not project(np.random.default_rng(0).normal(size=size)).round(6).any():
         raise InputError("the active space has no state of that spin and symmetry")
 
-    def lowest(solve: _Solver, apply: _Operator) -> _Eigenpair:
+    def lowest(apply: _Operator) -> _Eigenpair:
         """Projections cost more than the Hamiltonian, and the target is often lowest without."""
         for onto_target in (lambda vector: vector * project.allowed), project:
             keep = partial(_orthogonal_part, below, onto_target)
-            energy, state = solve(partial(_within, keep, apply, top), diagonal, keep)
+            within = partial(_within, keep, apply, top)
+            with one_blas_thread():
+                energy, state = _davidson(within, diagonal, keep, molecule.is_complex)
             if np.linalg.norm(project(state) - state) < _PURITY:
                 break
         squared = partial(project.mean_momentum_squared, state)
@@ -154,13 +157,11 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
         )
         return molecule.constant + unit * energy, state
 
-    solve: _Solver = partial(_lowest_by_own, is_complex=molecule.is_complex)
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:
             with single_threaded_pyscf("full CI") as pyscf:
-                solve = partial(_lowest_by_pyscf, pyscf) if size > _IN_MEMORY else solve
-                return lowest(solve, _pyscf_hamiltonian(pyscf, molecule))
-        return lowest(solve, _hamiltonian(molecule, alpha, beta))
+                return lowest(_pyscf_hamiltonian(pyscf, molecule))
+        return lowest(_hamiltonian(molecule, alpha, beta))
     finally:
         progress.report(None)
 
@@ -195,46 +196,31 @@ def _pyscf_hamiltonian(pyscf: Any, molecule: Molecule) -> _Operator:
     return lambda vector: np.asarray(solver.contract_2e(absorbed, vector, *space)).ravel()
 
 
-def _lowest_by_pyscf(
-    pyscf: Any, apply: _Operator, diagonal: Floats, project: _Operator
-) -> _Eigenpair:
-    """Its Davidson method keeps large vectors on disk."""
-    convergence = _Convergence(math.sqrt(_PYSCF_TOLERANCE))
-    start, excess = project(_random_start(diagonal, 8)), diagonal - diagonal.min()
-    converged, energies, states = pyscf.lib.davidson1(
-        lambda vectors: [*map(apply, vectors)],
-        start / np.linalg.norm(start),
-        lambda residual, energy, _: project(
-            residual / (excess + max(diagonal.min() - energy, 0.05))
-        ),
-        tol=_PYSCF_TOLERANCE,
-        max_cycle=_MAX_ITERATIONS,
-        max_space=_LARGEST_SUBSPACE,
-        callback=lambda found: convergence.note(float(found["max_dx_norm"])),
-        verbose=0,
-    )
-    if not converged[0]:
-        raise QshardError("the exact energy did not converge")
-    return float(energies[0]), states[0]
-
-
-def _random_start(diagonal: Floats, power: int) -> Floats:
+def _random_start(excess: Floats) -> Floats:
     """It favours low determinants, but no symmetry."""
-    weights = (diagonal - diagonal.min() + 0.3) ** -power
-    start: Floats = np.random.default_rng(0).normal(size=len(diagonal)) * weights
+    weights = (np.minimum(excess, _HIGHEST_EXCESS) + 0.3) ** -3
+    start: Floats = np.random.default_rng(0).normal(size=len(excess)) * weights
     return start / np.linalg.norm(start)
 
 
 def lowest_eigenvalue(apply: _Operator, diagonal: Floats, is_complex: bool = False) -> float:
     """Of the Hermitian operator that `apply` applies, and that has this `diagonal`."""
-    return _lowest_by_own(apply, diagonal, np.asarray, is_complex)[0]
-
-
-def _lowest_by_own(
-    apply: _Operator, diagonal: Floats, project: _Operator, is_complex: bool
-) -> _Eigenpair:
     with one_blas_thread():
-        return _davidson(apply, diagonal, project, is_complex)
+        return _davidson(apply, diagonal, np.asarray, is_complex)[0]
+
+
+def _subspace(shape: tuple[int, ...], dtype: type) -> Numbers:
+    if (size := math.prod(shape) * np.dtype(dtype).itemsize) <= _IN_MEMORY:
+        return np.empty(shape, dtype)
+    with tempfile.TemporaryFile() as file:
+        try:
+            os.posix_fallocate(file.fileno(), 0, size)  # Later, a full disk would kill the process.
+        except OSError as error:
+            raise QshardError(
+                f"the exact energy needs {size / 2**30:.1f} GiB in {tempfile.gettempdir()}: "
+                f"{error.strerror}. Set TMPDIR to another folder"
+            ) from None
+        return np.asarray(np.memmap(file, dtype, shape=shape))
 
 
 def _davidson(
@@ -243,9 +229,9 @@ def _davidson(
     """The start is random and the preconditioner positive, so that no symmetry is favoured."""
     excess = diagonal - diagonal.min()
     most = _LARGEST_SUBSPACE * (2 if len(diagonal) <= MAX_DETERMINANTS else 1)
-    basis, images = np.empty((2, most, len(diagonal)), complex if is_complex else float)
+    basis, images = both = _subspace((2, most, len(diagonal)), complex if is_complex else float)
     projected = np.zeros((most, most), basis.dtype)
-    direction = _random_start(diagonal, 3).astype(basis.dtype)
+    direction = _random_start(excess).astype(basis.dtype)
     tolerance = max(_RESIDUAL, _ROUNDING * float(abs(diagonal).max()))
     used, convergence = 0, _Convergence(tolerance)
     for _ in range(_MAX_ITERATIONS):
@@ -264,7 +250,9 @@ def _davidson(
         direction = residual / (excess + max(diagonal.min() - values[0], 0.05))
         if used == most:
             used = 5 * most // 12
-            basis[:used], images[:used] = vectors[:, :used].T @ basis, vectors[:, :used].T @ images
+            for first in range(0, len(diagonal), _RESTART_DETERMINANTS):
+                block = both[..., first : first + _RESTART_DETERMINANTS]
+                block[:, :used] = vectors[:, :used].T @ block
             projected[:used, :used] = np.diag(values[:used])
     raise QshardError(f"the exact energy did not converge in {_MAX_ITERATIONS} iterations")
 
