@@ -26,4 +26,7 @@ Two clusters at once on one core, beside six busy loops, one run each:
 
 So the sessions matter most, and the others pay only with them. Alone on a core, a supervisor's start fell from 1.2 to 0.75 processor-seconds.
 
+With them, all three copies founded their ledgers, though leaders kept losing their 2 s leases. One then met a fault of the test. It took an objection for false unless the frozen node's own record had advanced.
+But the other nodes' keep-alives also wait in its coordinator's sockets. The test now accepts an objection that names only those nodes, if their records bear it out.
+
 **Test.** In `tests/storage/etcd/test_member_status.py`: `test_a_waiting_member_asks_on_one_connection_and_takes_no_late_answer`, `test_a_slow_start_of_etcd_is_given_up_only_if_it_sleeps` and `test_a_supervisor_starts_without_numba`.

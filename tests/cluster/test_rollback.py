@@ -140,21 +140,32 @@ def test_with_no_worker_the_cluster_waits_for_the_missing_member_and_says_so(sta
 
 
 def test_the_cluster_waits_too_if_the_lagging_member_was_only_just_frozen(standing):
-    """News of the later steps may wait in its node's sockets. It then knows of them."""
+    """News of the later steps may wait in its node's sockets. It then knows of them.
+
+    The leader's news reaches C's agent, which records it. Other agents' reaches C's coordinator.
+    """
     cluster = started_cluster(standing)
     train_to(cluster, 10)
     cluster.signal(C, signal.SIGSTOP)
     roll_back = take_snapshot(cluster, B)
     confirmed = train_to(cluster, 30)
     cut_power(cluster, A, B)
+
+    def recorded(index):
+        return recall(cluster.folder / f"nodes/n{index}/ledger.position").position
+
+    at_the_cut = {index: recorded(index) for index in (A, B)}
     roll_back()
-    position_files = [cluster.folder / f"nodes/n{index}/ledger.position" for index in (B, C)]
-    known_before = max(recall(each).position for each in position_files)
+    known_before = max(map(recorded, (B, C)))
     cluster.start(B, slots=2)
     cluster.signal(C, signal.SIGCONT)
 
     def is_true(message):
-        return "have seen later" not in message or recall(position_files[1]).position > known_before
+        if "have seen later" not in message or recorded(C) > known_before:
+            return True
+        names = re.search(r"are known to (.*?)\. ", message)[1].split(", ")
+        later = {f"node n{index}" for index in (A, B) if at_the_cut[index] > known_before}
+        return set(names) <= later
 
     reasons = "no node can rule that out|have seen later entries"
     assert_waits_for_a(cluster, reasons, confirmed, is_true)
