@@ -87,6 +87,15 @@ def test_a_circuit_and_its_orbitals_keep_the_same_symmetry(ansatz, is_adapted, t
         assert found.energy == pytest.approx(symmetric.e_tot, abs=1e-5)
 
 
+def test_orbitals_that_leave_the_point_group_are_judged_without_it(tmp_path, cluster):
+    field = mean_field(WATER, symmetry=True)
+    found = solve(field, (4, 4), tmp_path, cluster, ansatz="givens", steps=2)
+    matrices = qshard.analyze(run=tmp_path, density_matrices=True, cluster=cluster)
+    cas = mcscf.CASCI(mean_field(WATER), 4, 4).fix_spin_(ss=0)
+    wanted = cas.kernel(np.array(matrices.orbital_basis.mo_coeff))[0]
+    assert_allclose(found.exact_energy, wanted, rtol=0, atol=1e-10)
+
+
 def test_a_parity_that_only_the_circuit_keeps_is_not_stored(tmp_path, cluster):
     field, ansatz = mean_field("N 0 0 0; N 0 0 1.3", symmetry=True), {"threshold": 0.05}
     irrep, sector = (

@@ -7,8 +7,10 @@ from qshard.api.connection import Resources, log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.solution import Solution
 from qshard.chemistry import Molecule, SpinLattice
+from qshard.chemistry.molecule import SYMMETRY_TOLERANCE
 from qshard.chemistry.states.evidence import Expectation
 from qshard.chemistry.states.survey import lowest_levels, state_name
+from qshard.chemistry.symmetry import asymmetry
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import InputError, RefusedError
@@ -21,6 +23,7 @@ def in_final_orbitals(
     """Return the molecule in the run's orbitals, and what a selected CI expects of it there.
 
     The orbitals of a linear molecule keep only its Abelian subgroup, so that names the state.
+    Orbitals that have left the point group no longer have its labels.
     """
     if not ((orbitals := _orbitals_at(run)) and isinstance(asked, Molecule)):
         return asked, notes
@@ -31,9 +34,12 @@ def in_final_orbitals(
         point_group=group and replace(group.abelian, linear=None),
         target=replace(asked.target, irrep=irrep and irrep % 10),
     )
+    if group and irrep is None and asymmetry(molecule, group) > SYMMETRY_TOLERANCE:
+        molecule = replace(molecule, point_group=None)
     if not (state := notes.state):
         return molecule, notes
-    name = state_name(molecule) if group and group.is_linear else state.name
+    is_renamed = group and (group.is_linear or not molecule.point_group)
+    name = state_name(molecule) if is_renamed else state.name
     expectation = Expectation.of(lowest_levels(molecule)[0])
     return molecule, replace(notes, state=replace(state, name=name, expectation=expectation))
 
