@@ -61,3 +61,11 @@ a better planner changes its bits although no kernel has changed. A plan now rec
 The pinned runs were too small to show that the choice of blocks had changed too. Comparing the plans that both releases
 grow, for 20 to 28 qubits on 1 to 8 ranks, showed it in 4 of 14 cases, and the old choice was kept for them.
 Such runs now [ask for a new plan](one-planner.md) instead.
+
+## Pinning release 0.4.0
+
+Rotated bases, strips, estimates and unequal shares begin at sizes whose files would take many megabytes. So `tests/compat/forcing` lowers those limits in every process while a run is stored.
+Nothing is forced when a test goes on with it. The clusters lost power inside a step that has a saved position. `tests/compat/store_anew` makes all of it again, which is right only before the release.
+
+Lists of the wanted passes, written for each format, had missed two kinds that 0.3.0 already stored: `LocalSpinPass` and `SubtileGroups`. `test_stored_kinds.py` now walks the stored types instead.
+It fails for a record that is in no run, and for a field that no run sets, unless that is on its list of known gaps.
