@@ -40,14 +40,14 @@ Of the 30 targets of `benchmarks.exact_states`, 18 take at most 45 for one state
 ## What the selected CI may still decide
 
 Where it is the whole space, its states are the starts. Otherwise its energies are only upper bounds, which set the first penalty and the level of the damping.
-At first it decided two more things, and [each lost a ground state](bugs/exact-damped-or-left-out-a-state.md) of a model whose pairs hop in a high band.
+At first it decided two more things, and [each lost a ground state](bugs/exact-damped-or-left-out-a-state.md) of a model whose electrons pair or attract in a high band.
 
 | Option | Outcome |
 | --- | --- |
 | Damp the determinants that lie a hartree above the guess's largest | A band 30 units high keeps 1e-12 of its amplitude. The energy was 15 to 24 units too high, as it can be for any model in eV |
 | Set that level from the guesses' correlation energies | Rejected on paper: the guesses do not see the band |
 | Damp only above the guess's energy plus the weight of all terms outside the preconditioner | Chosen. No wanted state lies wholly up there. Ordinary molecules lose the damping, and water, N2, LiH and HF take 1 to 4 more applications for that |
-| Above 4 million determinants, store only the symmetries whose guesses come within their doubt and 0.1 hartree | It kept one irrep of water (10, 15) and N2 (10, 16), and all of Cr2 (18, 19). In the model's 7.9 million determinants it left out a state about 3 units lower |
+| Above 4 million determinants, store only the symmetries whose guesses come within their doubt and 0.1 hartree | It kept one irrep of water (10, 15) and N2 (10, 16), and all of Cr2 (18, 19). In the model's 7.9 million determinants it left out a state 1.57 units lower |
 | Store every symmetry that the target allows | Chosen. Without `--irrep`, that water takes 4 times the memory, and that N2 8 times |
 
 The counts in the section above are those with the first damping. Of the 30 targets, 17 now take at most 45, the worst still takes 158, and all are within 1e-12 of PySCF.

@@ -5,7 +5,7 @@ State: fixed
 **Found by** a model, which compared a model of two bands with dense matrices. No release had it.
 
 **How it showed.** Pairs hop in the upper band, so the ground state lies far below each of its determinants. With that band 30 units high, an energy 15 to 24 units too high was called converged.
-With 7.9 million determinants, the ground state's symmetry was not stored at all.
+With an attraction in that band instead, and 7.9 million determinants, the ground state's symmetry was not stored. The lowest state that was lay 1.57 units higher.
 
 **Cause.** The random start was damped by the eighth power of a determinant's height above the guess, in hartree whatever the couplings. And above 4 million determinants the guesses still chose the symmetries.
 

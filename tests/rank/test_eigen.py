@@ -180,13 +180,14 @@ def test_a_symmetry_beyond_those_that_get_guesses_is_searched(monkeypatch):
     assert_energies(run_search(search_plan(system, 1), 1)[-1], spectrum(system, 0))
 
 
-def two_bands(orbitals, low, height, pairing, electrons):
-    """Pairs hop in the upper band, which no electron of the lower one can reach."""
+def two_bands(orbitals, low, height, pairing, electrons, attraction=0.0):
+    """Pairs hop and electrons attract in the upper band. None moves between the bands."""
     same, is_upper = np.eye(orbitals), np.arange(orbitals) >= low
     hops = -pairing * np.outer(is_upper, is_upper) * (1 - same)
     two_body = 0.3 * np.einsum("pq,qr,rs->pqrs", same, same, same)
     for places in "ps,qr", "pr,qs":
         two_body = two_body + np.einsum(f"pq,{places}->pqrs", hops, same, same)
+    two_body = two_body - attraction * np.einsum("pq,rs->pqrs", *[same * is_upper] * 2)
     mixing = 0.02 * np.random.default_rng(0).normal(size=same.shape)
     one_body = (mixing + mixing.T) * np.equal.outer(is_upper, is_upper) + same * is_upper * height
     return qshard.Molecule.from_integrals(0.0, one_body, two_body, electrons)
@@ -201,7 +202,7 @@ def test_a_state_far_below_its_determinants_is_found(vectors):
 
 def test_a_large_space_keeps_a_symmetry_whose_guesses_lie_high():
     """The lowest state has all nine electrons in the upper band, and the lowest guess none."""
-    space = search_problem(two_bands(16, 5, 1, 0.5, (5, 4)), Wanted()).space
+    space = search_problem(two_bands(16, 5, 2, 0, (5, 4), attraction=0.5), Wanted()).space
     upper = ((1 << 9) - 1) << 10
     assert upper ^ space.reference in Basis(space.flips)
 
