@@ -13,7 +13,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 - [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
-- [The command's own full CI ended on a mixture of close states](exact-energy-of-the-client-too-loose.md)
 - [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
@@ -35,6 +34,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A forked child could hang in OpenSSL if a thread ended during the fork (K17)](client-K17-fork-while-a-thread-ends.md)
 - [`test_standing.py` hung once, and nobody saw why (K18)](cluster-K18-one-hang-in-a-test.md)
 - [A link closed in `spins-40`, and a first step took 64 s after 512 nodes had restarted (K24)](cluster-K24-unexplained-at-scale.md)
+- [A test of handovers failed once under load](tests-handover-failed-once.md)
 
 ## No promise broken
 
@@ -233,6 +233,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sound member gave up its database for a damaged one and its copy](etcd-returning-member-copies-damage.md)
 - [Beside a member that hung, an empty one needed up to four tries to join the survivor](etcd-revived-member-needs-several-tries.md)
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
+- [`exact` damped a state out of its start, or left out its symmetry](exact-damped-or-left-out-a-state.md)
+- [The exact energy used a point group that the orbitals had left](exact-energy-in-a-point-group-that-the-orbitals-left.md)
+- [The command's own full CI ended on a mixture of close states](exact-energy-of-the-client-too-loose.md)
 - [`exact` ended on a mixture of nearly equal states](exact-mixed-nearly-equal-states.md)
 - [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
 - [`exact` trusted its guesses, and skipped ground states](exact-trusted-its-guesses.md)
