@@ -19,7 +19,7 @@ One record strikes eight clusters at once for 300 s, on 10 cores. Only a fault t
 | --- | --- | --- |
 | Busy, one on each ledger | Six nodes on ext4 images, and five clients. One cluster has the default timeouts | Kills, pauses and cuts (one-way too) of leaders, nodes, ranks and clients; notices and drains; lost packets; damaged memory and chunks; full disks of nodes and ledgers; empty disks, old files and old images; power cuts that drop all that was not synced |
 | Spot, five, on both ledgers | Five workers with links of 3 Mbit/s, three ranks and a spare | Notices to one, two or all workers, also cut short or with the leader's death; a saved position, and then the loss of a disk, a rank or all nodes; a new machine without kernels; kills, pauses and cuts |
-| Unequal, on etcd | Six workers of 1 to 4 cores and 0.42 to 1 GiB, which held 3% to 72% of the state | The same |
+| Unequal, on etcd | Six workers of 1 to 4 cores and 0.42 to 1 GiB, which held 2% to 94% of the state | The same |
 
 ## What is promised, and how it was checked
 
@@ -36,7 +36,7 @@ One record strikes eight clusters at once for 300 s, on 10 cores. Only a fault t
 | 9: once, and never partial | Steps and rounds are told and stored once, in order. A new machine that multiplies wrongly changes no result of `exact` |
 | 10: retried, with deadlines | No traceback, and no wait of 300 s. A call fails only for a cause that the manual states |
 | 11: never quietly degraded | No step is below `--min-ranks`, or on fewer ranks without a notice. Refusals give the numbers |
-| 12: memory | The largest process had 378, 269 and 325 MiB where `plan` says 634, 496 and 553: a gradient of 26 qubits, half storage and `exact`. Unequal nodes stay within `--memory-gib` |
+| 12: memory | The largest process had 377, 268 and 392 MiB where `plan` says 634, 496 and 619: a gradient of 26 qubits, half storage and `exact`. Unequal nodes stay within `--memory-gib` |
 | 13: flat over 20,000 steps | Memory, descriptors and a step's processor time, in each record on a directory and once on etcd. The directory grew by about 300 bytes a step. No process or deleted run's amplitudes are left |
 | 14: only holders of the secret | Another secret cannot read, submit, delete, join or end the cluster, and etcd wants a certificate. A listener finds no name or parameter, though it finds parameters with encryption off |
 | 15: one's own results | Answers, steps and statuses belong to the client's problem. A run beside one whose ranks are killed has no failure |
@@ -59,14 +59,14 @@ Each row has its own seed. The faults include those of the other checks above, a
 | --- | --- |
 | 1. A state of `exact` could not be read while a node with its files was quarantined, drained or briefly away. The message asked for a repair, which found nothing | [Partly fixed](bugs/exact-state-unread-beside-its-machine.md). A node that is drained, full or long away is now a stated limit, which the last two records met five times |
 | 2. At SLURM's time limit no step was finished and no position saved, since `scancel` signals every process of a node. Debian's SLURM confirmed the mock | [Fixed](bugs/slurm-notice-killed-the-ranks.md), and checked again with the mock |
-| 3. The energy that `solve` returns differed by 3e-14 after the run had gone on with another `--ranks`. Its steps had the twin's bits, but its last analysis is planned anew | Not fixed, since the first rank count is not stored. It is now a limit of promise 8, and that one figure is compared to 1e-12. The last two records did not meet it by chance |
+| 3. The energy that `solve` returns differed by 3e-14 after the run had gone on with another `--ranks`. Its steps had the twin's bits, but its last analysis is planned anew | Not fixed, since the first rank count is not stored. It is now a limit of promise 8, so that one figure is now compared to 1e-12. The last two records still demanded its bits, and passed by chance |
 
 The checker itself was too strict three times. It demanded the twin's shards from a placement that is cut finer, the first result of a Lanczos search that `analyze` had since extended, and no refusal of a new job while every worker was withdrawn.
 The manual states all three. The check of a wrong new machine did not start in the second record, and passed when its import path was mended.
 
 On 5b1c8c31, `exact` was also within 1e-13 of a dense diagonalisation for one and four states of eight stretched or degenerate molecules, among them H8 at 3 Å and two distant H3.
 
-The outside scripts for earlier bugs ran on 6eb7e190. All 63 cases of users passed, and 213 of 222 scripts. Seven fail as in 0.3.0. One could not import NumPy in the environment that it builds, and passes from an ordinary one.
+The outside scripts for earlier bugs ran on 6eb7e190 and on 077e0af4, with the same result. All 63 cases of users passed, and 213 of 222 scripts. Seven fail as in 0.3.0. One builds an environment that lacked the libraries here, and passes from an ordinary installation.
 One relays chunks, and misread the size of a narrowed one. With that mended, the crossed chunks are refused, and its control passes.
 
 ## Changes to tests
@@ -79,7 +79,8 @@ One relays chunks, and misread the size of a narrowed one. With that mended, the
 | Test workers freeze the garbage collector; test ranks and nodes have their own sessions; descendants are listed once; gauges are packed by the product's code | Yes. The one test that searches the collector's objects asserts that it finds them |
 | Two tests of lost and uneven ranks that had been loosened, and a forecast that was expected to fail | Restored, with the earlier bounds |
 | `test_rollback` with a frozen member also accepts an objection in the name of the other two nodes | It accepts more, but only if their files had later entries, so that the message is true. The cluster must still wait, and lose nothing |
-| The first energy of a warm start may lie up to 1e-8 above the trained one, not 1e-10 | No. It now includes a spin penalty, which the test bounds but does not compute. No fault is injected there |
+| The first energy of a warm start includes a spin penalty | Yes. The bound was 1e-8 for a while. The test now computes the penalty, and 1e-10 is back |
+| The new trial of `exact` ends with observations, not with a training's conclusion | Yes. It demands the twin's bits and the lowest energy, and other trials are judged as before |
 | The tests of `exact`'s trial guesses, which are gone | Replaced by tests with guesses that lack the lowest state |
 
 ## Not checked
