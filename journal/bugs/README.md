@@ -482,6 +482,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
 - [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
+- [A silent receiver of a handover was blamed for a stall](silent-receiver-blamed-for-a-stall.md)
 - [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)
 - [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
 - [A leader that was cut off dropped a queued run, and recorded nothing](simulation-cut-off-leader-drops-run.md)

@@ -57,6 +57,12 @@ def test_saved_positions_and_ready_spares_break_no_promise():
     assert counts["restored position"] >= 10 and counts["lost position"] and counts["ready spare"]
 
 
+def test_a_silent_receiver_of_a_handover_is_lost_and_not_blamed_for_a_stall():
+    found = simulate(306_602)
+    assert not found.problems
+    assert any("d: n2: the machine is lost (silent, and" in line for line in found.lines)
+
+
 def test_the_seeds_reach_what_they_are_meant_to():
     wanted = {
         *("adoption", "loan", "displacement", "quarantine", "refusal", "growth", "deletion"),

@@ -468,9 +468,10 @@ class RankGroup:
                 round_.lose(end)
 
     def _stall(self, round_: Round, waited_s: float) -> Failure:
-        self._membership.evict_overdue(round_.answers)
-        if round_.failures:
-            return self._diagnosis(round_)
+        for each in round_, *self._stages:  # A handover also waits for machines without ranks.
+            self._membership.evict_overdue(each.answers)
+            if each.failures:
+                return self._diagnosis(each)
         activities = filter(None, (each.heartbeat.jobs.get(self.job) for each in round_.awaited))
         waits = {rank: peers for each in activities for rank, peers in each.waits}
         ranks = sorted(holding_up(waits))
