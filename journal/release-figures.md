@@ -60,3 +60,75 @@ These are all the runs, in seconds and in the order of the seeds. The difference
 |  | New | 0.6126, 0.5783, 0.5901 | 0.1124, 0.1062, 0.1061 | 0.1443, 0.1411, 0.1417 | 0.3345, 0.3066, 0.3178 | 5.637, 5.344, 5.361 | 7e-16, 7e-16, 7e-16 |
 | `uccsd-16` | 0.3.0 | 0.004359, 0.004607, 0.004409 | 0.0008535, 0.0008514, 0.0008825 | 0.001, 0.00128, 0.0009185 | 0.001048, 0.001195, 0.001142 | 2.897, 3.014, 3.065 |  |
 |  | New | 0.004126, 0.003891, 0.003944 | 0.000901, 0.0007425, 0.0008495 | 0.0009002, 0.0008727, 0.0008477 | 0.001158, 0.0009653, 0.001056 | 8.246, 1.843, 1.797 | 0, 0, 0 |
+
+## Against the first working commit
+
+[`883a414`](first-working-commit.md) against `d6bcd890`, on seeds 730301 to 730303, in a second sitting on such a machine. The host disturbed the first round of both, whose vCPUs waited for 25 and 35 s.
+
+| Workload | Step then, s | Step now, s | Gain | Worst pair | Forward | H psi | Adjoint | Whole command |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ladder-24` | 0.778 | 0.552 | 1.41 | 1.35 | 1.80 | 1.19 | 1.39 | 1.05 |
+| `scramble-24` | 2.17 | 1.22 | 1.78 | 1.72 | 2.14 | 1.37 | 1.79 | 1.37 |
+| `excite-24` | 0.751 | 0.16 | 4.70 | 4.13 | 4.54 | 9.06 | 4.33 | 1.87 |
+| `uccsd-24` | 0.316 | 0.0492 | 6.42 | 6.25 | 8.61 | 9.23 | 4.72 | 1.28 |
+| `uccsd-28` | 4.45 | 0.313 | 14.20 | 13.46 | 15.82 | 12.69 | 15.64 | 3.18 |
+| `ladder-28` | 11.4 | 7.27 | 1.58 | 1.50 | 1.98 | 1.64 | 1.44 | 1.36 |
+
+Most of the gain for `excite` and `uccsd` comes from storing only their sector. With an empty cache, the new code compiles for much longer: its first command for `ladder-24` took 51 s, against 16.
+`uccsd-32` ran only with the new code, to see whether the commits since `eaa9c8b5` had changed its speed. They had not, within the noise. Its 16 ranks are compared with its one.
+
+| Workload | Code | Step | Forward | H psi | Adjoint | Whole command | Difference |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ladder-24` | First | 0.8852, 0.7785, 0.7178 | 0.2009, 0.1751, 0.1605 | 0.1813, 0.1585, 0.151 | 0.4844, 0.423, 0.3862 | 16.21, 5.698, 5.325 |  |
+|  | New | 0.6535, 0.5522, 0.505 | 0.1178, 0.0972, 0.08824 | 0.1677, 0.1333, 0.1244 | 0.338, 0.3033, 0.2687 | 51.13, 5.427, 5.039 | 7e-16, 7e-16, 7e-16 |
+| `scramble-24` | First | 2.637, 2.171, 2.007 | 0.6863, 0.5678, 0.5622 | 0.3375, 0.284, 0.2684 | 1.572, 1.283, 1.15 | 15.37, 12.53, 11.9 |  |
+|  | New | 1.503, 1.218, 1.165 | 0.3425, 0.2653, 0.2595 | 0.2619, 0.2073, 0.1985 | 0.8677, 0.7157, 0.6789 | 11.12, 9.142, 8.855 | 8e-16, 7e-16, 7e-16 |
+| `excite-24` | First | 0.9537, 0.7507, 0.7256 | 0.2879, 0.2226, 0.2128 | 0.1068, 0.08948, 0.08902 | 0.5147, 0.4179, 0.4026 | 7.434, 5.864, 5.789 |  |
+|  | New | 0.2308, 0.1596, 0.1529 | 0.06963, 0.04905, 0.04907 | 0.01294, 0.009871, 0.009251 | 0.139, 0.09659, 0.08819 | 42.64, 3.14, 3.023 | 2e-16, 4e-16, 4e-16 |
+| `uccsd-24` | First | 0.3787, 0.3161, 0.3014 | 0.1178, 0.1001, 0.09361 | 0.1069, 0.08826, 0.08786 | 0.1295, 0.1072, 0.1005 | 4.94, 3.838, 3.777 |  |
+|  | New | 0.06055, 0.04921, 0.04426 | 0.0151, 0.01162, 0.01051 | 0.01245, 0.009558, 0.009441 | 0.02764, 0.02269, 0.01969 | 3.409, 2.987, 2.828 | 4e-16, 2e-16, 4e-16 |
+| `uccsd-28` | First | 4.943, 4.447, 4.112 | 1.295, 1.163, 1.082 | 1.378, 1.284, 1.169 | 2.134, 1.869, 1.739 | 13.36, 11.61, 10.88 |  |
+|  | New | 0.3406, 0.3131, 0.3056 | 0.08357, 0.07352, 0.07167 | 0.1053, 0.1012, 0.1007 | 0.1312, 0.1195, 0.1148 | 4.054, 3.648, 3.515 | 9e-16, 9e-16, 9e-16 |
+| `ladder-28` | First | 14.66, 11.45, 10.56 | 3.133, 2.501, 2.307 | 3.717, 2.844, 2.603 | 7.672, 5.979, 5.53 | 31.62, 24.43, 23.14 |  |
+|  | New | 8.748, 7.269, 7.041 | 1.667, 1.262, 1.23 | 2.185, 1.73, 1.691 | 4.754, 4.151, 3.996 | 21.62, 18.02, 17.69 | 3e-15, 3e-15, 3e-15 |
+| `uccsd-32` | New | 3.979, 3.477, 3.123 | 0.7003, 0.6385, 0.5762 | 1.656, 1.417, 1.295 | 1.524, 1.331, 1.171 | 11.97, 10.54, 9.904 |  |
+| `uccsd-32@16` | New | 6.457, 6.074, 5.431 | 0.7241, 0.7199, 0.6109 | 2.123, 1.902, 1.662 | 2.146, 1.855, 1.671 | 39.29, 20.84, 19.62 | 2e-14, 3e-15, 8e-15 |
+
+## Against other programs
+
+In the same sitting and on the same seeds, by [peers.py](release-figures/peers.py), `benchmarks.hamiltonian` and `benchmarks.exact_speed`. In each round qshard ran first, and then the other program, both on 32 threads.
+We did not try fewer threads for the others. `exact_speed` and water have no seed, so their rounds repeat one input.
+
+| Case | qshard, s | Other program, s | Largest difference |
+| --- | --- | --- | --- |
+| `ladder-24`, Qulacs with PySCF: the energy and every derivative | 0.5959, 0.557, 0.5537 | 50.56, 44.61, 44.55 | 1e-15, 4e-15, 2e-15 |
+| `scramble-24`, the same | 1.458, 1.245, 1.228 | 47.66, 46.01, 45.00 | 6e-16, 4e-15, 1e-15 |
+| `random-28`, qsim: 16 amplitudes | 1.534, 1.431, 1.465 | 3.918, 4.135, 4.226 | 9e-10, 1e-9, 1e-9 |
+| `volume-28`, the same | 2.039, 1.801, 1.653 | 2.454, 2.568, 2.589 | 2e-10, 1e-10, 2e-10 |
+| `lucj-30`, a step against ffsim's energy | 1.808, 1.886, 1.749 | 22.19, 22.11, 21.86 | 5e-14, 5e-14, 9e-14 |
+| One LUCJ layer in 28 qubits, with the gradient, against ffsim's formula without a state. Only energies are compared | 0.4694, 0.4737, 0.4684 | 0.2079, 0.2022, 0.1961 | 4e-14, 8e-15, 4e-14 |
+| H psi of `cluster-28`, against PySCF's `contract_2e` on a random vector | 0.106, 0.111, 0.112 | 1.45, 1.46, 1.47 | Under 1e-10 from a closed form |
+| `exact` at (14, 14), whole commands: 39 applications in 1.4 GiB, against PySCF's 17 in 2.6 | 11.1, 11.0, 11.1 | 34.5, 34.0, 34.3 | 2.3e-10 |
+
+PySCF's energy is the higher one in the last row. It stops at a `conv_tol` of 1e-9, and `exact` at a residual of 1e-10.
+`exact` misses its goal of 8 times PySCF's speed at this size. At (16, 16), where that goal was set, PySCF did not run.
+
+| qshard alone | Runs |
+| --- | --- |
+| Water in 38 qubits by ADAPT-VQE, against full CI's -76.18947 | 1.6 mHa at step 14, after 43.05, 41.96 and 44.89 s. It ends 0.47 mHa above, after 139.4, 139.9 and 141.5 s |
+| `exact` at (16, 16) | 121.6 s, 48 applications, 5.45 GiB, and an energy of -8.199849465060. Before it started from random vectors, it took 41 s and 18 |
+| `uccsd-38-cr2`, the second step | 30.7 s: forward 5.2, H psi 14.3, adjoint 10.8. 16.9 GiB |
+
+No other program checked the last two. `dc12000d` later gave `exact` 1 to 4 more applications for a molecule, and it was not timed again.
+
+## Bursts of withdrawals
+
+The rig is that of [handovers](handover.md#evidence), with four spares and two cores, at `ae0ae9f6`. In one run of 923 s, ten bursts withdrew three machines each, with 10 s of notice.
+Eleven handovers paused the ranks for 0.7 to 1.5 s each. No step ran again, 31 were committed, and the run had its twin's bits.
+
+The twin's two timed steps took 31.7 and 29.8 s, which would give an impossible 103% of useful time. So we took the run's own 23 steps without a notice or a handover, which took 26.9 to 31.4 s, and 28.7 on average.
+That gives **96%**, for a goal of 90%. It was 87% before [a lost notice](bugs/notice-lost-in-a-timeout.md) was fixed.
+
+## Projections
+
+The manual's table is from `qshard plan` at `ae0ae9f6` or just before, on inputs of seed 0. With the same options and 128 machines, `lucj-40` is projected at 49 s a step with 25 Gbit/s and 78 s with 7.5, and `uccsd.mp2-40` at 64 and 140 s.
