@@ -119,7 +119,8 @@ PySCF's energy is the higher one in the last row. It stops at a `conv_tol` of 1e
 | `exact` at (16, 16) | 121.6 s, 48 applications, 5.45 GiB, and an energy of -8.199849465060. Before it started from random vectors, it took 41 s and 18 |
 | `uccsd-38-cr2`, the second step | 30.7 s: forward 5.2, H psi 14.3, adjoint 10.8. 16.9 GiB |
 
-No other program checked the last two. `dc12000d` later gave `exact` 1 to 4 more applications for a molecule, and it was not timed again.
+No other program checked the last two. `dc12000d` later gave `exact` 1 to 4 more applications for a molecule, so we timed (14, 14) again at `565da2ef`, in a third sitting.
+It took 13.7, 13.1 and 14.8 s with 42 applications, and PySCF 40.2, 38.3 and 38.4. The energies were the same as before to 1e-14. The manual quotes these.
 
 ## Bursts of withdrawals
 
