@@ -42,7 +42,11 @@ class PlannedForEight(Sizer):
 
 def sized(job, machines, kind=SlowNetwork):
     nodes = [Node(f"n{index}") for index in range(machines)]
-    membership = SimpleNamespace(having=lambda state: nodes * (state == "ready"), quiet_s=1000)
+    membership = SimpleNamespace(
+        machines={node.name: node for node in nodes},
+        having=lambda state: nodes * (state == "ready"),
+        quiet_s=1000,
+    )
     settings = SimpleNamespace(private=False, cluster=SimpleNamespace(timeouts=Timeouts()))
     sizer = kind(settings, membership, NodeHealth(1), ClusterSpeeds(Election()))
     return asyncio.run(sizer.for_cluster(job))
