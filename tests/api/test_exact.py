@@ -134,6 +134,14 @@ def test_two_vectors_make_their_state_when_it_is_first_read(cluster, tmp_path):
     assert qshard.status(run, cluster=cluster).step == 2 * found.applications
 
 
+def test_two_vectors_find_a_state_that_lies_far_above_other_spins_and_momenta(cluster, tmp_path):
+    delta = qshard.load_molecule("Li 0 0 0; H 0 0 1.6", irrep="E2x")
+    found = qshard.exact(delta, run=tmp_path / "run", vectors=2, cluster=cluster)
+    wanted = qshard.chemistry.exact_energy(delta.with_target(1))
+    assert found.energies == pytest.approx([wanted], abs=1e-9, rel=0)
+    assert found.spins == [0]
+
+
 @pytest.mark.parametrize("ansatz", ["uccsd", "hardware-efficient"])
 def test_a_trained_run_is_the_first_start(cluster, tmp_path, water, ansatz):
     trained, steps = tmp_path / "trained", []

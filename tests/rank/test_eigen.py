@@ -124,8 +124,9 @@ def test_a_small_space_starts_from_its_known_states(states, vectors, monkeypatch
 def test_a_state_of_another_spin_raises_the_penalty(vectors):
     ring = qshard.hubbard(3, t=-1.0, electrons=(1, 1), periodic=True).with_target(1)
     assert spectrum(ring)[0] < spectrum(ring, 0)[0] - 0.1
-    *_, last = run_search(with_search(search_plan(ring, 1, vectors=vectors), penalty_weight=0.0), 1)
-    assert_energies(last, spectrum(ring, 0))
+    steps = run_search(with_search(search_plan(ring, 1, vectors=vectors), penalty_weight=0.0), 1)
+    assert_energies(steps[-1], spectrum(ring, 0))
+    assert not any(step.is_finished for step in steps[:-1])
 
 
 @pytest.mark.parametrize("vectors", [2, 4, 7])

@@ -239,12 +239,10 @@ def _result(
 ) -> ExactStates:
     entry = connection.client.look_up(run)[1]
     assert entry
-    roots, asked, kind = ExactSearch(entry, status.steps).roots, None, None
-    if isinstance(system, Molecule) and (multiplicity := system.target.multiplicity):
-        asked = (multiplicity - 1) / 2 if status.converged else None
+    roots, kind = ExactSearch(entry, status.steps).roots, None
     if isinstance(system, Molecule) and not system.spinors:
         kind = state_name(system)
-    spins = [asked if root.spin_squared is None else _spin(root.spin_squared) for root in roots]
+    spins = [None if root.spin_squared is None else _spin(root.spin_squared) for root in roots]
     if mixed := [
         k for k, spin in enumerate(spins) if spin is not None and not (2 * spin).is_integer()
     ]:

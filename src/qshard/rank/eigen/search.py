@@ -147,7 +147,7 @@ class _SearchStep:
             self._keep_if_wanted(attempt, estimate)
         elif len(attempt.method.cycles[-1].alphas) == 1:
             self._keep_if_wanted(attempt, estimate)
-        elif len(attempt.method.cycles) == 1 and not self._search.penalty:
+        elif len(attempt.method.cycles) == 1 and "penalty" not in self._state.program.plan.phases:
             self._keep(attempt, estimate, is_in_psi=False)
         else:
             self._rebuild(attempt)
