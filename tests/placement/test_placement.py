@@ -46,11 +46,12 @@ def test_every_pass_runs_once_in_a_layout_that_it_accepts(seed):
         start = (*range(shape.qubits, shape.axes), *rng.permutation(shape.qubits).tolist())
     plan = plan_of(shape, passes, start)
     ranks = int(rng.choice([1, 2, 3, 6, 12, 63, 511, 512, 1000]))
-    placement = place(plan, ranks, ranks_per_machine=int(rng.choice([1, 1, 2, 3, 8, 32])))
+    together = int(rng.choice([1, 1, 2, 3, 8, 32]))
+    placement = place(plan, ranks, ranks_per_machine=together)
     assert placement.ownership.ranks == min(ranks, most_ranks(plan))
     assert start in (None, placement.start_layout)
 
-    check_placement(placement, passes, shape)
+    check_placement(placement, plan, together)
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -59,8 +60,9 @@ def test_excursions_that_the_overflow_leads_send_no_more_and_can_stop(seed):
     passes = list(random_passes(rng, shape, 20, 17))
     phase = Phase("gates", tuple(passes), stops=(1, 7, 8, 15))
     plan = replace(plan_of(shape, passes), phases={"forward": phase})
-    *_, together, led, _ = placements(plan, ownerships(plan, int(rng.choice([3, 7, 15]))))
-    check_placement(led, passes, shape)
+    *_, together, led, by_home = placements(plan, ownerships(plan, int(rng.choice([3, 7, 15]))))
+    check_placement(led, plan)
+    check_placement(by_home, plan)
     traffic, placed = Traffic(led.ownership), led.phases["forward"]
     sent, usual = (
         sum(traffic.sent(action, phase) for action in each.phases["forward"].counted_actions)
@@ -72,22 +74,33 @@ def test_excursions_that_the_overflow_leads_send_no_more_and_can_stop(seed):
     assert firsts >= set(phase.stops)
 
 
-def check_placement(placement, passes, shape):
+def check_placement(placement, plan, together=1):
+    """With excursions, a remap of all shards swaps whole home groups, unless the overflow leads.
+
+    The overflow then makes the very moves of a placement that has no excursions.
+    """
+    passes, shape = plan.phases["forward"].passes, plan.shape
     placed, ownership = placement.phases["forward"], placement.ownership
     whole_bits = (ownership.of_home_groups if placed.excursions else ownership).shard_bits
+    of_overflow = []
+    for index, action in enumerate(placed.actions if placed.excursions else ()):
+        of_overflow += [action] if isinstance(action, Remap) else []
+        of_overflow += placed.excursions.get(index, ())
+    by_all = tuple(e if isinstance(e, PassRange) else replace(e, scope="all") for e in of_overflow)
+    does_overflow_lead = of_overflow and any(
+        not other.excursions and other.actions == by_all
+        for other in (each.phases["forward"] for each in placements(plan, [ownership], together))
+    )
 
-    def bits_of(action):
-        """A remap that all shards make may swap inner bits too, as it does without excursions."""
-        has_inner = isinstance(action, Remap) and min(h for _, h in action.swaps) < whole_bits
-        return ownership.shard_bits if has_inner else whole_bits
+    def bits_of(action, otherwise):
+        if isinstance(action, Remap) and action.scope == "all":
+            assert max(high for _, high in action.swaps) >= whole_bits
+            return ownership.shard_bits if does_overflow_lead else whole_bits
+        return otherwise
 
-    check_walk([(action, bits_of(action)) for action in placed.actions], passes, shape, placement)
-    if placed.excursions:
-        of_overflow = []
-        for index, action in enumerate(placed.actions):
-            of_overflow += [(action, bits_of(action))] if isinstance(action, Remap) else []
-            of_overflow += [(own, ownership.shard_bits) for own in placed.excursions.get(index, ())]
-        check_walk(of_overflow, passes, shape, placement)
+    walks = (placed.actions, whole_bits), (of_overflow, ownership.shard_bits)
+    for actions, bits in walks if placed.excursions else walks[:1]:
+        check_walk([(each, bits_of(each, bits)) for each in actions], passes, shape, placement)
 
 
 def check_walk(actions_and_shard_bits, passes, shape, placement):
