@@ -3,6 +3,7 @@
 import json
 import logging
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import numpy as np
@@ -19,7 +20,7 @@ from qshard.placement.traffic import Traffic
 from qshard.rank import progress as estimates
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
-from tests.support.clusters import small_problem, steps_in, train
+from tests.support.clusters import descendant, small_problem, steps_in, train
 from tests.support.commands import QSHARD
 from tests.support.etcd import eventually
 from tests.support.families import plan_of
@@ -83,27 +84,38 @@ def test_the_estimate_follows_the_bytes_on_a_slow_network(clock):
             assert found.left_s == pytest.approx(clock.now - moment, abs=0.05 * clock.now)
 
 
-@pytest.mark.impatient("stall_s")
 def test_a_long_step_shows_in_the_status_of_its_run(standing, arm):
     cluster = standing()
     cluster.start(0, slots=2)
     fault = arm("reduce.halfway", "hang", step=2, phase="reduction", times=1, rank=1)
     events = train(cluster.client, "run", 3, ranks=2)
-    seen = eventually(lambda: cluster.client.status("run").progress)
-    assert (seen.step, seen.phase) == (2, "backward") and 0 < seen.share < 1 and seen.left_s > 0
-    assert len(steps_in(events)) == 3 and fault.firings
+    hanging = descendant(eventually(lambda: fault.firings)[0].pid)
+
+    def progress_at_the_hang():
+        """On a busy machine, earlier phases are long enough to show too."""
+        seen = cluster.client.status("run").progress
+        return seen if seen and (seen.step, seen.phase) == (2, "backward") else None
+
+    seen = eventually(progress_at_the_hang)
+    assert 0 < seen.share < 1 and seen.left_s > 0
+    hanging.kill()
+    assert len(steps_in(events)) == 3
     command = [*QSHARD, "status", "run", "--cluster", cluster.path, "--json"]
     assert json.loads(subprocess.check_output(command))["progress"] is None
 
 
-@pytest.mark.impatient("stall_s")
 def test_a_client_that_waits_for_a_request_is_told_its_progress(client, arm, caplog):
     caplog.set_level(logging.DEBUG, "qshard.progress")
-    arm("reduce.halfway", "hang", phase="reduction", times=1, rank=1)
+    fault = arm("reduce.halfway", "hang", phase="reduction", times=1, rank=1)
     problem, params = small_problem()
     session = client.session(problem, Options(ranks=2))
-    session.request(Evaluate(params, gradient=True))
-    assert reported(caplog)[-1] is None and "backward" in {e.phase for e in reported(caplog) if e}
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(session.request, Evaluate(params, gradient=True))
+        hanging = descendant(eventually(lambda: fault.firings)[0].pid)
+        eventually(lambda: "backward" in {each.phase for each in reported(caplog) if each})
+        hanging.kill()
+        answer.result()
+    assert reported(caplog)[-1] is None
 
 
 @pytest.mark.parametrize("most_without_pyscf", [0, 5000])
