@@ -1,5 +1,6 @@
 """Watches the processes under one, without reading all of the machine's at each look."""
 
+import os
 from contextlib import suppress
 from pathlib import Path
 
@@ -7,18 +8,20 @@ import psutil
 
 
 class Descendants:
-    """For one loop that polls. Between rare looks, an id could pass to another process.
+    """Lists the processes under a root, for a loop that polls.
 
-    A process that is not under the root never comes to be, so each is examined only once.
+    A process that is not under the root never comes to be, so each is examined only once. One that
+    has taken over an id since the last look is told by the inode of its folder.
     """
 
     def __init__(self, root):
-        self._root, self._is_under = root, {}
+        self._root, self._is_under, self._inodes = root, {}, {}
 
     def __call__(self):
-        listed = psutil.pids()
-        self._is_under = {pid: self._is_under[pid] for pid in self._is_under.keys() & listed}
-        found = []
+        listed = {int(e.name): e.inode() for e in os.scandir("/proc") if e.name.isdigit()}
+        same = dict(listed.items() & self._inodes.items())
+        self._is_under = {pid: self._is_under[pid] for pid in self._is_under.keys() & same}
+        self._inodes, found = listed, []
         for pid in listed:
             with suppress(OSError, psutil.NoSuchProcess):  # It or its parent has just ended.
                 if self._examine(pid):

@@ -163,9 +163,15 @@ def test_a_supervisor_starts_without_numba():
 @pytest.mark.parametrize("is_busy", [True, False])
 def test_a_slow_start_of_etcd_is_given_up_only_if_it_sleeps(is_busy, tmp_path, monkeypatch):
     """Spinning stands for a wait for the processor. A lone member may take 2 s to join."""
-    waiting = "pass" if is_busy else "time.sleep(3)"
-    delay = f"import time\nend = time.monotonic() + 3\nwhile time.monotonic() < end: {waiting}\n"
-    monkeypatch.setattr(program, "_DIE_WITH_PARENT", delay + program._DIE_WITH_PARENT)
+    usual, launch = program._DIE_WITH_PARENT, member.launch.launch
+    spinning = "end = time.monotonic() + 3\nwhile time.monotonic() < end: pass"
+    delays = iter([f"import time\n{spinning if is_busy else 'time.sleep(600)'}\n"])
+
+    def launch_the_first_slowly(*arguments):
+        monkeypatch.setattr(program, "_DIE_WITH_PARENT", next(delays, "") + usual)
+        return launch(*arguments)
+
+    monkeypatch.setattr(member.launch, "launch", launch_the_first_slowly)
     with EtcdCluster(tmp_path, size=1) as cluster:
         assert any("got stuck" in line for line in cluster.news) != is_busy
 
