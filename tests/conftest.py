@@ -71,6 +71,7 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "impatient(*timeouts): shorten the timeouts under test")
+    config.addinivalue_line("markers", "uneven: the leader heeds the measured speeds of machines")
 
 
 def pytest_ignore_collect(collection_path, config):

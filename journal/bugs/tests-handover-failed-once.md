@@ -1,21 +1,16 @@
 # A test of handovers failed once under load
 
-State: not reproduced
+State: fixed
 
-**Found by** CI on a crowded machine. The trace was lost.
+**Found by** CI on a crowded machine, whose trace was lost. A model later made the test fail beside six busy loops a core, each in a session of its own.
 
-**How it showed.** `tests/cluster/test_replacing.py::test_every_kind_of_run_is_handed_over` failed. Which assertion is unknown.
+**How it showed.** In `tests/cluster/test_replacing.py::test_every_kind_of_run_is_handed_over`, a growing run had four epochs and its twin two. Its bits were right.
 
-**What was tried.** It passed 20 times out of 20:
+**Cause.** The test was wrong to presume that machines on one host are equally quick. The lease showed that the leader had measured one of them as 4.45 times slow.
+So the ranks for the grown circuit started on the spare, as designed, and the spare's proof took two more launches.
 
-| Runs | Conditions |
-| --- | --- |
-| 9 | Six clusters on one core |
-| 3 | Random stops of up to 2.5 s, of the coordinator, of agents and ranks, or of all |
-| 2 | The coordinator's syncs delayed by up to 0.5 s often, or by up to 4 s rarely |
-| 2 | One machine's job servers and ranks stopped for 0.3 s at a time, with short breaks |
-| 4 | Stops and delayed syncs together, beside busy loops |
+**Wrong guesses.** A lapsed lease, and a launch on one rank. The test had passed 20 times with random stops, delayed syncs, or six clusters on one core.
 
-**Guesses that none of these confirmed.** A lapsed lease, a launch on one rank while the last job still held its room, or a machine that was judged slow would each add an epoch, which the test forbids.
+**Fix.** The fixture `standing` arms `stragglers.ignored`, so its leaders still take samples but see no slowness in them. Tests marked `uneven` and the fault trials are exempt. No assertion changed.
 
-**Fix.** None. The test is unchanged.
+**Test.** That one, and `tests/cluster/test_slow_machines.py::test_other_tests_machines_count_as_equally_quick`.

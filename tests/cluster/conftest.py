@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from qshard import faults
 from qshard.cluster.client import Client
-from tests.support.clusters import LENIENT, QUICK, StandingCluster, reference_run
+from tests.support.clusters import ENDLESS, LENIENT, QUICK, StandingCluster, reference_run
 
 
 @pytest.fixture
@@ -35,8 +35,14 @@ def run(tmp_path):
 
 
 @pytest.fixture
-def standing(tmp_path, arm, timeouts):
+def standing(request, tmp_path, arm, timeouts):
+    """Makes clusters whose machines count as equally quick, unless the test is marked `uneven`.
+
+    On a crowded host the leader would otherwise move jobs off those that had bad luck.
+    """
     clusters = []
+    if not request.node.get_closest_marker("uneven"):
+        arm("stragglers.ignored", "damage", times=ENDLESS)
 
     def make(coordinators=1, ledger="directory", timeouts=timeouts, **settings):
         clusters.append(StandingCluster(tmp_path, coordinators, ledger, timeouts, **settings))

@@ -1,12 +1,14 @@
 """A slow machine is named, and its shards move to a spare without a change of bits."""
 
 import threading
+import time
 from contextlib import contextmanager, suppress
 
 import psutil
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.protocol.gauge import SAMPLE_S
 from qshard.cluster.protocol.options import Options
 from tests.support.clusters import (
     ADAM,
@@ -49,6 +51,7 @@ def train(client, run, steps, ranks=2):
     return client.train(run, *small_problem(21, 300), ADAM, steps, "never", options)
 
 
+@pytest.mark.uneven
 @pytest.mark.parametrize("has_spare", [True, False])
 def test_a_slow_machine_is_named_and_a_spare_takes_its_place(standing, has_spare):
     cluster = standing(timeouts=PATIENT)
@@ -70,6 +73,7 @@ def test_a_slow_machine_is_named_and_a_spare_takes_its_place(standing, has_spare
     assert [step.energy for step in steps_in(train(client, "b", len(energies)))] == energies
 
 
+@pytest.mark.uneven
 @pytest.mark.parametrize("is_handed_over", [True, False])
 def test_a_slow_machine_is_replaced_inside_a_long_step(standing, is_handed_over):
     """A step that is shorter than `settle_s` is started again."""
@@ -92,6 +96,7 @@ def test_a_slow_machine_is_replaced_inside_a_long_step(standing, is_handed_over)
     assert (slow.host in said(seen, "started")[-1]) == is_handed_over
 
 
+@pytest.mark.uneven
 def test_short_stops_make_a_rank_slow_and_not_paused(standing):
     cluster = standing()
     cluster.start(0, 1)
@@ -103,6 +108,7 @@ def test_short_stops_make_a_rank_slow_and_not_paused(standing):
     assert last.message.startswith(f"{slow.host} holds the others up")
 
 
+@pytest.mark.uneven
 def test_two_jobs_both_leave_a_slow_machine(standing):
     cluster = standing(timeouts=PATIENT)
     cluster.start(0, 1, slots=2)
@@ -123,6 +129,7 @@ def test_two_jobs_both_leave_a_slow_machine(standing):
     assert not said([*seen["a"], *seen["b"]], "failed")
 
 
+@pytest.mark.uneven
 def test_a_rank_that_is_stopped_again_and_again_is_named_however_short_its_passes(standing):
     cluster = standing(timeouts=PATIENT)
     cluster.start(0, 1, 2, 3)
@@ -133,3 +140,15 @@ def test_a_rank_that_is_stopped_again_and_again_is_named_however_short_its_passe
     with throttled(descendant(found.ranks[-1].pid), stop_s=0.08):
         seen = until(events, lambda event: said([event], "slow") or event.step > last_step)
     assert said(seen, "slow")[0].startswith("n3 holds the others up")
+
+
+def test_other_tests_machines_count_as_equally_quick(standing):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, 1)
+    options = Options(ranks=2, min_ranks=2, threads=1)
+    events = cluster.client.train("a", *small_problem(), ADAM, ENDLESS, "never", options)
+    until_step(events)
+    with throttled(descendant(cluster.client.status("a").ranks[-1].pid), stop_s=0.08):
+        sampled_by = time.time() + 4 * SAMPLE_S
+        until(events, lambda event: event.time > sampled_by)
+    assert {node.speed for node in cluster.client.cluster_status().nodes} == {None}

@@ -17,6 +17,7 @@ from qshard.cluster.coordinator.pace import PaceMeter, Sample
 from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.coordinator.stragglers import Replacement, Straggler, StragglerDetector
 from qshard.cluster.protocol.gauge import REQUEST_SAMPLE_S, SAMPLE_S
+from qshard.faults import fault_point
 from qshard.wire import clock
 
 _LONGEST_GAP = 5
@@ -62,6 +63,8 @@ class StragglerPolicy:
         self._caution = 1.0
         self._healthy_s: float | None = None
         """What the last request would have taken without stragglers."""
+        self._ignores_slowness = fault_point("stragglers.ignored")
+        """For tests whose machines share a host, where any of them may be slow by chance."""
         self.launched([], 0.0)
 
     def launched(self, machines: Sequence[Machine], launch_s: float) -> None:
@@ -150,6 +153,8 @@ class StragglerPolicy:
         self._sampled_at, loads = clock.now(), self._loads()
         counts = [max(count, loads[machine.name]) for machine, count in group.counts.items()]
         sample = self._meter.sample(group.gauges(), np.array(counts, float))
+        if self._ignores_slowness:
+            sample.slowness[:] = np.nan
         self._remember(sample)
         if not np.isnan(sample.slowness[1]).all() and group.placed.shares:
             # A machine with a smaller share may have a link that is as much slower.
