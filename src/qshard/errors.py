@@ -28,6 +28,11 @@ class RefusedError(QshardError):
 
     exit_code = 3
 
+    @property
+    def is_for_memory(self) -> bool:
+        """Whether memory is what is lacking."""
+        return "not enough memory" in str(self)
+
 
 class AttemptError(QshardError):
     """One attempt at a step failed, and another may succeed.

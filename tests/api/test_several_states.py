@@ -1,5 +1,7 @@
 """`solve(states=K)` against dense diagonalisation by PySCF, and what its verdict catches."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
@@ -120,13 +122,14 @@ def test_the_starts_on_a_lattice_do_not_cancel_each_other_s_slopes(cluster, tmp_
 
 
 def test_the_variance_of_a_short_circuit_is_measured_in_its_run_s_storage(tmp_path, monkeypatch):
-    plan_for_job, plans = sizing.plan_for_job, []
+    plans = []
 
-    def recording(*arguments, **options):
-        plans.append(plan_for_job(*arguments, **options))
+    def recording(planning, *arguments, **options):
+        plans.append(planning(*arguments, **options))
         return plans[-1]
 
-    monkeypatch.setattr(sizing, "plan_for_job", recording)
+    for name in "plan_for_job", "plan_like_run":
+        monkeypatch.setattr(sizing, name, partial(recording, getattr(sizing, name)))
     options = {"steps": 1, "storage": "irrep", "exact": False}
     qshard.solve("h2o", run=tmp_path / "run", ansatz="adapt", **options)
     trained, analysed = plans

@@ -35,12 +35,11 @@ from qshard.chemistry.molecule import MAX_ORBITALS, electron_counts
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.adaptation import EXCITATIONS
-from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import Basis
 from qshard.rank.queries import DensityMatrices, Expectations, Matrices, Query, Values
-from qshard.rank.requests import Evaluate, Prepare
+from qshard.rank.requests import Evaluate
 from qshard.state.layout import mask_of
 
 
@@ -152,7 +151,7 @@ def analyze(
             by_spin = of_orbitals or not shares_orbitals(operator, notes)
             queries = *queries, DensityMatrices(by_spin)
 
-        session = connection.session(problem, options)
+        session = connection.session(problem, options, source.shape)
         moments = session.request(Evaluate(values, variance=True)) if variance else None
         result = session.request(source.request(*queries))
         means, *rest = result.outcome.answers[len(questions.queries) :]
@@ -160,7 +159,7 @@ def analyze(
         found = means.values.tolist()
         matrices = next((each for each in rest if isinstance(each, Matrices)), None)
         if density_matrices and notes.spinors:
-            matrices = _spinor_matrices(connection, options, subject.circuit, values, order)
+            matrices = _spinor_matrices(connection, options, source, order)
         correlated = None
         if pairs.queries:
             transverse = found[len(own + spins + dipole) :][: len(pairs.operators)]
@@ -220,12 +219,13 @@ def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
 
 
 def _spinor_matrices(
-    connection: Connection, options: Options, circuit: Circuit, values: Floats, order: SpinOrder
+    connection: Connection, options: Options, source: StateSource, order: SpinOrder
 ) -> Matrices:
     """The qubits become the orbitals of one spin. The other's stay empty, and so take no memory."""
+    circuit = source.problem.circuit
     widened = Problem(replace(circuit, qubits=2 * circuit.qubits), density_matrices="blocked")
-    session = connection.session(widened, replace(options, layout=None))
-    (found,) = session.request(Prepare(values, queries=(DensityMatrices(),))).outcome.answers
+    session = connection.session(widened, replace(options, layout=None), source.shape)
+    (found,) = session.request(source.request(DensityMatrices())).outcome.answers
     assert isinstance(found, Matrices)
     qubits = qubit_map(circuit.qubits // 2, order).T.ravel()
     return Matrices(*(each[np.ix_(*[qubits] * each.ndim)] for each in (found.one, found.two)))

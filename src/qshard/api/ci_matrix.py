@@ -56,6 +56,7 @@ def ci_matrix(
         session = connection.session(
             Problem(subject.circuit, space=subject.space and replace(subject.space, vectors=1)),
             options,
+            source.shape,
         )
         matrix = np.empty((len(rows), len(columns)))
         piece = min(max(matrix.size // _USUAL_PIECES, _SMALLEST_PIECE), MAX_STATES)

@@ -16,6 +16,7 @@ from qshard.errors import InputError
 from qshard.model.builder import validate
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
+from qshard.state.layout import Shape
 from qshard.state.sector import Storage
 
 RunLike: TypeAlias = FilePath | RunRef
@@ -54,16 +55,14 @@ class Connection:
         self._sessions.clear()
         self.client.close()
 
-    def session(
-        self, problem: Problem, options: Options, planned_ranks: int | None = None
-    ) -> Session:
+    def session(self, problem: Problem, options: Options, like: Shape | None = None) -> Session:
         """Open a session. Problems that differ only in their parameters' values share one plan."""
         encoded = codec.encode(problem)
-        key = codec.content_hash(encoded), codec.encode((options, planned_ranks))
+        key = codec.content_hash(encoded), codec.encode((options, like))
         if (session := self._sessions.pop(key, None)) is None:
             validate(problem.circuit)
             own = _own_copy(problem, encoded)
-            session = self.client.session(own, options, announce, planned_ranks)
+            session = self.client.session(own, options, announce, like)
         self._sessions[key] = session
         for oldest in list(self._sessions)[:-_KEPT_SESSIONS]:
             self._sessions.pop(oldest, None)  # Another thread may have taken it.

@@ -11,11 +11,14 @@ from qshard.api.runs import follow
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.fci import determinant_count
 from qshard.chemistry.yardsticks import is_exact_usual
+from qshard.cluster.client.session import PLANNED_ANEW
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed
 from qshard.cluster.protocol.options import Options
-from qshard.errors import QshardError
+from qshard.errors import QshardError, RefusedError
 from qshard.procedures.exact import ONLY_UNASKED
+from qshard.state.layout import Shape
+from qshard.storage.manifest import shape_of
 
 _LAST_RESORT_STATES = 20_000_000
 """Up to here the search is made after any training, if nothing else can judge it."""
@@ -49,12 +52,15 @@ class ExactYardstick:
             )
             is_cheap = is_exact_usual(system) or (is_last_resort and size <= _LAST_RESORT_STATES)
             is_wanted = is_cheap or steps >= _ENOUGH_STEPS if self._exact is None else self._exact
-            return self._search(system, count, steps) if is_wanted else None
+            return self._search(system, count, steps, shape_of(entry)) if is_wanted else None
         except QshardError as error:
             log.warning("warning: the exact energy is left out: %s", error)
             return None
 
-    def _search(self, system: Molecule | SpinLattice, count: int, steps: int) -> list[float]:
+    def _search(
+        self, system: Molecule | SpinLattice, count: int, steps: int, like: Shape | None
+    ) -> list[float]:
+        """Search with a plan `like` the training's, so that no bit depends on today's ranks."""
         from qshard.api.search_problem import Wanted  # They need Numba.
         from qshard.api.search_runs import start_search
 
@@ -66,9 +72,22 @@ class ExactYardstick:
             events = client.resume(ref, options=self._options)
         else:
             events = start_search(
-                connection, self._options, ref, system, Wanted(count), save_state=ONLY_UNASKED
+                connection,
+                self._options,
+                ref,
+                system,
+                Wanted(count),
+                save_state=ONLY_UNASKED,
+                like=like,
             )
-        status = follow(connection, events, _show_long_step)
+        try:
+            status = follow(connection, events, _show_long_step)
+        except RefusedError as refusal:
+            if not refusal.is_for_memory or client.status(events.run).step:
+                raise
+            events = client.resume(events.run, options=self._options, replan=True)
+            status = follow(connection, events, _show_long_step)
+            log.warning("warning: for the exact energy, %s.", PLANNED_ANEW)
         if not (status.converged and status.energies):
             raise QshardError(f"its run {name} is {status.state}")
         if connection.cluster_file:

@@ -320,6 +320,7 @@ def solve(
             outcome = follow(connection, events, on_step)
             question, notes = in_final_orbitals(events.run, question, notes)
         basis, resources["cluster"] = None if relaxes else basis, connection
+        resources["storage"] = resources["layout"] = None  # A resuming call may leave them out.
         if count > 1:
             found = solution_of_several(connection, events.run, question, basis, exact, resources)
             return with_nuclear_gradient(found, events.run, resources) if relaxes else found

@@ -18,6 +18,8 @@ from qshard.model.problem import Problem
 from qshard.model.search import basis_state_circuit
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, StoredVector
+from qshard.state.layout import Shape
+from qshard.storage.manifest import shape_of
 from qshard.units import counted
 
 
@@ -36,6 +38,8 @@ class StateSource(NamedTuple):
     params: Floats
     stored: StoredVector | None = None
     """With it, the circuit is only a stand-in, and the problem's `space` gives the storage."""
+    shape: Shape | None = None
+    """Of its run's plan. A session that is planned like it has the same bits on any ranks."""
 
     def request(self, *queries: Query) -> Prepare:
         """Ask ranks to make or load the state, and to answer the queries."""
@@ -50,11 +54,13 @@ def state_of(connection: Connection, options: Options, run: RunLike, index: int 
         require_state(found.name, index, problem.search.count)
         stored = stored_vector(connection, found, entry, index, options)
         circuit = basis_state_circuit(problem.circuit.qubits, problem.space.reference)
-        return StateSource(replace(problem, circuit=circuit), np.zeros(0), stored)
+        return StateSource(
+            replace(problem, circuit=circuit), np.zeros(0), stored, stored.state.shape
+        )
     require_state(found.name, index, len(problem.starts) or 1)
     if entry and problem.starts:
         params = subspace_of(connection, options, entry, problem, params).points[index]
-    return StateSource(replace(problem, starts=()), params)
+    return StateSource(replace(problem, starts=()), params, shape=shape_of(entry))
 
 
 def require_state(run: str, index: int, count: int) -> None:

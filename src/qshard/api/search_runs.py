@@ -17,6 +17,7 @@ from qshard.cluster.protocol.options import Options, SaveState
 from qshard.errors import InputError
 from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS
 from qshard.procedures.exact import KIND, ONLY_UNASKED
+from qshard.state.layout import Shape
 from qshard.units import UNLIMITED_STEPS, counted
 
 _METHODS = {LANCZOS_VECTORS: "Lanczos's method", CONJUGATE_VECTORS: "conjugate gradients"}
@@ -31,6 +32,7 @@ def start_search(
     warm: StateSource | None = None,
     steps: int | None = None,
     save_state: SaveState | None = None,
+    like: Shape | None = None,
 ) -> RunEvents:
     """Describe, plan and submit a search. Lanczos's method makes its state only when asked to."""
     if warm and warm.stored:
@@ -50,7 +52,7 @@ def start_search(
     params = warm.params if warm else np.zeros(0)
     goal = steps or UNLIMITED_STEPS, save_state or (ONLY_UNASKED if is_lanczos else "final")
     settings = codec.encode(wanted.states)
-    return connection.client.train(run, problem, params, None, *goal, options, KIND, settings)
+    return connection.client.train(run, problem, params, None, *goal, options, KIND, settings, like)
 
 
 def _memory_size(connection: Connection) -> float:

@@ -41,7 +41,9 @@ def answer_between_stored(
     problem = replace(problem, space=replace(space, real=real, vectors=2))
     first = Prepare(other.params, stored=bra.stored)
     request = Prepare(other.params, queries=(query,), bra=first, stored=ket.stored)
-    return connection.session(problem, options).request(request).outcome.answers[0]
+    shapes = [side.shape for side in (bra, ket) if side.shape]
+    finest = max(shapes, key=lambda shape: shape.global_bits)
+    return connection.session(problem, options, finest).request(request).outcome.answers[0]
 
 
 def _span_of(problem: Problem) -> Span:

@@ -10,7 +10,6 @@ from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
-from msgspec.structs import replace
 
 from qshard.api.connection import Connection
 from qshard.api.notes import ChemistryNotes
@@ -25,7 +24,7 @@ from qshard.model.starts import at_start
 from qshard.numerics.eigen import eigh, product
 from qshard.rank.queries import Expectations, Values
 from qshard.rank.requests import Prepare
-from qshard.storage.manifest import RunEntry
+from qshard.storage.manifest import RunEntry, shape_of
 
 
 class Subspace(NamedTuple):
@@ -58,13 +57,8 @@ def subspace_of(
     spins = [spin_squared_operator(notes.orbitals, notes.spin_order)] if notes.restricted else []
     dipole = dipole_operators(orbitals_of(problem), notes)
     operators = notes.without_penalties(problem.hamiltonian), *spins, *dipole
-    planned_ranks = None
-    if entry.manifest:
-        shape = entry.manifest.state.shape
-        storage = "auto" if shape.is_half or shape.group_order > 1 else shape.storage_option
-        options = replace(options, storage=storage, layout=None)
-        planned_ranks = 1 << max(shape.global_bits - 2 * bool(shape.sector), shape.global_bits > 0)
-    session = connection.session(Problem(problem.circuit, None, operators), options, planned_ranks)
+    measuring = Problem(problem.circuit, None, operators)
+    session = connection.session(measuring, options, shape_of(entry))
 
     def means_at(point: Floats) -> Floats:
         (answer,) = session.request(Prepare(point, queries=(Expectations(),))).outcome.answers

@@ -46,6 +46,7 @@ from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import Layers
 from qshard.model.pauli import check_width
 from qshard.model.problem import Problem
+from qshard.placement.dealing import most_shards
 from qshard.placement.placement import cost, place, quickest
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
@@ -210,6 +211,16 @@ class Planner:
             return plan
         half = self.halved.plan(ranks)
         return half if half_pays(half, plan, ranks) else plan
+
+    def plan_like(self, split: Shape) -> Plan:
+        """Return the plan whose split is nearest to that of another plan."""
+
+        def distance(shape: Shape) -> tuple[int, int]:
+            rows = shape.global_row_bits - split.global_row_bits
+            return abs(shape.global_bits - split.global_bits), abs(rows)
+
+        ranks = most_shards(split) if split.sector else 1 << split.global_bits
+        return self._plan(min(self.shapes(ranks), key=distance))
 
     def _quickest_split(self, ranks: int) -> Plan:
         shapes = promising_splits(self.shapes(ranks), ranks, self.loaded.operations, self.vectors)

@@ -1,7 +1,8 @@
 """How many ranks a problem needs, and how many are of use to it."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
-from qshard.errors import RefusedError
+from qshard.errors import InputError, RefusedError
 from qshard.forecast.advice import review_storage
 from qshard.forecast.machines import LARGE_STATE_BYTES, Machines, fewest_as_quick, halvings
 from qshard.forecast.measured import speeds_at
@@ -17,6 +18,8 @@ from qshard.forecast.memory import Memory
 from qshard.forecast.shortage import plan_within_memory
 from qshard.forecast.step_time import step_time
 from qshard.placement.placement import place
+from qshard.state.layout import Shape
+from qshard.state.sector import Storage
 from qshard.units import size
 
 _NETWORKS = tuple(map(speeds_at, (1, 10, 100)))
@@ -39,6 +42,24 @@ def plan_for_job(
         return _plan_for(chosen, machines, threads, machines.most_ranks)
 
     return plan_within_memory(planner, machines, threads, plan_by)
+
+
+def with_storage_of(shape: Shape, planner_for: Callable[[Storage], Planner]) -> Planner | None:
+    """Find a planner that stores as little as a run does. Other operators may allow none."""
+    has_group = shape.group_order > 1 and not shape.is_half
+    choices: tuple[Storage, ...] = ("auto", "irrep") if has_group else (shape.storage_option,)
+    for planner in map(planner_for, choices):
+        with suppress(InputError, RefusedError):
+            if planner.shapes(1)[0].group_order >= shape.group_order or not has_group:
+                return planner
+    return None
+
+
+def plan_like_run(planner: Planner, shape: Shape, free_bytes: Callable[[], int] | None) -> Plan:
+    """Plan with a run's split. The machines only decide whether it is refused at once."""
+    if refusal := _far_too_large(planner, Machines(1, 1, free_bytes=free_bytes)):
+        raise RefusedError(refusal)
+    return planner.plan_like(shape)
 
 
 def _plan_for(planner: Planner, machines: Machines, threads: int | None, ranks: int) -> Plan:

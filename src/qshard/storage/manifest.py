@@ -11,6 +11,7 @@ from qshard.arrays import Floats
 from qshard.model.relaxation import RelaxedOrbitals
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
+from qshard.state.layout import Shape
 from qshard.storage.growth import Growth
 from qshard.storage.history import Receipt, Series, StepRecord, StoredEvent
 from qshard.storage.saved_position import SavedPosition
@@ -184,6 +185,11 @@ def first_entry(spec: RunSpec) -> RunEntry:
 def params_of(entry: RunEntry) -> Floats:
     """Find the parameters of the run's result so far."""
     return entry.manifest.result.params if entry.manifest else entry.spec.initial_params
+
+
+def shape_of(entry: RunEntry | None) -> Shape | None:
+    """Find the storage and split that a training's last step was planned with."""
+    return entry.manifest.state.shape if entry and entry.manifest else None
 
 
 def progress_of(entry: RunEntry) -> tuple[int, int]:

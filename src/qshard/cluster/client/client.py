@@ -36,6 +36,7 @@ from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.requests import Prepare
+from qshard.state.layout import Shape
 from qshard.storage.manifest import RunEntry, identity_of, params_of
 from qshard.storage.view import NoSuchRunError
 from qshard.wire.cluster_file import Timeouts, read_cluster_file
@@ -121,8 +122,12 @@ class Client:
         options: Options = _NONE_GIVEN,
         kind: str = "",
         settings: bytes = b"",
+        like: Shape | None = None,
     ) -> RunEvents:
-        """Start a run of any kind that has steps, or resume it if it was started alike."""
+        """Start a run of any kind that has steps, or resume it if it was started alike.
+
+        It is planned for its ranks, or else `like` another run.
+        """
         kind = kind or ("adapt" if problem.adaptation else "train")
         if problem.hamiltonian is None:
             raise InputError("training needs a Hamiltonian")
@@ -131,7 +136,10 @@ class Client:
             submission.require_current_plan(entry, partial(self._stored_object, run), steps)
         submission.require_storage(entry, options)
         goal = calls.GivenGoal(*check_schedule(steps, save_state), options)
-        plan = self._planner(problem, self._job_options(entry, options))
+        job_options = self._job_options(entry, options)
+        plan = self._planner(problem, job_options)
+        if like:
+            plan = partial(self._plans.plan_like, like, problem, job_options)
         stored = partial(self._stored_object, run, "problem")
         creation = submission.creation_for(
             kind, entry, problem, params, optimizer, plan, stored, settings
@@ -246,16 +254,19 @@ class Client:
         problem: Problem,
         options: Options = _NONE_GIVEN,
         announce: Callable[[Notice], None] | None = None,
-        planned_ranks: int | None = None,
+        like: Shape | None = None,
     ) -> Session:
         """Open a session. A client may have many, and each switch may restart the ranks.
 
-        With `planned_ranks` the plan is made for so many, and so gives the same bits on any number.
+        A plan that is made `like` a run's gives the same bits on any ranks.
         """
         job_options = self._job_options(None, options)
-        planned_for = replace(job_options, ranks=planned_ranks, min_ranks=1)
-        plan = self._planner(problem, planned_for if planned_ranks else job_options, False)
-        return Session(self._backend, plan, job_options, announce)
+        plan = self._planner(problem, job_options, False)
+        anew = Session(self._backend, plan, job_options, announce)
+        if like is None:
+            return anew
+        plan = partial(self._plans.plan_like, like, problem, job_options)
+        return Session(self._backend, plan, job_options, announce, anew)
 
     def simulate(
         self,

@@ -13,8 +13,13 @@ from qshard.cluster.client.submission import MakePlan
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Notice, Result
 from qshard.cluster.protocol.options import JobOptions
+from qshard.errors import RefusedError
 from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries, points_of
 
+PLANNED_ANEW = (
+    "the run's own split does not fit in memory, so this is planned anew. The last digits may "
+    "differ from those on other ranks"
+)
 _MOST_UNASKED_BYTES = 1 << 18
 """A new plan of up to this size is sent without asking whether the leader has it."""
 
@@ -30,7 +35,7 @@ class _Planned(NamedTuple):
 class Session:
     """Its ranks stay alive between requests, unless another job needs their room.
 
-    Any thread may make requests.
+    Any thread may make requests. The `fallback` takes those whose plan does not fit in memory.
     """
 
     def __init__(
@@ -39,14 +44,26 @@ class Session:
         plan: MakePlan,
         options: JobOptions,
         announce: Callable[[Notice], None] | None,
+        fallback: "Session | None" = None,
     ) -> None:
         self._backend, self._make_plan, self._options = backend, plan, options
-        self._announce = announce
+        self._announce, self._fallback = announce, fallback
         self._planned: dict[tuple[bool, bool], _Planned] = {}
         """By the arguments of `plan`. The first thread to finish planning decides for all."""
 
     def request(self, request: Evaluate | Prepare | RequestSeries | Probe) -> Result:
         """Retried through failures."""
+        try:
+            return self._request(request)
+        except RefusedError as refusal:
+            if not (self._fallback and refusal.is_for_memory):
+                raise
+        result = self._fallback.request(request)
+        if self._announce:
+            self._announce(Notice("replanned", PLANNED_ANEW, 0, time.time()))
+        return result
+
+    def _request(self, request: Evaluate | Prepare | RequestSeries | Probe) -> Result:
         started = time.perf_counter()
         two_vectors = _needs_two_vectors(request) or (True, False) in self._planned
         for strict in False, True:

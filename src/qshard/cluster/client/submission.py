@@ -5,9 +5,11 @@ The planner is imported late, because it loads Numba and many commands never pla
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Literal, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.drift import drift_check_of
@@ -24,6 +26,7 @@ from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
 from qshard.procedures.kinds import procedure_at, procedure_of
+from qshard.state.layout import Shape
 from qshard.storage.growth import Growth
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of
 
@@ -126,6 +129,22 @@ class PlanMaker:
             plan = codec.encode(plan_for_job(planner, machines, options.threads, advise=advise))
             self._last = (key, plan) if key else self._last
         return plan
+
+    def plan_like(
+        self, shape: Shape, problem: Problem, options: JobOptions, gradient: bool, strict: bool
+    ) -> bytes:
+        """Plan with the storage and split of a run's `shape`, whatever ranks there are."""
+        from qshard.compiler.space_planner import planner_for
+        from qshard.forecast.sizing import plan_like_run, with_storage_of
+
+        planner = partial(planner_for, problem, options.layout, gradient=gradient, strict=strict)
+        free_bytes = self._backend.machines_for(replace(options, ranks=1)).free_bytes
+        has_its_own = problem.space or problem.circuit.qubits > shape.qubits + len(shape.tapering)
+        stored_alike = None
+        if options.storage == "auto" and not has_its_own:
+            stored_alike = with_storage_of(shape, lambda storage: planner(storage=storage))
+        chosen = stored_alike or planner(storage=options.storage)
+        return codec.encode(plan_like_run(chosen, shape, free_bytes))
 
     def _is_new_and_large(self, circuit: Circuit) -> bool:
         """An optimizer may send the same gates with other numbers at every call."""
