@@ -64,4 +64,4 @@ Now they pass the proof and repeat the steps once more. If they match the ledger
 ## Not done
 
 - The goal of 45 applications is met only by molecules with a wide gap.
-- A state on the disks of a drained machine cannot be read until the drain is lifted.
+- A state on the disk of a drained machine is [computed again](bugs/exact-state-unread-beside-its-machine.md) for a request. Copying its files would be far quicker.

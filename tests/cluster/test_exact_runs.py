@@ -111,17 +111,13 @@ def test_damage_that_no_check_sees_does_not_stop_a_search(standing, arm, step, i
         assert (bits_of(connection, "hit") == bits_of(connection, "twin")) == is_repeated
 
 
-def test_a_request_gets_the_machine_that_holds_its_state_unless_that_is_drained(standing, arm):
+def test_a_request_gets_the_machine_that_holds_its_state_if_that_is_soon_back(standing, arm):
     cluster = standing(timeouts=PATIENT)
     cluster.start(0, slots=0)
     cluster.start(1, 2, slots=1)
     found = qshard.exact("hubbard 2", run="a", ranks=1, cluster=cluster.path)
     analyze, client = partial(qshard.analyze, run="a", cluster=cluster.path), cluster.client
     (home,) = stored_states(client.look_up("a")[1])[0].nodes
-    client.drain(home)
-    with pytest.raises(qshard.QshardError, match=f"files are on {home}.*cluster lift"):
-        analyze()
-    client.lift(home)
     crashes = arm("rank.request", "kill", times=99, node=home)
     qshard.exact("hubbard 4", run="b", steps=1, ranks=2, min_ranks=1, cluster=cluster.path)
     crashes.disarm()
@@ -133,6 +129,7 @@ def test_a_request_gets_the_machine_that_holds_its_state_unless_that_is_drained(
         eventually(lambda: client.cluster_status().jobs or analysis.done())
         cluster.start(int(home[1]), slots=1)
         assert analysis.result().energy == pytest.approx(found.energies[0], abs=1e-10, rel=0)
+    assert not said(client.history("a"), "repaired")
 
 
 def test_the_search_for_a_yardstick_leaves_no_run_on_a_cluster(standing, monkeypatch):

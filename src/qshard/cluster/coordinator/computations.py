@@ -1,20 +1,28 @@
 """The calls that store nothing."""
 
 import asyncio
+from collections import Counter
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard import codec
-from qshard.cluster.coordinator.job import ComputeJob
+from qshard.cluster.coordinator.job import ComputeJob, UnreadFilesError
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
+from qshard.cluster.coordinator.recomputation import recompute
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Result
-from qshard.errors import InputError, QshardError
+from qshard.errors import InputError, QshardError, RefusedError
 from qshard.rank.requests import Prepare, RequestSeries, StoredVector
 from qshard.storage.view import RunView
 
 _KEPT_PLANS = 8
+_MOST_REPAIRS_ALIKE = 3
+"""For one request, of files on the same machines and for the same readers."""
+
+_Request = TypeVar("_Request", bound=Struct)
 
 
 class Computations:
@@ -37,23 +45,82 @@ class Computations:
         if len(self._plans) >= _KEPT_PLANS:
             del self._plans[next(iter(self._plans))]
         load = self._plans[call.plan_hash] = load or orders.Load(call.plan_hash, call.plan)
-        prepared = (part for part in parts if isinstance(part, Prepare))
-        vectors = [
-            side.stored for part in prepared for side in (part, part.bra) if side and side.stored
-        ]
-        for vector in vectors:
-            await self._require_stored(vector)
+        if not self._context.store.is_shared and _vectors_of(call.request):
+            return await self._read_from_own_disks(call, load, tell)
+        call = replace(call, request=await self._with_present_files(call.request))
         if not self._context.is_private:
-            home = () if self._context.store.is_shared or not vectors else vectors[0].state.nodes
-            if home:  # Ranks must be on the machines that have the files.
-                call = replace(call, options=replace(call.options, ranks=len(home)))
-            return await self._runs.result_of(ComputeJob(call, load, home), tell)
+            return await self._runs.result_of(ComputeJob(call, load), tell)
         # A second copy of the state on the one machine would gain nothing.
         async with self._turns.setdefault(call.plan_hash, asyncio.Lock()):
             return await self._runs.result_of(ComputeJob(call, load), tell)
 
-    async def _require_stored(self, vector: StoredVector) -> None:
+    async def _read_from_own_disks(
+        self, call: calls.Compute, load: orders.Load, tell: Tell
+    ) -> Result:
+        """Answer on the machines that have the files, or compute those again on others."""
+        repairs = Counter[object]()
+        while True:
+            call = replace(call, request=await self._with_present_files(call.request))
+            vectors = _vectors_of(call.request)
+            try:
+                return await self._read_at(_home_of(vectors), call, load, tell)
+            except UnreadFilesError as error:
+                readers, cause = error.readers, str(error)
+            elsewhere = [each for each in vectors if {*each.state.nodes} - {*readers}]
+            for vector in elsewhere or vectors:
+                case = vector.run, vector.state.nodes, readers
+                if repairs[case] == _MOST_REPAIRS_ALIKE:
+                    raise QshardError(
+                        f"{cause}, although {vector.run} has computed its states again. With a "
+                        "shard folder, any machine can read them"
+                    )
+                repairs[case] += await recompute(self._runs, vector, readers, call.options, tell)
+
+    async def _read_at(
+        self, home: tuple[str, ...], call: calls.Compute, load: orders.Load, tell: Tell
+    ) -> Result:
+        """Take a rank for each that wrote files, or all slots if so many cannot hold the state."""
+
+        async def result_on(ranks: int | None) -> Result:
+            options = replace(call.options, ranks=ranks, ranks_by_forecast=False)
+            job = ComputeJob(replace(call, options=options), load, home)
+            return await self._runs.result_of(job, tell)
+
+        try:
+            return await result_on(max(len(home), call.options.min_ranks))
+        except RefusedError as refusal:
+            if not refusal.is_for_memory:
+                raise
+        return await result_on(None)
+
+    async def _with_present_files(self, request: _Request) -> _Request:
+        """Name the files that the request's vectors have now, since a repair replaces them."""
+        if not _vectors_of(request):
+            return request
+        if isinstance(request, RequestSeries):
+            parts = [await self._with_present_files(part) for part in request.requests]
+            return replace(request, requests=tuple(parts))
+        assert isinstance(request, Prepare)
+        bra = request.bra and await self._with_present_files(request.bra)
+        stored = request.stored and await self._as_stored(request.stored)
+        return replace(request, bra=bra, stored=stored)
+
+    async def _as_stored(self, vector: StoredVector) -> StoredVector:
         """Let ranks read only files that a run's record names."""
         view = await self._runs.existing(RunView, calls.RunRef(vector.run, vector.identity))
-        if all(saved.state != vector.state for saved in view.entry.vectors.values()):
-            raise QshardError(f"the run {vector.run} has replaced that state's files. Ask again")
+        for saved in view.entry.vectors.values():
+            if (saved.state.shape, saved.state.digest) == (vector.state.shape, vector.state.digest):
+                return replace(vector, state=saved.state)
+        raise QshardError(f"the run {vector.run} has replaced that state's files. Ask again")
+
+
+def _vectors_of(request: Struct) -> list[StoredVector]:
+    parts = request.requests if isinstance(request, RequestSeries) else [request]
+    prepared = (part for part in parts if isinstance(part, Prepare))
+    return [side.stored for part in prepared for side in (part, part.bra) if side and side.stored]
+
+
+def _home_of(vectors: list[StoredVector]) -> tuple[str, ...]:
+    """Name the machine of each rank that saved the first vector, and any further ones once."""
+    first = vectors[0].state.nodes
+    return *first, *sorted({name for each in vectors for name in each.state.nodes} - {*first})

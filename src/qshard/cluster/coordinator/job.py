@@ -9,7 +9,7 @@ from enum import Enum
 from typing import TYPE_CHECKING, TypeAlias
 
 from qshard.cluster.coordinator.membership import Machine
-from qshard.cluster.coordinator.rank_group import RankGroup, Reports, listing
+from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Event, JobState, Notice, NoticeKind, Result
@@ -150,6 +150,11 @@ class Job:
         """The machine of each rank that saved the `home_state`."""
         return self.home_state.nodes if self.home_state else ()
 
+    @property
+    def is_homebound(self) -> bool:
+        """Whether it would rather wait for its `home` than take other machines that are free."""
+        return False
+
     def rehearsal_within(self, seconds: float) -> orders.Rehearse | None:
         """Make the order that tests a new machine, if one is needed and takes no longer."""
         return None
@@ -261,6 +266,14 @@ class Job:
         )
 
 
+class UnreadFilesError(QshardError):
+    """A request's ranks, whose machines are the `readers`, lack a state's files."""
+
+    def __init__(self, message: str, readers: tuple[str, ...]) -> None:
+        super().__init__(message)
+        self.readers = readers
+
+
 class ComputeJob(Job):
     """One request. Its ranks stay for the next one on the same plan."""
 
@@ -268,7 +281,7 @@ class ComputeJob(Job):
 
     def __init__(self, call: calls.Compute, load: orders.Load, home: tuple[str, ...] = ()) -> None:
         super().__init__("", call.options)
-        self._home, self._absent = home, list[str]()
+        self._home = self._readers = home
         self.load, self._request = load, call.request
         parts = call.request.requests if isinstance(call.request, RequestSeries) else [call.request]
         self.queries = tuple(q for each in parts if isinstance(each, Prepare) for q in each.queries)
@@ -277,19 +290,20 @@ class ComputeJob(Job):
     def home(self) -> tuple[str, ...]:
         return self._home
 
+    @property
+    def is_homebound(self) -> bool:
+        return bool(self._home) and not self.has_waited
+
     def failed(self, cause: orders.Cause, message: str) -> None:
-        if cause == "stored" and self._absent:
-            raise QshardError(
-                f"the state's files are on {listing(self._absent)}, where no rank could start. Ask "
-                "again when that has room, is back, or has had its drain lifted (qshard cluster "
-                "lift). If it is gone, qshard verify --repair computes the run's states again"
-            )
+        if cause == "stored" and self._home:
+            raise UnreadFilesError(message, self._readers)
         if cause == "stored" and cause in self.causes:
             raise QshardError(f"{message}. qshard verify --repair computes the run's states again")
         super().failed(cause, message)
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
-        started, self._absent = clock.now(), sorted({*self._home} - group.names)
+        started = clock.now()
+        self._readers = tuple(m.name for m, count in group.counts.items() for _ in range(count))
         reports = await group.ask(self._request)
         self.add_to_result(reports, clock.now() - started)
         reason_to_leave()

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
@@ -220,7 +220,7 @@ class Sizer:
         limited = {each.name for each in ready if job.limit_on(each)}
         usable = frozenset(each.name for each in self.usable()) - limited
         ready.sort(key=lambda node: (int(self._health.strikes(node.name)), -node.hello.cores))
-        for suspects in self._health.exclusions(clock.now(), job.key):
+        for suspects in self._exclusions(job, {each.name for each in ready}):
             excluded = frozenset((suspects - _needed_machines(job)) | limited)
             offers = {each: offer_of(each) for each in ready if each.name not in excluded}
             try:
@@ -249,6 +249,13 @@ class Sizer:
             limit, most_ranks = ("are healthy", wanted) if is_all else ("fit in memory", ranks)
             notice = "degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}"
         return Sizing(found, Demand.of(found.placed, excluded), most_ranks, notice, usable)
+
+    def _exclusions(self, job: Job, ready: set[str]) -> Iterator[set[str]]:
+        """Yield ever fewer machines to leave out. A homebound job first tries its home alone."""
+        for turn, suspects in enumerate(self._health.exclusions(clock.now(), job.key)):
+            if not turn and job.is_homebound and ready > {*job.home}:
+                yield suspects | (ready - {*job.home})
+            yield suspects
 
     async def _assign(
         self, job: Job, offers: dict[Machine, Offer], wanted: int, forecast: bool

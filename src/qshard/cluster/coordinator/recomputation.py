@@ -1,0 +1,128 @@
+"""Computes a run's stored vectors again, on machines from which a request can read them."""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from qshard.cluster.coordinator.durable_job import DurableJob
+from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
+from qshard.cluster.coordinator.rank_group import listing
+from qshard.cluster.protocol import calls, records
+from qshard.cluster.protocol.events import Event, Notice
+from qshard.cluster.protocol.goals import goal_for
+from qshard.cluster.protocol.options import JobOptions
+from qshard.errors import QshardError, RefusedError
+from qshard.progress import Progress
+from qshard.rank.requests import StoredVector
+from qshard.storage.run import Run
+from qshard.storage.state import StoredState
+from qshard.storage.view import RunView
+from qshard.wire import clock
+
+_POLL_S = 1.0
+
+
+class _Recomputation(DurableJob):
+    """A repair on the machines of a request's ranks. For it, files on any others are lost.
+
+    The ledger has it as a plain repair, so a new leader needs the request again.
+    """
+
+    readers: tuple[str, ...]
+    unread: StoredState
+
+    @property
+    def home(self) -> tuple[str, ...]:
+        return self.readers
+
+    @property
+    def is_homebound(self) -> bool:
+        return bool(self.options.ranks) and not self.has_waited
+
+    @property
+    def is_elastic(self) -> bool:
+        return True
+
+    async def _check_files(self) -> bool:
+        absent = sorted({*self.unread.nodes} - {*self.readers})
+        if not absent or all(saved.state != self.unread for saved in self.entry.vectors.values()):
+            return await super()._check_files()
+        self.announce(
+            "damaged",
+            f"a request cannot read the files of {self.run} on {listing(absent)}. The run's "
+            "states are computed again from the start",
+        )
+        return True
+
+
+async def recompute(
+    runs: LeaderRuns,
+    vector: StoredVector,
+    readers: tuple[str, ...],
+    options: JobOptions,
+    tell: Tell,
+) -> bool:
+    """Repair the vector's run with a request's `options`. False if another job did the work."""
+    ref, scheduler = calls.RunRef(vector.run, vector.identity), runs.scheduler
+    view = await runs.existing(RunView, ref)
+    plan = await asyncio.to_thread(records.blob_of, view, view.spec.plan)
+    options = replace(options, ranks=len(readers), min_ranks=1, ranks_by_forecast=False)
+    try:  # Before any write, since a refusal must leave the run as it is.
+        await _require_room(runs, plan, options)
+    except RefusedError:
+        await _require_room(runs, plan, options := replace(options, ranks=None))
+    async with scheduler.changing:
+        job = other = runs.job_of(ref.name, ref.identity)
+        if job is None:
+            run = await runs.existing(Run, ref)
+            if all(saved.state != vector.state for saved in run.entry.vectors.values()):
+                return False
+            goal = goal_for(run.entry, calls.GivenGoal(repair_only=True), is_private=False)
+            job = _Recomputation(ref.name, goal, run, runs.context)
+            job.readers, job.unread, job.options = readers, vector.state, options
+            await _finished(asyncio.create_task(_queue(runs, job)))
+    await _await_end(runs, job, plan, tell)
+    return other is None
+
+
+async def _queue(runs: LeaderRuns, job: DurableJob) -> None:
+    await job.accept(calls.new_token(), None, job.entry.spec.plan)
+    runs.scheduler.start(job)
+    await runs.scheduler.store_queue()
+
+
+async def _finished(task: asyncio.Task[None]) -> None:
+    """Wait for a task even if the client leaves, which would leave the run as interrupted."""
+    try:
+        await asyncio.shield(task)
+    finally:
+        await asyncio.wait([task])
+
+
+async def _require_room(runs: LeaderRuns, plan: bytes, options: JobOptions) -> None:
+    with suppress(Failure):  # The job meets it again, and may retry.
+        await runs.scheduler.require_room(plan, options)
+
+
+async def _await_end(runs: LeaderRuns, job: Job, plan: bytes, tell: Tell) -> None:
+    """Pass the job's notices on. It may wait for machines for ever, and a request may not."""
+
+    def pass_on(event: Event | Progress) -> None:
+        if isinstance(event, Notice | Progress):
+            tell(event)
+
+    for notice in job.notices:
+        tell(notice)
+    job.listeners.append(pass_on)
+    try:
+        while not job.ended.is_set():
+            if job.state == "refused":
+                await _require_room(runs, plan, job.options)
+            await clock.wait_for(job.ended, _POLL_S)
+    finally:
+        job.listeners.remove(pass_on)
+    if job.error or job.state == "stopped":
+        raise job.error or QshardError(f"{job.run} was stopped before it had its states again")

@@ -1,0 +1,128 @@
+"""A request for a state of `exact` gets the same bits, whatever has become of its machines."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from qshard.procedures.exact import stored_states
+from tests.cluster.test_exact_runs import LATTICE, PATIENT, bits_of
+from tests.cluster.test_final_figures import figures_of
+from tests.support.clusters import said, train
+from tests.support.etcd import eventually
+
+
+def homes(cluster, run):
+    return stored_states(cluster.client.look_up(run)[1])[0].nodes
+
+
+def repairs(cluster, run):
+    return len(said(cluster.client.history(run), "repaired"))
+
+
+def search(cluster, run, ranks=1, **choices):
+    return qshard.exact(
+        LATTICE, run=run, tolerance=1e-2, ranks=ranks, threads=1, cluster=cluster.path, **choices
+    )
+
+
+def analysis(cluster, run="a", **asked):
+    return figures_of(qshard.analyze(run=run, threads=1, cluster=cluster.path, **asked))
+
+
+def started(standing, workers, **timeouts):
+    cluster = standing(timeouts=replace(PATIENT, **timeouts))
+    cluster.start(0, slots=0)
+    cluster.start(*range(1, workers + 1))
+    return cluster
+
+
+def test_each_reader_has_the_states_of_a_drained_machine_computed_again(standing, caplog):
+    cluster = started(standing, 3)
+    found, where = search(cluster, "a", 2, states=2), {"threads": 1, "cluster": cluster.path}
+    before = bits_of(cluster, "a")
+    readers = (
+        lambda: analysis(cluster, state=1, density_matrices=True, shots=50, seed=1),
+        lambda: qshard.ci_matrix(run="a", **where),
+        lambda: qshard.transition(found[0], found[1], density_matrices=True, **where),
+    )
+    for count, read in enumerate(readers, 1):
+        expected, drained = figures_of(read()), homes(cluster, "a")[: 1 + count % 2]
+        for name in drained:
+            cluster.client.drain(name)
+        assert figures_of(read()) == expected
+        assert repairs(cluster, "a") == caplog.text.count("computed again from the start") == count
+        for name in drained:
+            cluster.client.lift(name)
+    assert bits_of(cluster, "a") == before
+    assert cluster.client.status("a").state == "done"
+    assert not cluster.client.verify("a").problems
+
+
+def test_states_outlive_a_machine_that_stays_away_and_one_that_loses_its_files(standing):
+    cluster = started(standing, 2, refuse_s=2)
+    search(cluster, "a", 2, vectors=2)
+    expected, (gone, left) = analysis(cluster), homes(cluster, "a")
+    cluster.kill(int(gone[1]))
+    with ThreadPoolExecutor(2) as pool:
+        assert [*pool.map(analysis, [cluster] * 2)] == [expected] * 2
+    assert (homes(cluster, "a"), repairs(cluster, "a")) == ((left,), 1)
+    attempt = stored_states(cluster.client.look_up("a")[1])[0].attempt
+    (folder,) = cluster.path.parent.rglob(attempt)
+    shutil.rmtree(folder)
+    assert analysis(cluster) == expected and repairs(cluster, "a") == 2
+
+
+@pytest.mark.parametrize(("storage", "moves"), [("full", 1), ("sector", 0)])
+def test_the_states_of_two_machines_meet(standing, storage, moves):
+    """The full vector has only one shard, so no ranks can be on both."""
+    cluster = started(standing, 2)
+    where = {"storage": storage, "threads": 1, "cluster": cluster.path}
+    qshard.exact("hubbard 2", run="a", tolerance=1e-2, ranks=1, **where)
+    (first,) = homes(cluster, "a")
+    cluster.client.drain(first)
+    qshard.exact("hubbard 2", run="b", tolerance=1e-2, ranks=1, **where)
+    cluster.client.lift(first)
+    with qshard.Connection(cluster.path) as connection:  # It keeps the ranks of its last request.
+        overlap = partial(qshard.overlap, storage=storage, threads=1, cluster=connection)
+        assert overlap("a", "a") == overlap("b", "b") == overlap("a", "b")
+    assert repairs(cluster, "a") + repairs(cluster, "b") == moves
+
+
+@pytest.mark.parametrize("priority", [0, 1])
+def test_a_busy_machine_is_given_up_only_if_its_run_lends_no_slot(standing, priority):
+    cluster = started(standing, 1, refuse_s=2)
+    search(cluster, "a")
+    expected = analysis(cluster)
+    train(cluster.client, "busy", 10**6, ranks=1, priority=priority)
+    eventually(lambda: cluster.client.status("busy").step)
+    cluster.start(2)
+    search(cluster, "beside")
+    assert analysis(cluster) == expected and repairs(cluster, "a") == priority
+
+
+@pytest.mark.parametrize("fault", ["machine", "leader", "stop"])
+def test_only_a_stop_ends_a_request_whose_states_are_being_computed(standing, arm, fault):
+    cluster = started(standing, 3)
+    search(cluster, "a")
+    expected = analysis(cluster)
+    cluster.client.drain(homes(cluster, "a")[0])
+    held = arm("rank.request", "pause", step=3)
+    with ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(analysis, cluster)
+        eventually(lambda: held.firings or reading.done())
+        if fault == "stop":
+            cluster.client.stop("a")
+            with pytest.raises(qshard.QshardError, match="a was stopped"):
+                reading.result()
+            reading = pool.submit(analysis, cluster)
+        elif fault == "leader":
+            cluster.kill(0)
+            cluster.start(0, slots=0)
+        else:
+            cluster.kill(int(held.firings[0].where["node"][1]))
+        assert reading.result() == expected
+    assert cluster.client.status("a").state == "done" and repairs(cluster, "a") == 1
