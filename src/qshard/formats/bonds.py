@@ -26,8 +26,10 @@ _SPACED_NAME = re.compile(r"(?i)\b(site|node|spin|atom) (?=\w\b)")
 _SITE_NAMES = re.compile("i j|p q|u v|a b|m n|col row|from to|source target|dst src|0 1")
 """Pairs, each in alphabetical order."""
 _STRENGTH_NAME = re.compile(
-    r"(?i)2|[jtw]_?(ij|\d)?|.*(strength|weight|coupling|hopping|exchange|amplitude|value).*"
+    r"(?i)2|[jtw]_?(ij|\d)?|.*(strength|weight|coupling|hopping|exchange|amplitude|value)s?"
+    r"([ _/]*(constant|integral|parameter|energy|[jtw]|ij|\d|in|m?ev|k|cm-1|hartree|ha|au))*"
 )
+"""A symbol or a unit may follow the word. With anything else, as in coupling_type, it is none."""
 _IDLE_NAME = re.compile(r"(?i)|id|index|bond|edge|unnamed.*|(note|comment|remark)s?|label|name")
 _ADVICE = "Name the columns like 'i j strength', and begin any other text with #"
 
@@ -58,9 +60,10 @@ def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
         if number:
             columns = _named_columns(_names(lines[number], separator))
         else:
-            number = first - 1
-            widest = max(map(len, rows.values()))
-            columns = _unnamed_columns(written[number - 1] * bool(number), separator, widest)
+            width = max(map(len, rows.values()))
+            number, names = _commented_header(written[: first - 1], separator, width)
+            in_order = [0, 1, 2][: max(width, 2)]
+            columns = _named_columns(names) if names else _Columns(len(in_order), in_order)
         for number in (k for k in rows if k >= first):
             cells, is_whole = rows[number], _PRINTED.fullmatch(lines[number])
             values = cells if is_whole else _chosen(cells, columns, separator)
@@ -129,13 +132,16 @@ def _named_columns(names: list[str]) -> _Columns:
     return _Columns(len(names), sites + rest)
 
 
-def _unnamed_columns(line_above: str, separator: str, width: int) -> _Columns:
-    """Take the columns in order, unless a comment names them, as those of `numpy.savetxt` do."""
-    names = _names(line_above.lstrip("# \t"), separator)
-    if len(names) == width and _site_columns(names) and not any(map(_VALUE.fullmatch, names)):
-        return _named_columns(names)
-    used = [0, 1, 2][: max(width, 2)]
-    return _Columns(len(used), used)
+def _commented_header(comments: list[str], separator: str, width: int) -> tuple[int, list[str]]:
+    """Find the last comment that names the columns, as `numpy.savetxt` writes it, and its line."""
+    for number in range(len(comments), 0, -1):
+        text = comments[number - 1].rstrip(": \t").rpartition(":")[2].lstrip("# \t")
+        for mark in ",", separator, "":
+            names = _names(text, mark)
+            has_values = any(map(_VALUE.fullmatch, names))
+            if len(names) == width and _site_columns(names) and not has_values:
+                return number, names
+    return 0, []
 
 
 def _chosen(cells: list[str], columns: _Columns, separator: str) -> list[str]:
