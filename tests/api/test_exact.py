@@ -8,7 +8,7 @@ from pyscf import fci
 
 import qshard
 from qshard.api import exact_checks
-from qshard.api.search_problem import _FIRST_PENALTY
+from qshard.api.search_problem import _FIRST_PENALTY, Wanted, search_problem
 from qshard.chemistry.states import guesses
 from qshard.formats import write_operator
 from tests.support.searches import dense_matrix, random_operator
@@ -132,6 +132,15 @@ def test_two_vectors_make_their_state_when_it_is_first_read(cluster, tmp_path):
     state = qshard.analyze(run=run, amplitudes=range(128), largest=0, cluster=cluster)
     assert abs(np.vdot(vectors[:, 0], [*state.amplitudes.values()])) == pytest.approx(1, abs=1e-9)
     assert qshard.status(run, cluster=cluster).step == 2 * found.applications
+
+
+def test_a_search_does_not_doubt_its_own_spin_order(caplog):
+    """Orbitals 0 and 2 fill the qubits that orbitals 0 and 1 do in the other order."""
+    levels = np.diag([-2.0, 1.0, -1.0, 2.0])
+    molecule = qshard.Molecule.from_integrals(0.0, levels, np.zeros((4,) * 4), (2, 2))
+    problem = search_problem(molecule.with_reference([0, 1], [0, 1]), Wanted())
+    assert problem.space.reference == 0b110011
+    assert "spin order" not in caplog.text
 
 
 def test_two_vectors_find_a_state_that_lies_far_above_other_spins_and_momenta(cluster, tmp_path):

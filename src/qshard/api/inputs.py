@@ -74,6 +74,8 @@ def load_problem(
     hamiltonian: OperatorLike,
     spin_order: SpinOrder,
     penalties: Penalties | None = None,
+    *,
+    checks_fit: bool = True,
 ) -> Problem:
     """A molecule's electrons and spin order go into the problem's notes."""
     loaded, content = load_circuit(circuit), read_operator(hamiltonian)
@@ -87,9 +89,10 @@ def load_problem(
             operator,
             notes=ChemistryNotes(spin_sites=True, on_sites=True).stored() if is_spins else {},
         )
-    from qshard.api.circuit_fit import check_circuit_fits  # It needs Numba.
+    if checks_fit:
+        from qshard.api.circuit_fit import check_circuit_fits  # It needs Numba.
 
-    check_circuit_fits(loaded, content, spin_order)
+        check_circuit_fits(loaded, content, spin_order)
     if penalties:
         operator += penalties.operator(content, spin_order)
     sector = content.orbitals, content.electrons, spin_order, content.restricted
