@@ -110,6 +110,29 @@ def test_a_linear_name_holds_whatever_hartree_fock_does(irrep, pyscfs, as_mole):
     )
 
 
+@pytest.mark.parametrize(
+    ("atoms", "spin", "irrep"),
+    [
+        ("Cl 0 0 0; O 0 0 1.6", 1, "A1"),
+        ("P 0 0 0; H 0 0 2.4", 0, "E1x"),
+        ("S 0 0 0; H 0 0 2", 1, "E2x"),
+    ],
+)
+def test_a_deep_core_does_not_spoil_the_energy_of_a_linear_state(atoms, spin, irrep):
+    molecule = qshard.load_molecule(atoms, spin=spin, multiplicity=spin + 1, irrep=irrep)
+    space = molecule.orbitals, molecule.electrons
+    labels = np.array(molecule.point_group.orbitals) % 10
+    blocks = fci.direct_spin1_symm.sym_allowed_indices(space[1], labels, molecule.target.irrep % 10)
+    diagonal = fci.direct_spin1.make_hdiag(molecule.one_body[0], molecule.two_body[0], *space)
+    ranking, places = np.ones(len(diagonal)), np.concatenate(blocks)
+    ranking[places] = 0
+    places, matrix = fci.direct_spin1.pspace(
+        molecule.one_body[0], molecule.two_body[0], *space, ranking, len(places)
+    )
+    np.fill_diagonal(matrix, diagonal[places] + molecule.constant)
+    assert abs(np.linalg.eigvalsh(matrix) - chemistry.exact_energy(molecule)).min() < 1e-10
+
+
 def test_the_singlets_of_oxygen_are_told_apart_in_an_active_space():
     cas = mcscf.CASCI(field_of(OXYGEN, basis="6-31g", spin=2, symmetry=True), 6, (4, 4))
     delta, _, sigma = levels_of(cas, 1)[:3]

@@ -159,6 +159,18 @@ def test_the_clients_full_ci_finds_crowded_and_hidden_states_too(is_large, monke
     assert fci.exact_energy(bands) == pytest.approx(spectrum(bands)[0], abs=1e-10, rel=0)
 
 
+@pytest.mark.parametrize(
+    ("sites", "u", "periodic"), [(3, 4, True), (5, 4, True), (3, 1000, False), (4, 100, False)]
+)
+def test_the_clients_full_ci_finds_each_of_several_states(sites, u, periodic):
+    """Rings have degenerate levels, and these chains have states above all their determinants."""
+    lattice = qshard.hubbard(sites, u, electrons=(2, 1), periodic=periodic).with_target(2)
+    wanted = spectrum(qshard.hubbard(sites, 1, 1 / u, (2, 1), periodic), 0.5)
+    count = 8 if sites == 3 else 12
+    found = fci.target_energies(lattice, count)
+    np.testing.assert_allclose(found, u * wanted[:count], rtol=0, atol=1e-8)
+
+
 @pytest.mark.parametrize(("states", "vectors"), [(1, 2), (1, 4), (3, None)])
 def test_the_crowded_states_of_distant_atoms_are_told_apart(states, vectors):
     chain = distant_atoms(1e-3)

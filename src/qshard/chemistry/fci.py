@@ -48,6 +48,10 @@ _HIGHEST_EXCESS = 10.0
 """A start has as much of any higher determinant as of one that lies so far above the lowest."""
 _PURITY = 1e-3
 """The length of a state's part outside the target. Its square bounds the effect on the energy."""
+_IMPURE_RESIDUAL = 1e-7
+"""Below this, a residual may be mostly rounding outside the target, which no direction removes."""
+_CANCELLED = 0.1
+"""A direction of which a smaller share is new is projected again, as its rounding has grown."""
 _LARGEST_SUBSPACE = 24
 """Up to `MAX_DETERMINANTS` it is twice that, so that a restart keeps a crowd of close states."""
 _BLOCK_DETERMINANTS, _RESTART_DETERMINANTS = 512, 1 << 16
@@ -110,7 +114,10 @@ def target_energy(molecule: Molecule) -> float:
 
 
 def target_energies(molecule: Molecule, count: int) -> Floats:
-    """Find the target's `count` lowest energies, from random starts that avoid the others."""
+    """Find the target's `count` lowest energies, from random starts that avoid the others.
+
+    Each needs a new start, since the state that was found is all that the old one has of its level.
+    """
     found = list[_Eigenpair]()
     for _ in range(count):
         found.append(_lowest_state(molecule, [state for _, state in found]))
@@ -148,14 +155,16 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
             keep = partial(_orthogonal_part, below, onto_target)
             within = partial(_within, keep, apply, top)
             with one_blas_thread():
-                energy, state = _davidson(within, diagonal, keep, molecule.is_complex)
-            if np.linalg.norm(project(state) - state) < _PURITY:
+                _, state = _davidson(within, diagonal, keep, molecule.is_complex, len(below))
+            if np.linalg.norm((pure := project(state)) - state) < _PURITY:
                 break
+        state = _new_direction(pure, np.reshape(below, (-1, size)), np.asarray)
         squared = partial(project.mean_momentum_squared, state)
         require_momentum(
             molecule, squared, lambda: np.ravel(alpha[:, None] | beta << molecule.orbitals), state
         )
-        return molecule.constant + unit * energy, state
+        # Davidson's own value has the projector's error, times the width of the spectrum.
+        return molecule.constant + unit * float(np.vdot(state, apply(state)).real), state
 
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:
@@ -196,10 +205,10 @@ def _pyscf_hamiltonian(pyscf: Any, molecule: Molecule) -> _Operator:
     return lambda vector: np.asarray(solver.contract_2e(absorbed, vector, *space)).ravel()
 
 
-def _random_start(excess: Floats) -> Floats:
+def _random_start(excess: Floats, seed: int) -> Floats:
     """It favours low determinants, but no symmetry."""
     weights = (np.minimum(excess, _HIGHEST_EXCESS) + 0.3) ** -3
-    start: Floats = np.random.default_rng(0).normal(size=len(excess)) * weights
+    start: Floats = np.random.default_rng(seed).normal(size=len(excess)) * weights
     return start / np.linalg.norm(start)
 
 
@@ -223,27 +232,40 @@ def _subspace(shape: tuple[int, ...], dtype: type) -> Numbers:
         return np.asarray(np.memmap(file, dtype, shape=shape))
 
 
+def _new_direction(vector: Numbers, basis: Numbers, project: _Operator) -> Numbers:
+    """Return the wanted part of a vector outside an orthonormal basis, at length 1."""
+    share = 0.0
+    for _ in range(2):  # The second round removes the first one's rounding.
+        before = np.linalg.norm(vector)
+        if share < _CANCELLED:
+            vector = project(vector)
+        vector -= (basis @ vector.conj()).conj() @ basis
+        length = np.linalg.norm(vector)
+        vector /= length
+        share = float(length / before)
+    return vector
+
+
 def _davidson(
-    apply: _Operator, diagonal: Floats, project: _Operator, is_complex: bool
+    apply: _Operator, diagonal: Floats, project: _Operator, is_complex: bool, seed: int = 0
 ) -> _Eigenpair:
     """The start is random and the preconditioner positive, so that no symmetry is favoured."""
     excess = diagonal - diagonal.min()
     most = _LARGEST_SUBSPACE * (2 if len(diagonal) <= MAX_DETERMINANTS else 1)
     basis, images = both = _subspace((2, most, len(diagonal)), complex if is_complex else float)
     projected = np.zeros((most, most), basis.dtype)
-    direction = _random_start(excess).astype(basis.dtype)
+    direction = _random_start(excess, seed).astype(basis.dtype)
     tolerance = max(_RESIDUAL, _ROUNDING * float(abs(diagonal).max()))
     used, convergence = 0, _Convergence(tolerance)
     for _ in range(_MAX_ITERATIONS):
-        direction = project(direction)
-        for _ in range(2):  # The second round removes the first one's rounding.
-            direction -= (basis[:used] @ direction.conj()).conj() @ basis[:used]
-            direction /= np.linalg.norm(direction)
+        direction = _new_direction(direction, basis[:used], project)
         basis[used], images[used] = direction, apply(direction)
         used += 1
         projected[used - 1, :used] = basis[:used] @ images[used - 1].conj()
         values, vectors = np.linalg.eigh(projected[:used, :used])
         residual = vectors[:, 0] @ images[:used] - values[0] * (vectors[:, 0] @ basis[:used])
+        if np.linalg.norm(residual) < _IMPURE_RESIDUAL:
+            residual = project(residual)
         if (length := float(np.linalg.norm(residual))) < tolerance or used == len(diagonal):
             return float(values[0]), vectors[:, 0] @ basis[:used]
         convergence.note(length)
