@@ -122,6 +122,18 @@ PySCF's energy is the higher one in the last row. It stops at a `conv_tol` of 1e
 No other program checked the last two. `dc12000d` later gave `exact` 1 to 4 more applications for a molecule, so we timed (14, 14) again at `565da2ef`, in a third sitting.
 It took 13.7, 13.1 and 14.8 s with 42 applications, and PySCF 40.2, 38.3 and 38.4. The energies were the same as before to 1e-14. The manual quotes these.
 
+## What reaches the client
+
+No whole state should reach the client unless it asks for one. `python -m benchmarks.client_load 10 12 14 16` counts the bytes that the client receives from a private cluster, and takes its peak memory.
+The searches end at a residual of 0.02, and the trainings after two steps. Each figure is from one run, in MiB.
+
+| Orbitals | The state | `exact` | `--states 2` | `--optimize-orbitals` | `transition` with density matrices | `ci_matrix`, which asks for the state |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 | 0.5 | 0.01 received, 348 peak | 0.01, 380 | 0.02, 397 | 0.08, 231 | 0.49, 224 |
+| 12 | 6.5 | 0.01, 349 | 0.01, 350 | 0.03, 407 | 0.16, 243 | 6.6, 250 |
+| 14 | 90 | 0.01, 354 | 0.01, 351 | 0.06, 432 | 0.30, 270 | 91, 357 |
+| 16 | 1,264 | 0.05, 355 | 0.04, 446 | 0.11, 454 | 0.53, 301 | 1,283, 1,674 |
+
 ## Bursts of withdrawals
 
 The rig is that of [handovers](handover.md#evidence), with four spares and two cores, at `ae0ae9f6`. In one run of 923 s, ten bursts withdrew three machines each, with 10 s of notice.
