@@ -27,7 +27,7 @@ The machine had 32 vCPUs of an AMD EPYC with AVX2 alone, and ran nothing else. I
 | `uccsd-16` | 0.00441 | 0.00394 | 1.12 | 1.06 | 1.00 | 1.15 | 1.08 | 1.64 |
 
 - No median step is slower beyond the noise. `ladder-24` is level, since its sweeps lose the 5% that H psi gains. One pair of `hva-26` is 5% slower.
-- The sweeps of `uccsd-26` on 5 ranks are 10% (forward) and 22% (adjoint) slower. We did not find out why.
+- The sweeps of `uccsd-26` on 5 ranks are 10% (forward) and 22% (adjoint) slower. [A later study](small-sweeps.md) has the causes, and did not find the loss of `ladder-24` again.
 - Two losses of [the last comparison](rotated-measured.md) are gone: the adjoint of `ladder-28`, and the whole command of `uccsd-26` on 5 ranks.
 - The host disturbed the first round of 0.3.0, whose vCPUs waited for 79 s in all, against at most 6 s in any other. That round is never the median of `uccsd.pennylane-30` or `uccsd.mp2-30`, which it slowed most.
 - The first seed's commands include any compiling that was left. With it, three of the new code's were slower than 0.3.0's, `uccsd-16` by 5 s.
