@@ -26,8 +26,11 @@ PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600)
 
 
 @contextmanager
-def throttled(process, stop_s=0.01):
-    """It runs for a tenth of the time."""
+def throttled(process, stop_s=0.15):
+    """It runs for a tenth of the time.
+
+    On a crowded machine, much shorter stops would only replace its waits for a core.
+    """
     is_over = threading.Event()
 
     def throttle():
