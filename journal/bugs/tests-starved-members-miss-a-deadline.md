@@ -1,0 +1,14 @@
+# Two tests of etcd's members missed their deadline on starved cores
+
+State: open
+
+**Found by** a model, with 19 test workers and 20 busy loops on five cores.
+
+**How it showed.** Two waits of 90 s ran out in `tests/storage/etcd`. In `test_a_covered_folder_mends_what_was_imported_from_a_damaged_one`, a member had not given up its sealed folder.
+In `test_three_of_five_vouch_for_a_copy`, a member that had been paused did not serve yet.
+
+**Likely cause.** All members of such a test share one session, and so the share of one process. etcd's logs show callers that hung up first, as a probe does after 1 or 2 s. The supervisors' messages were not kept.
+
+**What was tried.** Beside six busy loops a core, both passed their one run, in 78 and 152 s.
+
+**Fix.** None. The tests are unchanged.
