@@ -2,6 +2,8 @@
 
 import csv
 import re
+from collections.abc import Iterator
+from contextlib import suppress
 from itertools import combinations
 from statistics import mode
 from typing import NamedTuple
@@ -27,10 +29,12 @@ _SITE_NAMES = re.compile("i j|p q|u v|a b|m n|col row|from to|source target|dst 
 """Pairs, each in alphabetical order."""
 _STRENGTH_NAME = re.compile(
     r"(?i)2|[jtw]_?(ij|\d)?|.*(strength|weight|coupling|hopping|exchange|amplitude|value)s?"
-    r"([ _/]*(constant|integral|parameter|energy|[jtw]|ij|\d|in|m?ev|k|cm-1|hartree|ha|au))*"
+    r"([ _/]*(constant|integral|parameter|energy|interaction|term|[jtw]|ij|\d"
+    r"|in|m?ev|[mgt]?hz|k|cm-1|hartree|ha|au))*"
 )
 """A symbol or a unit may follow the word. With anything else, as in coupling_type, it is none."""
 _IDLE_NAME = re.compile(r"(?i)|id|index|bond|edge|unnamed.*|(note|comment|remark)s?|label|name")
+_HEADER_LABEL = re.compile(r"(?i)\W*(columns?|fields|format|header)?\s*")
 _ADVICE = "Name the columns like 'i j strength', and begin any other text with #"
 
 
@@ -38,6 +42,10 @@ class _Columns(NamedTuple):
     width: int
     used: list[int]
     """Those of the two sites, and of any strength."""
+
+    @property
+    def has_sites_first(self) -> bool:
+        return self.used[:2] == [0, 1]
 
 
 def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
@@ -54,23 +62,44 @@ def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
     first = next((k for k in rows if _is_bond(lines[k], separator, k == min(rows))), None)
     if first is None:
         raise InputError(f"{path} has no bonds. Write one on each line, like '0 1' or '0 1 0.5'")
-    strengths: BondStrengths = {}
-    number = max((k for k in rows if k < first), default=0)
-    try:
-        if number:
-            columns = _named_columns(_names(lines[number], separator))
-        else:
-            width = max(map(len, rows.values()))
-            number, names = _commented_header(written[: first - 1], separator, width)
-            in_order = [0, 1, 2][: max(width, 2)]
-            columns = _named_columns(names) if names else _Columns(len(in_order), in_order)
-        for number in (k for k in rows if k >= first):
-            cells, is_whole = rows[number], _PRINTED.fullmatch(lines[number])
-            values = cells if is_whole else _chosen(cells, columns, separator)
-            add_bond(strengths, [*map(_number, values)])
-    except InputError as error:
-        raise located(path, number, error) from None
-    return strengths
+
+    def read(columns: _Columns) -> BondStrengths:
+        strengths: BondStrengths = {}
+        for k in (k for k in rows if k >= first):
+            is_whole = columns.has_sites_first and _PRINTED.fullmatch(lines[k])
+            try:
+                values = rows[k] if is_whole else _chosen(rows[k], columns, separator)
+                add_bond(strengths, [*map(_number, values)])
+            except InputError as error:
+                raise located(path, k, error) from None
+        return strengths
+
+    def fits(columns: _Columns) -> bool:
+        with suppress(InputError):
+            return bool(read(columns))
+        return False
+
+    comments, width = written[: first - 1], max(2, *map(len, rows.values()))
+    if number := max((k for k in rows if k < first), default=0):
+        names = _names(lines[number], separator)
+    else:
+        number, names = _commented_header(comments, separator, width)
+    if number:
+        try:
+            columns = _named_columns(names)
+        except InputError as error:
+            raise located(path, number, error) from None
+        return read(columns)
+    in_order = _Columns(min(width, 3), [0, 1, 2][:width])
+    for number, comment in enumerate(comments, 1):
+        hints = [*_mentioned_columns(comment, width)]
+        if in_order not in hints and any(map(fits, hints)):
+            doubt = (
+                "this comment may give the columns another order. Name them in a line of their "
+                "own, like 'i j strength'"
+            )
+            raise located(path, number, InputError(doubt))
+    return read(in_order)
 
 
 def _separator_of(line: str) -> str:
@@ -133,15 +162,30 @@ def _named_columns(names: list[str]) -> _Columns:
 
 
 def _commented_header(comments: list[str], separator: str, width: int) -> tuple[int, list[str]]:
-    """Find the last comment that names the columns, as `numpy.savetxt` writes it, and its line."""
+    """Find the last comment that names the columns, as `numpy.savetxt` writes it, and its line.
+
+    After another label than "columns:", as in "Hubbard model: t U V", names do not move the sites.
+    """
     for number in range(len(comments), 0, -1):
-        text = comments[number - 1].rstrip(": \t").rpartition(":")[2].lstrip("# \t")
+        label, _, text = comments[number - 1].rstrip(": \t").rpartition(":")
         for mark in ",", separator, "":
-            names = _names(text, mark)
-            has_values = any(map(_VALUE.fullmatch, names))
-            if len(names) == width and _site_columns(names) and not has_values:
+            names = _names(text.lstrip("# \t"), mark)
+            if len(names) != width or any(map(_VALUE.fullmatch, names)):
+                continue
+            sites = _site_columns(names)
+            if sites == [0, 1] or (sites and _HEADER_LABEL.fullmatch(label)):
                 return number, names
     return 0, []
+
+
+def _mentioned_columns(comment: str, width: int) -> Iterator[_Columns]:
+    """Yield the columns of each run of words in a comment that would pass for a header."""
+    for text in comment, _UNIT.sub("", comment):
+        words = re.findall(r"\w+", _SPACED_NAME.sub(r"\1", text))
+        for names in (words[k : k + width] for k in range(len(words) - width + 1)):
+            if not any(map(_VALUE.fullmatch, names)) and _site_columns(names):
+                with suppress(InputError):
+                    yield _named_columns(names)
 
 
 def _chosen(cells: list[str], columns: _Columns, separator: str) -> list[str]:
