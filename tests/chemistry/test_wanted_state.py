@@ -133,6 +133,18 @@ def test_a_deep_core_does_not_spoil_the_energy_of_a_linear_state(atoms, spin, ir
     assert abs(np.linalg.eigvalsh(matrix) - chemistry.exact_energy(molecule)).min() < 1e-10
 
 
+def test_the_lowest_energy_is_an_eigenvalue_where_the_orbitals_are_nearly_cylindrical():
+    molecule = qshard.load_molecule(
+        OXYGEN, spin=2, active_space=(8, 6), multiplicity=1, irrep="E2gx"
+    )
+    one, (alpha, beta) = molecule.one_body.copy(), molecule.electrons
+    antibonding = molecule.point_group.orbitals.index(2)
+    one[:, antibonding, antibonding] += 5e-6
+    matrix = fci.direct_spin1.pspace(one[0], molecule.two_body[0], 6, (alpha, beta))[1]
+    found = chemistry.exact_energy(replace(molecule, one_body=one)) - molecule.constant
+    assert found == pytest.approx(np.linalg.eigvalsh(matrix)[1], abs=1e-11, rel=0)
+
+
 def test_the_singlets_of_oxygen_are_told_apart_in_an_active_space():
     cas = mcscf.CASCI(field_of(OXYGEN, basis="6-31g", spin=2, symmetry=True), 6, (4, 4))
     delta, _, sigma = levels_of(cas, 1)[:3]

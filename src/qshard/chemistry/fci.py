@@ -158,13 +158,15 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
                 _, state = _davidson(within, diagonal, keep, molecule.is_complex, len(below))
             if np.linalg.norm((pure := project(state)) - state) < _PURITY:
                 break
+        # Davidson's own value has the projector's error, times the width of the spectrum. And where
+        # H keeps Lz only nearly, the projection of an eigenstate is none.
+        energy = molecule.constant + unit * float(np.vdot(state, apply(state)).real)
         state = _new_direction(pure, np.reshape(below, (-1, size)), np.asarray)
         squared = partial(project.mean_momentum_squared, state)
         require_momentum(
             molecule, squared, lambda: np.ravel(alpha[:, None] | beta << molecule.orbitals), state
         )
-        # Davidson's own value has the projector's error, times the width of the spectrum.
-        return molecule.constant + unit * float(np.vdot(state, apply(state)).real), state
+        return energy, state
 
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:
