@@ -10,6 +10,7 @@ import pytest
 import qshard
 from qshard.api.evaluation import Cost
 from tests.cluster.test_storage_option import HAMILTONIAN, circuit_of
+from tests.support.clusters import small_problem
 
 _NO_FIGURES = {"status", "run", "orbital_basis", *Cost.__struct_fields__}
 LIH = Path(qshard.__file__).parent / "formats/molecules/lih.fcidump"
@@ -63,6 +64,14 @@ def test_solve_ends_with_the_twins_figures(connection, tmp_path, monkeypatch, na
     assert figures_of(analyze(run=tmp_path / "hit", ranks=last)) == figures_of(
         analyze(run=tmp_path / "twin", ranks=first)
     )
+
+
+def test_a_simulation_s_analysis_has_the_same_bits_on_any_ranks(connection, tmp_path):
+    problem, params = small_problem()
+    where = {"run": tmp_path / "run", "threads": 1, "cluster": connection}
+    qshard.simulate(problem.circuit, params, **where)
+    analyze = partial(qshard.analyze, observables=[problem.hamiltonian], largest=20, **where)
+    assert figures_of(analyze(ranks=1)) == figures_of(analyze(ranks=2))
 
 
 def test_a_run_is_analysed_on_a_machine_that_cannot_hold_its_plan(standing, caplog):

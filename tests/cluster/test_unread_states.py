@@ -8,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from qshard.cluster.protocol.records import goal_of
 from qshard.procedures.exact import stored_states
 from tests.cluster.test_exact_runs import LATTICE, PATIENT, bits_of
 from tests.cluster.test_final_figures import figures_of
-from tests.support.clusters import said, train
+from tests.support.clusters import ENDLESS, said, train
 from tests.support.etcd import eventually
 
 
@@ -126,3 +127,53 @@ def test_only_a_stop_ends_a_request_whose_states_are_being_computed(standing, ar
             cluster.kill(int(held.firings[0].where["node"][1]))
         assert reading.result() == expected
     assert cluster.client.status("a").state == "done" and repairs(cluster, "a") == 1
+
+
+def test_a_new_leader_does_not_hold_a_request_to_the_run_s_min_ranks(standing, arm):
+    cluster = started(standing, 2)
+    search(cluster, "a", 2, min_ranks=2)
+    expected = analysis(cluster)
+    cluster.client.drain("n1")
+    shutil.rmtree(cluster.folder / "nodes/n1/shards/a")
+    held = arm("rank.request", "pause", step=3)
+    with ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(analysis, cluster)
+        eventually(lambda: held.firings or reading.done())
+        cluster.kill(0)
+        cluster.start(0, slots=0)
+        assert reading.result() == expected
+    assert cluster.client.status("a").state == "done"
+    assert goal_of(cluster.client.look_up("a")[1]).options.min_ranks == 2
+
+
+def test_states_are_computed_at_the_highest_priority_that_waits_for_them(standing):
+    cluster = started(standing, 2)
+    search(cluster, "a")
+    expected = analysis(cluster)
+    cluster.client.drain(homes(cluster, "a")[0])
+    train(cluster.client, "busy", ENDLESS, ranks=1)
+    eventually(lambda: cluster.client.status("busy").step)
+    with ThreadPoolExecutor(2) as pool:
+        try:
+            first = pool.submit(analysis, cluster)
+            eventually(lambda: cluster.client.status("a").state == "queued")
+            urgent = pool.submit(analysis, cluster, priority=1)
+            eventually(urgent.done)
+        finally:
+            cluster.client.stop("busy")
+        assert first.result() == urgent.result() == expected
+    assert repairs(cluster, "a") == 1
+
+
+def test_a_request_outlasts_resumes_that_interrupt_its_repair(standing, arm):
+    cluster = started(standing, 2)
+    search(cluster, "a")
+    expected = analysis(cluster)
+    cluster.client.drain(homes(cluster, "a")[0])
+    held = arm("rank.request", "pause", times=3, step=3)
+    with ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(analysis, cluster)
+        for count in range(3):
+            eventually(lambda count=count: len(held.firings) > count)
+            list(cluster.client.resume("a"))
+        assert reading.result() == expected

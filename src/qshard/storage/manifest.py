@@ -188,8 +188,11 @@ def params_of(entry: RunEntry) -> Floats:
 
 
 def shape_of(entry: RunEntry | None) -> Shape | None:
-    """Find the storage and split that a training's last step was planned with."""
-    return entry.manifest.state.shape if entry and entry.manifest else None
+    """Find the storage and split of a training's last step, or of a simulation's saved state."""
+    if entry is None:
+        return None
+    last = entry.manifest or next(iter(entry.vectors.values()), None)
+    return last.state.shape if last else None
 
 
 def progress_of(entry: RunEntry) -> tuple[int, int]:

@@ -65,7 +65,7 @@ async def recompute(
     options: JobOptions,
     tell: Tell,
 ) -> bool:
-    """Repair the vector's run with a request's `options`. False if another job did the work."""
+    """Repair the vector's run with a request's `options`. False if another job had the run."""
     ref, scheduler = calls.RunRef(vector.run, vector.identity), runs.scheduler
     view = await runs.existing(RunView, ref)
     plan = await asyncio.to_thread(records.blob_of, view, view.spec.plan)
@@ -84,14 +84,36 @@ async def recompute(
             job = _Recomputation(ref.name, goal, run, runs.context)
             job.readers, job.unread, job.options = readers, vector.state, options
             await _finished(asyncio.create_task(_queue(runs, job)))
-    await _await_end(runs, job, plan, tell)
-    return other is None
+    await _await_end(runs, job, plan, options.priority, tell)
+    if job.state == "stopped":
+        raise QshardError(f"{job.run} was stopped before it had its states again")
+    if job.error and not other:
+        raise job.error
+    return not (other or job.successor)
 
 
 async def _queue(runs: LeaderRuns, job: DurableJob) -> None:
     await job.accept(calls.new_token(), None, job.entry.spec.plan)
     runs.scheduler.start(job)
     await runs.scheduler.store_queue()
+
+
+def _options_in_a_hurry(job: Job, priority: int) -> JobOptions:
+    """Drop what keeps a request of this priority waiting, unless the job has steps to make."""
+    options, is_waiting = job.options, job.state in ("queued", "refused")
+    if job.is_ending or job.ended.is_set() or not (is_waiting and job.is_complete):
+        return options
+    ranks = options.ranks if job.is_elastic and job.state == "queued" else None
+    return replace(options, ranks=ranks, min_ranks=1, priority=max(priority, options.priority))
+
+
+async def _hurry(runs: LeaderRuns, job: Job, priority: int) -> None:
+    """Queue a waiting job again for a request. The run's stored options stay."""
+    async with runs.scheduler.changing:
+        if (options := _options_in_a_hurry(job, priority)) != job.options:
+            await runs.scheduler.suspend(job)
+            job.options = options
+            runs.scheduler.start(job, in_place_of=job)
 
 
 async def _finished(task: asyncio.Task[None]) -> None:
@@ -107,7 +129,7 @@ async def _require_room(runs: LeaderRuns, plan: bytes, options: JobOptions) -> N
         await runs.scheduler.require_room(plan, options)
 
 
-async def _await_end(runs: LeaderRuns, job: Job, plan: bytes, tell: Tell) -> None:
+async def _await_end(runs: LeaderRuns, job: Job, plan: bytes, priority: int, tell: Tell) -> None:
     """Pass the job's notices on. It may wait for machines for ever, and a request may not."""
 
     def pass_on(event: Event | Progress) -> None:
@@ -119,10 +141,10 @@ async def _await_end(runs: LeaderRuns, job: Job, plan: bytes, tell: Tell) -> Non
     job.listeners.append(pass_on)
     try:
         while not job.ended.is_set():
-            if job.state == "refused":
+            if _options_in_a_hurry(job, priority) != job.options:
+                await _finished(asyncio.create_task(_hurry(runs, job, priority)))
+            elif job.state == "refused" and not job.is_ending:
                 await _require_room(runs, plan, job.options)
             await clock.wait_for(job.ended, _POLL_S)
     finally:
         job.listeners.remove(pass_on)
-    if job.error or job.state == "stopped":
-        raise job.error or QshardError(f"{job.run} was stopped before it had its states again")
