@@ -14,7 +14,7 @@ from qshard.api.molecules import is_same_hamiltonian
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow
-from qshard.api.search_problem import System, Wanted, with_spin_target
+from qshard.api.search_problem import System, Wanted, with_search_target
 from qshard.api.search_runs import recipe_of, start_search
 from qshard.api.sources import load_system
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
@@ -126,7 +126,7 @@ def exact(  # type: ignore[misc]
     electrons = None if electrons is None else electron_counts(electrons)
     with started(resources, detach) as (connection, options):
         client, given = connection.client, load_searched(system)
-        loaded = with_spin_target(given)
+        loaded = with_search_target(given)
         if electrons and not isinstance(loaded, PauliSum):
             raise InputError("--electrons is for an operator. A molecule or lattice has its own")
         ref, entry = client.look_up(run_name(run))
@@ -161,7 +161,7 @@ def exact(  # type: ignore[misc]
         if (
             isinstance(given, Molecule)
             and isinstance(loaded, Molecule)
-            and given.target != loaded.target
+            and given.target.multiplicity != loaded.target.multiplicity
         ):
             rival = higher_spin_estimate(loaded)  # Meanwhile the ranks start.
         status = follow(connection, events, on_step)

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from qshard.api.connection import Connection, log
 from qshard.api.runs import follow
 from qshard.chemistry import Molecule, SpinLattice
-from qshard.chemistry.fci import determinant_count
+from qshard.chemistry.axial import is_nearly_cylindrical
+from qshard.chemistry.fci import determinant_count, target_energies
 from qshard.chemistry.yardsticks import is_exact_usual
 from qshard.cluster.client.session import PLANNED_ANEW
 from qshard.cluster.protocol.calls import RunRef
@@ -52,7 +53,11 @@ class ExactYardstick:
             )
             is_cheap = is_exact_usual(system) or (is_last_resort and size <= _LAST_RESORT_STATES)
             is_wanted = is_cheap or steps >= _ENOUGH_STEPS if self._exact is None else self._exact
-            return self._search(system, count, steps, shape_of(entry)) if is_wanted else None
+            if not is_wanted:
+                return None
+            if isinstance(system, Molecule) and is_nearly_cylindrical(system):
+                return [*map(float, target_energies(system, count))]  # Ranks cannot follow a state.
+            return self._search(system, count, steps, shape_of(entry))
         except QshardError as error:
             log.warning("warning: the exact energy is left out: %s", error)
             return None

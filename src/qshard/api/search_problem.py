@@ -19,7 +19,7 @@ from qshard.api.search_space import (
     within_counts,
 )
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
-from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.axial import axial_momentum, with_exact_axis
 from qshard.chemistry.molecule import Occupation, check_size
 from qshard.chemistry.operators import spin_squared_operator, state_penalty
 from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, lowest_guesses
@@ -61,7 +61,7 @@ class Wanted(NamedTuple):
 
 def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) -> Problem:
     """Describe the search for a system's lowest states, which may start from a circuit's state."""
-    system, order = with_spin_target(system), wanted.spin_order
+    system, order = with_search_target(system), wanted.spin_order
     hamiltonian = load_operator(system, order)
     if isinstance(system, Molecule):
         span, search = _of_molecule(system, hamiltonian, wanted)
@@ -93,13 +93,17 @@ def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) 
     return with_orbitals(problem, system.orbital_basis if isinstance(system, Molecule) else None)
 
 
-def with_spin_target(system: System) -> System:
-    """Give a molecule the least spin that its Sz allows, as `solve` does. A lattice takes any."""
+def with_search_target(system: System) -> System:
+    """Give a molecule the least spin that its Sz allows, as `solve` does, and an exact axis.
+
+    A lattice takes any spin.
+    """
     if not isinstance(system, Molecule) or (system.on_sites and not system.target.multiplicity):
         return system
     alpha, beta = system.electrons
     multiplicity = abs(alpha - beta) + 1 if system.restricted and not system.spinors else None
-    return replace(system, target=replace(system.target, multiplicity=multiplicity))
+    target = replace(system.target, multiplicity=multiplicity)
+    return with_exact_axis(replace(system, target=target))
 
 
 def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> EigenSearch:

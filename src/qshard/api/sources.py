@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from qshard import chemistry, formats
 from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
-from qshard.chemistry.axial import BrokenAxisError, axial_momentum
+from qshard.chemistry.axial import BrokenAxisError, axial_momentum, with_exact_axis
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
 from qshard.chemistry.molecule import log
 from qshard.chemistry.states.pyscf_labels import has_chosen_wfnsym
@@ -140,6 +140,7 @@ def _needs_cylindrical_orbitals(molecule: Molecule) -> bool:
     group, (alpha, beta) = molecule.point_group, molecule.electrons
     if not (group and group.is_linear) or molecule.target.irrep is None:
         return False
+    molecule = with_exact_axis(molecule)
     try:
         if axial_momentum(molecule) is None:
             lowest_levels(molecule.with_target(abs(alpha - beta) + 1))

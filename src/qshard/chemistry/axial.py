@@ -5,6 +5,7 @@ from itertools import product
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.mapping import from_ladder_terms
@@ -16,6 +17,8 @@ from qshard.model.pauli import PauliSum
 _NEGLIGIBLE = 1e-5
 _LARGEST_ASYMMETRY = 1e-3
 """The change of the integrals for each radian of a rotation about the axis, in hartree."""
+_EXACT_ASYMMETRY = 3e-6
+"""A penalty on Lz moves an eigenvalue by a few times the square of that change."""
 _LARGEST_EXCESS = 0.5
 """Of Lz^2. The next momentum in an Abelian irrep has at least 4."""
 
@@ -54,6 +57,18 @@ def axial_momentum(molecule: Molecule) -> AxialMomentum | None:
     """None unless the target is an irrep of a linear molecule, and H keeps Lz."""
     axial, is_kept = _nearest_momentum(molecule)
     return axial if is_kept else None
+
+
+def with_exact_axis(molecule: Molecule) -> Molecule:
+    """Let the target be held to its Lz only where that moves no eigenvalue."""
+    return replace(molecule, target=replace(molecule.target, needs_exact_axis=True))
+
+
+def is_nearly_cylindrical(molecule: Molecule) -> bool:
+    """Tell whether H keeps Lz well enough to name the target, but not to give its eigenvalue."""
+    if not ((group := molecule.point_group) and axial_momentum(molecule)):
+        return False
+    return not _generator(with_exact_axis(molecule), np.array(group.orbitals))[1]
 
 
 def require_momentum(
@@ -124,7 +139,8 @@ def _generator(molecule: Molecule, irreps: np.ndarray) -> tuple[Floats, bool]:
         left, _, right = np.linalg.svd(generator[np.ix_(rows, columns)], full_matrices=False)
         generator[np.ix_(rows, columns)] = momentum * left @ right
     change = abs(_change(molecule, generator)).max() / molecule.energy_unit
-    return generator, is_paired and change < _LARGEST_ASYMMETRY
+    limit = _EXACT_ASYMMETRY if molecule.target.needs_exact_axis else _LARGEST_ASYMMETRY
+    return generator, is_paired and change < limit
 
 
 def _change(molecule: Molecule, half: Floats) -> Floats:

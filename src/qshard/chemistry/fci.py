@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
-from qshard.chemistry.axial import require_momentum
+from qshard.chemistry.axial import is_nearly_cylindrical, require_momentum
 from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.constant_isym import require_one_reading
 from qshard.chemistry.energy_unit import common_level
@@ -151,15 +151,18 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
 
     def lowest(apply: _Operator) -> _Eigenpair:
         """Projections cost more than the Hamiltonian, and the target is often lowest without."""
-        for onto_target in (lambda vector: vector * project.allowed), project:
+        in_irrep = partial(np.multiply, project.allowed)
+        for onto_target in in_irrep, project:
             keep = partial(_orthogonal_part, below, onto_target)
             within = partial(_within, keep, apply, top)
             with one_blas_thread():
                 _, state = _davidson(within, diagonal, keep, molecule.is_complex, len(below))
             if np.linalg.norm((pure := project(state)) - state) < _PURITY:
                 break
-        # Davidson's own value has the projector's error, times the width of the spectrum. And where
-        # H keeps Lz only nearly, the projection of an eigenstate is none.
+        if is_nearly_cylindrical(molecule):  # Then no state of pure Lz is an eigenstate.
+            with one_blas_thread():
+                _, state = _davidson(apply, diagonal, in_irrep, molecule.is_complex, near=pure)
+        # Davidson's own value has the projector's error, times the width of the spectrum.
         energy = molecule.constant + unit * float(np.vdot(state, apply(state)).real)
         state = _new_direction(pure, np.reshape(below, (-1, size)), np.asarray)
         squared = partial(project.mean_momentum_squared, state)
@@ -249,14 +252,22 @@ def _new_direction(vector: Numbers, basis: Numbers, project: _Operator) -> Numbe
 
 
 def _davidson(
-    apply: _Operator, diagonal: Floats, project: _Operator, is_complex: bool, seed: int = 0
+    apply: _Operator,
+    diagonal: Floats,
+    project: _Operator,
+    is_complex: bool,
+    seed: int = 0,
+    near: Numbers | None = None,
 ) -> _Eigenpair:
-    """The start is random and the preconditioner positive, so that no symmetry is favoured."""
+    """Find the lowest state, or else the one that is most like the vector `near`.
+
+    For the lowest, the start is random and the preconditioner positive, so no symmetry is favoured.
+    """
     excess = diagonal - diagonal.min()
     most = _LARGEST_SUBSPACE * (2 if len(diagonal) <= MAX_DETERMINANTS else 1)
     basis, images = both = _subspace((2, most, len(diagonal)), complex if is_complex else float)
     projected = np.zeros((most, most), basis.dtype)
-    direction = _random_start(excess, seed).astype(basis.dtype)
+    direction = (_random_start(excess, seed) if near is None else near).astype(basis.dtype)
     tolerance = max(_RESIDUAL, _ROUNDING * float(abs(diagonal).max()))
     used, convergence = 0, _Convergence(tolerance)
     for _ in range(_MAX_ITERATIONS):
@@ -265,6 +276,10 @@ def _davidson(
         used += 1
         projected[used - 1, :used] = basis[:used] @ images[used - 1].conj()
         values, vectors = np.linalg.eigh(projected[:used, :used])
+        if near is not None:
+            likest = int(abs(basis[:used] @ near.conj() @ vectors).argmax())
+            order = [likest, *range(likest), *range(likest + 1, used)]
+            values, vectors = values[order], vectors[:, order]
         residual = vectors[:, 0] @ images[:used] - values[0] * (vectors[:, 0] @ basis[:used])
         if np.linalg.norm(residual) < _IMPURE_RESIDUAL:
             residual = project(residual)

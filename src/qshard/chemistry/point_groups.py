@@ -120,6 +120,8 @@ class Target(Struct, frozen=True):
     """What the source asks for, and cannot be applied. Solving for the target is then refused."""
     ignores_isym: bool = False
     """Whether the source has PySCF's constant ISYM=1, which may happen to be what is wanted."""
+    needs_exact_axis: bool = False
+    """Whether orbitals that are only nearly cylindrical count as lacking that symmetry."""
 
 
 def momentum_of(irrep: int) -> int:
