@@ -8,12 +8,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
+- [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 
 ## Partly fixed
 
 - [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
-- [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [Nodes and clients of different releases were not refused](operator-mixed-releases-are-not-refused.md)
@@ -34,7 +34,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A forked child could hang in OpenSSL if a thread ended during the fork (K17)](client-K17-fork-while-a-thread-ends.md)
 - [`test_standing.py` hung once, and nobody saw why (K18)](cluster-K18-one-hang-in-a-test.md)
 - [A link closed in `spins-40`, and a first step took 64 s after 512 nodes had restarted (K24)](cluster-K24-unexplained-at-scale.md)
-- [A test of handovers failed once under load](tests-handover-failed-once.md)
 
 ## No promise broken
 
@@ -68,6 +67,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
 - [A spreadsheet's strength was read as another in silence](bond-strengths-were-misread.md)
+- [A file of bonds missed a commented header, and took a bond's type for its strength](bond-tables-missed-a-header.md)
+- [A file of bonds took prose for a header, and ignored a header above printed bonds](bond-tables-took-prose-for-a-header.md)
 - [A table of bonds with a gap or other columns was misread in silence](bond-tables-were-read-by-position.md)
 - [Calibrating the forecast changed plans, and so the bits of growing runs](calibration-changes-plans.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
@@ -236,8 +237,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`exact` damped a state out of its start, or left out its symmetry](exact-damped-or-left-out-a-state.md)
 - [The exact energy used a point group that the orbitals had left](exact-energy-in-a-point-group-that-the-orbitals-left.md)
 - [The command's own full CI ended on a mixture of close states](exact-energy-of-the-client-too-loose.md)
+- [With nearly cylindrical orbitals, an exact energy was no eigenvalue](exact-energy-with-nearly-cylindrical-orbitals.md)
+- [`exact` in two vectors did not check its state's spin or angular momentum](exact-in-two-vectors-checked-no-spin.md)
 - [`exact` ended on a mixture of nearly equal states](exact-mixed-nearly-equal-states.md)
 - [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
+- [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [`exact` trusted its guesses, and skipped ground states](exact-trusted-its-guesses.md)
 - [`exact` did not test new machines, and unseen damage stopped it](exact-untested-machines.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
@@ -248,6 +252,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
+- [The final figures of `solve` depended on the ranks that the run ended on](final-figures-depended-on-the-last-ranks.md)
+- [The client's full CI skipped a degenerate state](full-ci-of-the-client-skipped-a-degenerate-state.md)
+- [The client's full CI failed, or lost digits, for linear molecules with a deep core](full-ci-of-the-client-with-a-deep-core.md)
 - [A simulation that was given half storage could not resume](half-storage-simulation-not-resumed.md)
 - [Ranks with half storage took more memory than was forecast](half-storage-tables-not-counted.md)
 - [A handover was missing from the history after a change of leader](handover-missing-from-history.md)
@@ -287,6 +294,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
 - [A process that outlived an upgrade could store old code under the new sources' key](kernel-cache-filled-by-an-old-process.md)
 - [Compiled code stayed in use after an edit to a module that it imports](kernel-cache-misses-imported-modules.md)
+- [A handover was blamed for a stall that had begun before it](late-handover-blamed-for-a-stall.md)
 - [A command whose run was swapped for a backup could end without an error, or go on in the backup](late-watcher-was-told-of-a-backup.md)
 - [`delete` held up other runs' commands while it waited for a hung node](leader-delete-waits-for-hung-writer-under-lock.md)
 - [A displaced run kept the search for a faulty machine, so the next run failed](leader-displaced-run-keeps-fault-search.md)
@@ -475,6 +483,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A bit that flipped while a variance was formed gave a wrong variance](record-variance-outside-parities-unchecked.md)
 - [A rehearsal passed machines that the proof would have refused](rehearsal-skips-remaps-and-digests.md)
 - [With optimised orbitals, H psi could leave the stored irrep](relaxing-terms-left-the-stored-irrep.md)
+- [A request waited for a repair that had other options than its own](request-waited-on-another-repair-s-options.md)
 - [A `train` that had finished stopped a later `resume` on the same Connection](requests-finished-call-stops-later-resume.md)
 - [A hung shard folder on one drained node held every submission for 30 s at each stop](requests-idle-hung-mount-blocks-all-commands.md)
 - [A refused call on a shared Connection stopped another thread's training](requests-refused-call-stops-other-thread.md)
@@ -509,12 +518,15 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
 - [An expected failure passed if its node joined late](tests-deletion-before-a-node-joined.md)
 - [A test of reading a stopped member failed now and then on an empty snapshot](tests-empty-snapshot-fails-offline-copy.md)
+- [A test of handovers failed once under load](tests-handover-failed-once.md)
 - [The simulation's judge excused a change that a running run dropped](tests-judge-excused-a-dropped-change.md)
 - [A test of a site's etcd failed if it ran after a later one](tests-mark-of-another-test.md)
 - [The mutant that ignores a chunk's tag was sometimes not caught](tests-mutant-without-tags-still-guarded.md)
 - [Two tests could take a port of another test's cluster](tests-overlapping-ports.md)
 - [Four tests could meet a process that had just ended](tests-processes-that-had-just-ended.md)
+- [A test of progress took the first that it saw](tests-progress-of-an-earlier-phase.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
+- [On a crowded machine, a test's throttle hardly slowed its rank](tests-short-stops-slow-nothing.md)
 - [A test of damaged etcd members failed when a snapshot fell due at its restart](tests-snapshot-due-after-a-restart.md)
 - [Three tests had become weaker than in release 4f6ec22](tests-three-had-become-weaker.md)
 - [Two tests of late processes depended on the machine's speed](tests-two-races-under-load.md)

@@ -63,6 +63,12 @@ def test_a_silent_receiver_of_a_handover_is_lost_and_not_blamed_for_a_stall():
     assert any("d: n2: the machine is lost (silent, and" in line for line in found.lines)
 
 
+def test_a_stall_is_not_blamed_on_a_handover_that_began_near_its_end():
+    found = simulate(412_698)
+    assert not found.problems
+    assert any(line.endswith("a: no rank made progress for 8 s") for line in found.lines)
+
+
 def test_the_seeds_reach_what_they_are_meant_to():
     wanted = {
         *("adoption", "loan", "displacement", "quarantine", "refusal", "growth", "deletion"),

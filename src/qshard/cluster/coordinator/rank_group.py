@@ -477,7 +477,9 @@ class RankGroup:
         ranks = sorted(holding_up(waits))
         names = tuple(sorted(set(map(self.name_of, ranks))))
         message = f"no rank made progress for {round(waited_s, 1):g} s"
-        if self._stages:  # Paused ranks wait for nobody, and would all look stuck.
+        if self._stages and clock.now() - self._stages[0].began_at < waited_s / 2:
+            names = ()  # Most of the wait came before these machines were asked.
+        elif self._stages:  # Paused ranks wait for nobody, and would all look stuck.
             names = tuple(sorted(machine.name for machine in self._stages[0].awaited))
             message += f"; a handover is held up by {listing(names)}"
         elif ranks:
