@@ -145,3 +145,24 @@ That gives **96%**, for a goal of 90%. It was 87% before [a lost notice](bugs/no
 ## Projections
 
 The manual's table is from `qshard plan` at `ae0ae9f6` or just before, on inputs of seed 0. With the same options and 128 machines, `lucj-40` is projected at 49 s a step with 25 Gbit/s and 78 s with 7.5, and `uccsd.mp2-40` at 64 and 140 s.
+
+## The steps again, on the released kernels
+
+The first sitting preceded changes to placements and to how ranks wait. So we repeated it with `e44c03cc`, on seeds 840101 to 840103 and another machine of the same kind. The manual quotes these steps.
+No later commit changes what a training's step computes or sends. The answers agreed to 1e-14.
+
+| Workload | Steps in 0.3.0, s | Steps now, s | Gain | Worst pair | Gain of H psi |
+| --- | --- | --- | --- | --- | --- |
+| `uccsd-32` | 9.829, 7.3, 7.246 | 3.959, 3.666, 3.669 | 1.99 | 1.97 | 2.54 |
+| `uccsd-32`, 16 ranks | 11.08, 11.11, 10.59 | 6.531, 5.746, 5.966 | 1.86 | 1.70 | 2.63 |
+| `uccsd.pennylane-30` | 2.938, 2.93, 2.954 | 1.323, 1.271, 1.234 | 2.31 | 2.22 | 2.42 |
+| `uccsd.mp2-30` | 6.263, 6.466, 6.385 | 1.825, 1.676, 1.784 | 3.58 | 3.43 | 2.65 |
+| `uccsd-32-cr2` | 1.464, 1.277, 1.242 | 0.9433, 0.9192, 0.9226 | 1.38 | 1.35 | 0.98 |
+| `uccsd-38-water` | 4.295, 4.035, 3.815 | 0.9702, 0.875, 0.9586 | 4.21 | 3.98 | 5.42 |
+| `lucj-30` | 3.181, 3.069, 2.805 | 1.988, 1.767, 1.9 | 1.62 | 1.48 | 2.50 |
+| `hva-26` | 0.4222, 0.4302, 0.4134 | 0.4272, 0.4074, 0.4231 | 1.00 | 0.98 | 0.99 |
+| `ladder-28` | 9.322, 9.181, 9.526 | 7.993, 7.97, 8.551 | 1.17 | 1.11 | 1.58 |
+| `ladder-24` | 0.6137, 0.6098, 0.5953 | 0.586, 0.5924, 0.5596 | 1.04 | 1.03 | 1.17 |
+
+`uccsd-32` misses its goal of 2.1 here, and met it with 2.29 in the first sitting. The same goes for the 1.6 of H psi for `ladder-28`, which was 1.72.
+That workload's forward sweep was 7% slower than in 0.3.0 here, and 6% quicker there. The host disturbed the first round of 0.3.0.
