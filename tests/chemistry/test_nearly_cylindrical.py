@@ -8,6 +8,7 @@ from pyscf import fci
 import qshard
 from qshard.api import yardsticks
 from qshard.chemistry.axial import is_nearly_cylindrical
+from qshard.chemistry.fci import target_energies
 
 SULFANYL = "S 0 0 0; H 0 0 1.3"
 
@@ -47,3 +48,25 @@ def test_a_training_is_judged_by_that_state(sigma_above_delta, is_quick, tmp_pat
     monkeypatch.setattr(yardsticks, "is_exact_quick", lambda _: is_quick)
     found = qshard.solve(sigma_above_delta, run=tmp_path / "run", steps=1)
     assert found.exact_energy == pytest.approx(spectrum(sigma_above_delta)[3], abs=1e-11, rel=0)
+
+
+def test_a_search_does_not_list_a_delta_state_among_sigma_states(tmp_path):
+    molecule = qshard.load_molecule(SULFANYL, spin=1, active_space=(7, 5), irrep="A1")
+    with pytest.raises(qshard.InputError, match="state 1 would have another angular momentum"):
+        qshard.exact(molecule, run=tmp_path / "run", states=2)
+
+
+def test_a_search_finds_several_states_that_share_their_momentum(tmp_path):
+    molecule = qshard.load_molecule(SULFANYL, multiplicity=2, active_space=(7, 5), irrep="E1x")
+    found = qshard.exact(molecule, run=tmp_path / "run", states=3).energies
+    assert found == pytest.approx(target_energies(molecule, 3), abs=1e-11, rel=0)
+
+
+def test_the_client_gives_an_eigenvalue_where_a_slight_asymmetry_mixes_close_levels():
+    molecule = qshard.load_molecule(
+        "O 0 0 0; O 0 0 3.5", spin=2, active_space=(8, 6), multiplicity=1, irrep="A1g"
+    )
+    one, antibonding = molecule.one_body.copy(), molecule.point_group.orbitals.index(2)
+    one[:, antibonding, antibonding] += 2e-6
+    uneven = replace(molecule, one_body=one)
+    assert abs(spectrum(uneven) - target_energies(uneven, 1)).min() < 1e-11

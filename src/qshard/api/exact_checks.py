@@ -7,9 +7,10 @@ from msgspec.structs import replace
 from qshard.api.connection import log
 from qshard.api.targets import reviewed_level
 from qshard.chemistry import Molecule
-from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.axial import BrokenAxisError, axial_momentum
 from qshard.chemistry.point_groups import Target, multiplet_name
 from qshard.chemistry.states.guesses import lowest_guesses
+from qshard.chemistry.states.survey import require_state_momentum
 
 _NOTICEABLE = 1e-5
 _TRUSTED_SHARE, _LARGEST_CORRECTION = 0.7, 0.15
@@ -24,10 +25,25 @@ def require_clear_target(molecule: Molecule, count: int) -> None:
     if molecule.unmet_wish or lacks_axis or (target.ignores_isym and group and any(group.orbitals)):
         reviewed_level(molecule)
     if lacks_axis and count > 1:
+        _require_one_momentum(molecule, count)
         log.warning(
             "warning: the active orbitals are not cylindrical, so a higher state may have another "
             "angular momentum in the same Abelian irrep."
         )
+
+
+def _require_one_momentum(molecule: Molecule, count: int) -> None:
+    """Refuse if the Abelian irrep's lowest states, which the search finds, differ in their Lz."""
+    guesses = [] if molecule.is_complex else lowest_guesses(molecule, count, "blocked")
+    for number, guess in enumerate(guesses[:count]):
+        try:
+            require_state_momentum(molecule, guess.states, guess.amplitudes)
+        except BrokenAxisError:
+            raise BrokenAxisError(
+                f"the active orbitals are not cylindrical, so state {number} would have another "
+                "angular momentum than the irrep's. Ask for fewer --states, or leave out --irrep "
+                "for the states of all symmetries"
+            ) from None
 
 
 def higher_spin_estimate(molecule: Molecule) -> float:

@@ -57,15 +57,7 @@ class Level(NamedTuple):
         return self.root.amplitudes
 
     def require_momentum_of(self, wanted: Molecule) -> None:
-        space = self.space
-        require_momentum(
-            wanted, self._momentum_squared, lambda: space.determinants, self.amplitudes
-        )
-
-    def _momentum_squared(self, axial: AxialMomentum) -> float:
-        operator = Couplings(axial.squared(self.space.molecule.orbitals, "blocked"))
-        image = operator.matrix(self.space.determinants) @ self.amplitudes
-        return float(np.vdot(self.amplitudes, image).real)
+        require_state_momentum(wanted, self.space.determinants, self.amplitudes)
 
     @property
     def estimate(self) -> float:
@@ -80,6 +72,16 @@ class Level(NamedTuple):
     def most(self) -> float:
         """It lies below this."""
         return self.root.energy
+
+
+def require_state_momentum(wanted: Molecule, determinants: Ints, amplitudes: Numbers) -> None:
+    """Refuse a sum of determinants that lacks the target's Lz, where H does not keep that."""
+
+    def squared(axial: AxialMomentum) -> float:
+        operator = Couplings(axial.squared(wanted.orbitals, "blocked"))
+        return float(np.vdot(amplitudes, operator.matrix(determinants) @ amplitudes).real)
+
+    require_momentum(wanted, squared, lambda: determinants, amplitudes)
 
 
 def lowest_levels(molecule: Molecule) -> list[Level]:
