@@ -259,6 +259,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Ranks with half storage took more memory than was forecast](half-storage-tables-not-counted.md)
 - [A handover was missing from the history after a change of leader](handover-missing-from-history.md)
 - [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
+- [Nearly cylindrical orbitals gave a Δ state for Σ, and moved close levels](higher-states-with-nearly-cylindrical-orbitals.md)
 - [An import dropped the plan before an ADAPT run's last growth](import-dropped-the-plan-before-a-growth.md)
 - [The etcd that applies an old log could take a private cluster's port](import-took-a-private-clusters-port.md)
 - [Sampled indices would have been rounded above 53 qubits](indices-were-rounded-as-doubles.md)

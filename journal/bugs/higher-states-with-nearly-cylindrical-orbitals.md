@@ -1,6 +1,6 @@
 # Nearly cylindrical orbitals gave a Δ state for Σ, and moved close levels
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, which compared [the last fix](exact-energy-with-nearly-cylindrical-orbitals.md) with dense matrices.
 
@@ -11,7 +11,9 @@ And with one π orbital raised by 2e-6 hartree, the client missed the eigenvalue
 
 **Fix.** A search refuses if the guess for any of its states has another momentum. The client follows its state to an eigenstate at any asymmetry above rounding.
 
-**What remains.** Below 3e-6 a search keeps its penalty on Lz, and misses the eigenvalue of that O2 by 1.4e-8. A smaller limit would refuse more orbitals, and was not tried.
-Guesses in a large space can be in the wrong order, and complex integrals have none, so the warning stays.
+A search at first kept its penalty on Lz up to 3e-6, and missed the eigenvalue of that O2 by 1.4e-8. We had feared that a smaller limit would refuse ordinary orbitals.
+But of 120 active spaces from Hartree-Fock, AVAS and CASSCF, 119 were below 1e-14 and one at 0.07. So the limit is 1e-11 for both solvers.
+
+**Limit.** Guesses in a large space can be in the wrong order, and complex integrals have none, so the warning stays.
 
 **Test.** `tests/chemistry/test_nearly_cylindrical.py`.

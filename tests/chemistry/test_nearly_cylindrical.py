@@ -62,7 +62,7 @@ def test_a_search_finds_several_states_that_share_their_momentum(tmp_path):
     assert found == pytest.approx(target_energies(molecule, 3), abs=1e-11, rel=0)
 
 
-def test_the_client_gives_an_eigenvalue_where_a_slight_asymmetry_mixes_close_levels():
+def test_a_slight_asymmetry_that_mixes_close_levels_moves_no_energy(tmp_path):
     molecule = qshard.load_molecule(
         "O 0 0 0; O 0 0 3.5", spin=2, active_space=(8, 6), multiplicity=1, irrep="A1g"
     )
@@ -70,3 +70,5 @@ def test_the_client_gives_an_eigenvalue_where_a_slight_asymmetry_mixes_close_lev
     one[:, antibonding, antibonding] += 2e-6
     uneven = replace(molecule, one_body=one)
     assert abs(spectrum(uneven) - target_energies(uneven, 1)).min() < 1e-11
+    found = qshard.exact(uneven, run=tmp_path / "run").energies
+    assert abs(spectrum(uneven) - found).min() < 1e-11

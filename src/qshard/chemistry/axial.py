@@ -17,10 +17,8 @@ from qshard.model.pauli import PauliSum
 _NEGLIGIBLE = 1e-5
 _LARGEST_ASYMMETRY = 1e-3
 """The change of the integrals for each radian of a rotation about the axis, in hartree."""
-_EXACT_ASYMMETRY = 3e-6
-"""A penalty on Lz moves an eigenvalue by a few times the square of that change."""
-_ROUNDING = 1e-11
-"""Nearly equal levels move by up to the change itself, so only so small a one never counts."""
+_EXACT_ASYMMETRY = 1e-11
+"""A penalty on Lz moves nearly equal levels by up to that change. Rounding gives about 1e-15."""
 _LARGEST_EXCESS = 0.5
 """Of Lz^2. The next momentum in an Abelian irrep has at least 4."""
 
@@ -71,14 +69,6 @@ def is_nearly_cylindrical(molecule: Molecule) -> bool:
     if not ((group := molecule.point_group) and axial_momentum(molecule)):
         return False
     return not _generator(with_exact_axis(molecule), np.array(group.orbitals))[1]
-
-
-def mixes_momenta(molecule: Molecule) -> bool:
-    """Tell whether the target is held to an Lz that H changes by more than rounding."""
-    if not ((group := molecule.point_group) and axial_momentum(molecule)):
-        return False
-    generator, _ = _generator(molecule, np.array(group.orbitals))
-    return bool(abs(_change(molecule, generator)).max() > _ROUNDING * molecule.energy_unit)
 
 
 def require_momentum(

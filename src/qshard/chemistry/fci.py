@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
-from qshard.chemistry.axial import mixes_momenta, require_momentum
+from qshard.chemistry.axial import is_nearly_cylindrical, require_momentum
 from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.constant_isym import require_one_reading
 from qshard.chemistry.energy_unit import common_level
@@ -159,7 +159,7 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
                 _, state = _davidson(within, diagonal, keep, molecule.is_complex, len(below))
             if np.linalg.norm((pure := project(state)) - state) < _PURITY:
                 break
-        if mixes_momenta(molecule):  # Then no state of pure Lz is an eigenstate.
+        if is_nearly_cylindrical(molecule):  # Then no state of pure Lz is an eigenstate.
             with one_blas_thread():
                 _, state = _davidson(apply, diagonal, in_irrep, molecule.is_complex, near=pure)
         # Davidson's own value has the projector's error, times the width of the spectrum.
