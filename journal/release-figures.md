@@ -111,7 +111,7 @@ We did not try fewer threads for the others. `exact_speed` and water have no see
 | `exact` at (14, 14), whole commands: 39 applications in 1.4 GiB, against PySCF's 17 in 2.6 | 11.1, 11.0, 11.1 | 34.5, 34.0, 34.3 | 2.3e-10 |
 
 PySCF's energy is the higher one in the last row. It stops at a `conv_tol` of 1e-9, and `exact` at a residual of 1e-10.
-`exact` misses its goal of 8 times PySCF's speed at this size. At (16, 16), where that goal was set, PySCF did not run.
+`exact` misses its goal of 8 times PySCF's speed at this size. [Below](#exact-at-full-size) is (16, 16), where that goal was set.
 
 | qshard alone | Runs |
 | --- | --- |
@@ -166,3 +166,16 @@ No later commit changes what a training's step computes or sends. The answers ag
 
 `uccsd-32` misses its goal of 2.1 here, and met it with 2.29 in the first sitting. The same goes for the 1.6 of H psi for `ladder-28`, which was 1.72.
 That workload's forward sweep was 7% slower than in 0.3.0 here, and 6% quicker there. The host disturbed the first round of 0.3.0.
+
+## `exact` at full size
+
+These ran on another EPYC, with AVX-512, whose other cores were busy. At (16, 16) both programs had the same six cores, and PySCF ran between the two runs of `e44c03cc`. Its OpenBLAS was limited to AVX2.
+
+| Program | Seconds | GiB | Applications | Energy |
+| --- | --- | --- | --- | --- |
+| `exact`, to a residual of 1e-10 | 334, 376 | 5.38 | 51 | -8.199849465060 |
+| PySCF, to a `conv_tol` of 1e-9 | 1,834 | 35.8 | 22 | -8.199849464751 |
+
+So `exact` is 4.9 to 5.5 times quicker, for a goal of 8, and needs 15% of the memory. Each application is 11 to 13 times quicker. The random start and the tighter end take the rest.
+
+Cr2 in 38 qubits had been solved only from guesses, which could skip a state. From a random start, `a652db9d` ended on the same -2086.13816259, after 150 applications and 90 minutes on about ten cores.
