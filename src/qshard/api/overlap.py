@@ -9,7 +9,7 @@ from qshard.api.connection import Connection, Resources, RunLike, started
 from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import require_same_orbitals
-from qshard.api.run_states import RunState, StateSource, state_of
+from qshard.api.run_states import RunState, StateSource, finer_shape, state_of
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
@@ -40,7 +40,8 @@ def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> c
         problem = paired(left.problem.circuit, right.problem.circuit)
         first = Amplitudes(np.zeros(1, np.int64))
         request = Prepare(np.append(left.params, right.params), queries=(first,))
-        (found,) = connection.session(problem, options).request(request).outcome.answers
+        session = connection.session(problem, options, finer_shape(left, right))
+        (found,) = session.request(request).outcome.answers
     assert isinstance(found, States)
     return complex(found.amplitudes[0])
 

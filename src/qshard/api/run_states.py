@@ -63,6 +63,12 @@ def state_of(connection: Connection, options: Options, run: RunLike, index: int 
     return StateSource(replace(problem, starts=()), params, shape=shape_of(entry))
 
 
+def finer_shape(bra: StateSource, ket: StateSource) -> Shape | None:
+    """Choose the shape that a session for both states is planned like. Plain circuits have none."""
+    shapes = [side.shape for side in (bra, ket) if side.shape]
+    return max(shapes, key=lambda shape: shape.global_bits, default=None)
+
+
 def require_state(run: str, index: int, count: int) -> None:
     """Refuse the number of a state that a run of `count` states lacks."""
     if not 0 <= operator.index(index) < count:

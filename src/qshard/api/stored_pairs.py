@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from qshard.api.connection import Connection
-from qshard.api.run_states import StateSource
+from qshard.api.run_states import StateSource, finer_shape
 from qshard.api.search_space import Span, space_holding
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.options import Options
@@ -41,9 +41,8 @@ def answer_between_stored(
     problem = replace(problem, space=replace(space, real=real, vectors=2))
     first = Prepare(other.params, stored=bra.stored)
     request = Prepare(other.params, queries=(query,), bra=first, stored=ket.stored)
-    shapes = [side.shape for side in (bra, ket) if side.shape]
-    finest = max(shapes, key=lambda shape: shape.global_bits)
-    return connection.session(problem, options, finest).request(request).outcome.answers[0]
+    session = connection.session(problem, options, finer_shape(bra, ket))
+    return session.request(request).outcome.answers[0]
 
 
 def _span_of(problem: Problem) -> Span:

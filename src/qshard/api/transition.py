@@ -14,6 +14,7 @@ from qshard.api.inputs import OperatorLike, load_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.overlap import StateLike, check_alike, load_state, paired
+from qshard.api.run_states import finer_shape
 from qshard.arrays import Numbers
 from qshard.chemistry import OrbitalBasis, SpinOrder
 from qshard.errors import InputError
@@ -86,7 +87,8 @@ def transition(
                 measured = problem.observables, problem.density_matrices
                 return answer_between_stored(connection, options, left, right, query, *measured)
             request = Prepare(points[1], queries=(query,), bra=Prepare(points[0]))
-            session = connection.session(replace(problem, is_transition=True), options)
+            like = finer_shape(left, right)
+            session = connection.session(replace(problem, is_transition=True), options, like)
             return session.request(request).outcome.answers[0]
 
         own = [load_operator(operator, order) for operator in operators]
