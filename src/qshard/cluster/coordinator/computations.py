@@ -82,8 +82,8 @@ class Computations:
         """Take a rank for each that wrote files, or all slots if so many cannot hold the state."""
 
         async def result_on(ranks: int | None) -> Result:
-            options = replace(call.options, ranks=ranks, ranks_by_forecast=False)
-            job = ComputeJob(replace(call, options=options), load, home)
+            job = ComputeJob(call, load, home)
+            job.options = replace(call.options, ranks=ranks, ranks_by_forecast=False)
             return await self._runs.result_of(job, tell)
 
         try:

@@ -57,6 +57,8 @@ class Job:
     def __init__(self, run: str, options: JobOptions) -> None:
         self.run, self.options = run, options
         """`run` is empty for a job that stores nothing."""
+        self.asked_options = options
+        """As its client gave them. The leader may choose other `options`."""
         self.identity: str | None = None
         """Of the run."""
         self.inode: int | None = None

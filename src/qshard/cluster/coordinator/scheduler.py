@@ -5,6 +5,7 @@ import logging
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -35,6 +36,18 @@ _KEPT_REQUESTS = 256
 log = logging.getLogger(__name__)
 
 
+class _Use(NamedTuple):
+    """What idle ranks were last used for."""
+
+    plan_hash: str
+    asked_options: JobOptions
+    options: JobOptions
+
+
+def _use_by(job: Job) -> _Use:
+    return _Use(job.load.plan_hash, job.asked_options, job.options)
+
+
 class Scheduler:
     """Runs every job in a task of its own. The allocator decides which of them have ranks."""
 
@@ -49,8 +62,8 @@ class Scheduler:
         """Is given the run of each job that leaves the queue."""
         self.runners: dict[Job, JobRunner] = {}
         """In the order of submission."""
-        self.idle: dict[JobRunner, tuple[str, JobOptions]] = {}
-        """Runners that keep their ranks for another request with this plan hash and options."""
+        self.idle: dict[JobRunner, _Use] = {}
+        """Runners that keep their ranks for another request like their last."""
         self.unreadable: set[str] = set()
         """Queued runs that have no job, because their disk reports errors."""
         self.changing = asyncio.Lock()
@@ -198,7 +211,7 @@ class Scheduler:
     def release_idle(self, plan_hash: str, options: JobOptions, is_between_plans: bool) -> None:
         """A client that ranks were kept for has left, or has turned to another plan."""
         for runner, use in list(self.idle.items()):
-            if use == (plan_hash, options):
+            if (use.plan_hash, use.asked_options) == (plan_hash, options):
                 runner.halt(is_between_plans)
                 return self._discard(runner)
         return None
@@ -255,10 +268,14 @@ class Scheduler:
 
     def _idle_runner_for(self, job: Job) -> JobRunner | None:
         self._allocator.update_if_due()  # A job that waits for the room comes first.
+        if not job.is_request:
+            return None
         for runner, use in self.idle.items():
-            if job.is_request and use == (job.load.plan_hash, job.options):
+            if use == _use_by(job):
                 del self.idle[runner]
                 return runner
+        # A client's leaving frees one runner, so the one that the new runner replaces goes now.
+        self.release_idle(job.load.plan_hash, job.asked_options, is_between_plans=False)
         return None
 
     def _discard(self, idle: JobRunner) -> None:
@@ -298,7 +315,7 @@ class Scheduler:
             else:
                 await self._membership.await_change(self._timeouts.heartbeat_s)
         if job.is_request and not error and runner.has_usable_ranks:
-            self.idle[self.runners.pop(job)] = job.load.plan_hash, job.options
+            self.idle[self.runners.pop(job)] = _use_by(job)
             runner.reservation.rest()
         else:
             runner.halt(is_between_plans=self._private and not error)
