@@ -440,6 +440,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
 - [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
 - [Optimised orbitals left a symmetry that the circuit kept](orbitals-left-the-circuit-s-symmetry.md)
+- [The overlap of two runs changed its last bits with the ranks](overlap-of-runs-changed-with-the-ranks.md)
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
@@ -456,6 +457,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`simulate` refused a small sector that has a frozen core](ranks-simulate-refuses-frozen-core.md)
 - [Many small ranks that talk by TCP took up to 20% more memory than was reserved](ranks-tcp-small-ranks-exceed-plan.md)
 - [Counting the noise of rebuilding cost a transpiled Trotter circuit its sector](ranks-transpiled-trotter-loses-sector.md)
+- [Ranks that had read a state of `exact` outlived their client](readers-of-exact-states-outlived-their-client.md)
 - [`cluster clear` gave up halfway if a run was deleted meanwhile](record-clear-leaves-runs.md)
 - [A converged run ended as failed, from a step that was no part of it](record-converged-run-fails-on-one-rank.md)
 - [A bit that flipped in amplitudes from another rank was committed as a step](record-damaged-copy-of-psi-committed.md)
