@@ -493,6 +493,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A `simulate --run` that had been taken over took the run back](requests-replaced-simulation-takes-run-back.md)
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
 - [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
+- [A second stop signal could end a node with a traceback](second-signal-broke-a-node-s-wait.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
 - [A silent receiver of a handover was blamed for a stall](silent-receiver-blamed-for-a-stall.md)
 - [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)

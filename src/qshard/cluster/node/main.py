@@ -5,6 +5,7 @@ import secrets
 import signal
 import socket
 import sys
+import time
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -23,7 +24,7 @@ from qshard.wire.addresses import exchange_address
 from qshard.wire.cluster_file import OwnEtcd, read_cluster_file
 
 _STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
-_SIGNAL_POLL_S = 0.1
+_SIGNAL_POLL_S = 0.05
 """A signal that Linux gives to another thread does not wake the main one, which handles it."""
 _LONGEST_NOTICE_S = 1_000_000
 
@@ -89,8 +90,8 @@ def run_node(
             supervisor = Supervisor(settings)
             stack.callback(supervisor.stop)
             signal.signal(signal.SIGTERM, partial(_give_notice, supervisor))
-            while not supervisor.ended.wait(_SIGNAL_POLL_S):
-                pass
+            while not supervisor.ended.is_set():  # An interrupt in `wait` can break its lock.
+                time.sleep(_SIGNAL_POLL_S)
             _ignore_stop_signals()
         _ignore_stop_signals()
     log.info("has ended")
