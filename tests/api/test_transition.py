@@ -57,6 +57,17 @@ def _emptied(vectors, qubits):
     )
 
 
+def assert_elements(found, operators, bra, ket):
+    qubits = len(ket).bit_length() - 1
+    images = [ket, *(reference.apply_terms(op, ket) + op.constant * ket for op in operators)]
+    assert_allclose([found.overlap, *found.operators], images @ bra.conj(), atol=1e-12, rtol=0)
+    once, modes = [_emptied(vector, qubits) for vector in (bra.conj(), ket)], (qubits // 2, 2)
+    twice = (_emptied(vectors, qubits).reshape(*modes, *modes, -1) for vectors in once)
+    one = np.einsum("qai,pai->pq", *(vectors.reshape(*modes, -1) for vectors in once))
+    assert_allclose(found.one_rdm, one, atol=1e-12, rtol=0)
+    assert_allclose(found.two_rdm, np.einsum("rbpai,sbqai->pqrs", *twice), atol=1e-12, rtol=0)
+
+
 @pytest.mark.parametrize("ranks", [1, 3])
 @pytest.mark.parametrize("name", PAIRS)
 def test_elements_between_two_circuits_are_right_with_their_phases(name, ranks, cluster):
@@ -67,14 +78,7 @@ def test_elements_between_two_circuits_are_right_with_their_phases(name, ranks, 
     found = qshard.transition(
         *states, operators=operators, density_matrices=True, ranks=ranks, cluster=cluster
     )
-    bra, ket = (reference.state(*state) for state in states)
-    images = [ket, *(reference.apply_terms(op, ket) + op.constant * ket for op in operators)]
-    assert_allclose([found.overlap, *found.operators], images @ bra.conj(), atol=1e-12, rtol=0)
-    once, modes = [_emptied(vector, qubits) for vector in (bra.conj(), ket)], (qubits // 2, 2)
-    twice = (_emptied(vectors, qubits).reshape(*modes, *modes, -1) for vectors in once)
-    one = np.einsum("qai,pai->pq", *(vectors.reshape(*modes, -1) for vectors in once))
-    assert_allclose(found.one_rdm, one, atol=1e-12, rtol=0)
-    assert_allclose(found.two_rdm, np.einsum("rbpai,sbqai->pqrs", *twice), atol=1e-12, rtol=0)
+    assert_elements(found, operators, *(reference.state(*state) for state in states))
 
 
 def test_a_state_with_itself_gives_its_means(cluster):

@@ -173,13 +173,15 @@ class Planner:
         is_asked_for = self.storage == "irrep" and not worthwhile_sector(
             self.problem, self.circuit, full.qubits
         )
+        # Without a sector, a transition's matrices need complex mixtures. Real ones show only half.
+        needs_mixtures = self.problem.is_transition and self.problem.density_matrices
         if is_asked_for and (tapered := self.tapered_splits(ranks)):
-            return tapered
+            return [replace(each, real=False) for each in tapered] if needs_mixtures else tapered
         swept = [*self.loaded.operations, *self._pool]
         if sectors := sector_shapes(self.problem, self.circuit, swept, full, ranks, self.storage):
             return sectors
-        if self.problem.is_transition and self.problem.density_matrices:
-            return full_splits(replace(full, real=False), ranks)  # Real mixtures show only half.
+        if needs_mixtures:
+            return full_splits(replace(full, real=False), ranks)
         tapered = self.tapered_splits(ranks)
         is_small = ranks == 1 and full.qubits <= _MOST_UNCOMPARED_QUBITS
         if tapered and (is_small or full.qubits > _MOST_COMPARED_QUBITS):

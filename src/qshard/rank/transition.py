@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats
+from qshard.errors import InputError
 from qshard.numerics.softmath import cos, sin
 from qshard.rank.answers import answer_all, real_parts
 from qshard.rank.health import expect
@@ -28,6 +29,8 @@ def answer_between(state: LocalState, prepare: Callable[[bool], Digest], query: 
     `prepare` makes psi the bra if it is given True, and else the ket.
     """
     plan = state.program.plan
+    if isinstance(query, DensityMatrices) and plan.shape.real and not plan.shape.sector:
+        raise InputError("real vectors give only the symmetric half of transition density matrices")
     bra, ket, phase = _hold_both(state, prepare)
     if isinstance(query, DensityMatrices) and plan.shape.sector:
         parts = _sector_matrices(state, bra, ket, query.by_spin)

@@ -372,6 +372,7 @@ class Worker:
             outcome = Outcome(layout=state.layout, phase=state.phase, norm=self._prepared.norm)
         elif stored := request.stored:
             self._begin(request.params)
+            state.point = state.work.angles, np.array([stored.state.phase]), False
             load_state(state, self._folder_of(stored.run), stored.state, CIRCUIT_END)
             outcome = self._record(None)
         else:
