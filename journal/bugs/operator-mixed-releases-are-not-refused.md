@@ -1,20 +1,20 @@
-# Nodes and clients of different releases were not refused
+# Nodes and clients of different releases were not refused, and gave wrong values
 
-State: partly fixed
+State: fixed
 
-**Found by** reading the code, by a model, and tried with the previous release.
+**Found by** reading the code, and the wrong values by independent testing of the operator's tools, by a model.
 
-**How it showed.** With an old worker every attempt failed with "rank 0 computed from other parameters than the leader holds". A new client's `train` on an old cluster
-had no answer in 60 s. An old client on a new cluster, and a new worker on an old one, trained a small circuit to the same energies. No wrong value was seen.
+**How it showed.** With an old worker every attempt failed. A client of 0.3.0 on a cluster of 0.4.0 got -7.9687 for -7.9959 from `analyze`, and its `resume --replan` made the cluster commit
+steps of another problem. A new client on an old cluster was wrong too. All ended with exit code 0. `cluster drain`, `lift` and `clear` on an old cluster waited for `patience_s` (K146).
 
-**Cause.** The releases differ in their messages, and share their certificates. A leader hangs up on a call that it cannot decode, and the client took that for a lost line.
+**Cause.** Problems and plans travel without their format, and a decoder passes over unknown fields. The first fix checked the release of nodes, but that of a client only after a hang-up.
+It assumed that a call which decodes means the same on both sides.
 
-**Fix.** A node tells the leader its release. One of another release gets no work, and the leader's log names it. It stays connected, so `cluster down` still ends it.
-Another label in the certificates would have prevented that.
+**Fix.** A node tells the leader its release. One of another release gets no work, but stays connected, so that `cluster down` still ends it.
 
-The leader gives its release when it describes a run. If a leader of another release then hangs up, the client ends and names both. Calls that such a leader understands still work.
-`cluster drain`, `cluster lift` and `cluster clear` ask about no run first, so on an older cluster they still wait for `patience_s`.
+A `Greeting` with the release opens each connection of a client, and the leader refuses every call without the right one, except `Shutdown`. A leader of 0.4.0 or earlier hangs up on the greeting,
+before it has read the call. The client then asks it to describe a run, which gives its release. Another label in the certificates would have read as a wrong secret, and stopped `cluster down`.
 
-**Cost.** Two new fields in messages. Nothing stored has changed.
+At first the greeting had a write of its own. That shifted the delays in the leader's simulation, so that two pinned seeds no longer reached their cases. It now goes out with the first call, and costs no round trip.
 
-**Test.** `tests/cluster/test_mixed_releases.py`. Its case of a drain is expected to fail.
+**Test.** `tests/cluster/test_mixed_releases.py`

@@ -2,7 +2,9 @@
 
 import os
 import re
+from contextlib import closing
 from itertools import count
+from ssl import SSLEOFError
 from unittest.mock import Mock
 
 import pytest
@@ -10,13 +12,14 @@ from msgspec.structs import replace
 
 from qshard import __version__
 from qshard.cluster.admin.standing import cluster_down
-from qshard.cluster.client.leader import Leader, UnreachableError
-from qshard.cluster.protocol import calls
+from qshard.cluster.client import Client
+from qshard.cluster.client.leader import Leader, dial
+from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Process
 from qshard.errors import InputError
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
 from qshard.wire.errors import WireError
-from tests.support.clusters import LENIENT, assert_matches_reference_run, train
+from tests.support.clusters import LENIENT, assert_matches_reference_run, said, steps_in, train
 from tests.support.etcd import eventually
 
 RUN = calls.RunRef("a")
@@ -29,8 +32,9 @@ def test_a_node_of_another_release_gets_no_work_but_ends_with_the_cluster(
     cluster = standing(timeouts=replace(LENIENT, silence_s=600))
     cluster.start(0, slots=4)
     (tmp_path / "sitecustomize.py").write_text("import qshard\nqshard.__version__ = ''\n")
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-    cluster.start(1)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+        cluster.start(1)
     # `readouterr` empties the file, and would lose a line that is written meanwhile.
     eventually(lambda: re.search(b"n1 (is left out|joined)", os.pread(2, 1 << 20, 0)))
     assert "n1 is left out: it runs an earlier release" in capfd.readouterr().err
@@ -50,27 +54,46 @@ def leader_that_says(replies):
     return Leader(file, clock=Mock(monotonic=count().__next__), dial=lambda *_: channel)
 
 
-def described_by(release, *later_replies):
+def reply_to(cluster, *messages):
+    with closing(dial(cluster.file, cluster.file.coordinators[0])) as channel:
+        for message in messages:
+            channel.send(message, 60)
+        return channel.receive(60)
+
+
+def test_a_leader_obeys_no_client_of_another_release(standing, monkeypatch):
+    cluster = standing()
+    cluster.start(0, slots=4)
+    list(train(cluster.client, "a", 1))
+    remark = calls.Remark(RUN, "from an old client" * 500_000)
+    for opening in [], [calls.PositionReport()]:
+        refusal = reply_to(cluster, *opening, remark)
+        assert isinstance(refusal, calls.Error) and refusal.exit_code == InputError.exit_code
+        assert f"runs qshard {__version__}, and this client 0.4.0 or earlier" in refusal.message
+    assert "client 9.0" in reply_to(cluster, calls.Greeting("9.0"), {"type": "Later"}).message
+    with monkeypatch.context() as patch, Client(cluster.path) as client:
+        patch.setattr("qshard.cluster.client.leader.__version__", "9.0")
+        for _ in "a new line", "the line that was refused":
+            with pytest.raises(InputError, match=f"{__version__}, and this client 9.0"):
+                list(train(client, "a", 2))
+    history = cluster.client.history("a")
+    assert len(steps_in(history)) == 1 and not said(history, "yardstick")
+    reply_to(cluster, orders.Shutdown())
+    assert cluster.nodes.pop(0).wait(60) == 0
+
+
+@pytest.mark.parametrize("call", [calls.Stop(RUN), calls.CountDrains(), calls.ListQueue()])
+@pytest.mark.parametrize("hangup", [HANGUP, ConnectionResetError(), SSLEOFError()])
+@pytest.mark.parametrize(("release", "named"), [("0.4.0", "0.4.0"), ("", "0.2.0 or earlier")])
+def test_a_client_names_the_release_of_a_leader_that_hangs_up_on_it(call, hangup, release, named):
     found = calls.Description(None, coordinator=Process("n0", 1), release=release)
-    leader = leader_that_says([found, *later_replies])
-    leader.ask(calls.Describe(RUN), calls.Description)
-    return leader
+    leader = leader_that_says([hangup, orders.KeepAlive(), found, calls.Done()])
+    with pytest.raises(InputError, match=f"qshard {named}, and this client {__version__}"):
+        leader.ask(call, calls.Done)
+    assert isinstance(leader.ask(call, calls.Done), calls.Done)  # It has been upgraded.
 
 
-def test_a_client_names_the_release_of_a_leader_that_hangs_up_on_it():
-    leader = described_by("", HANGUP, HANGUP, calls.Done())
-    with pytest.raises(InputError, match="an earlier release"):
-        leader.ask(calls.Stop(RUN), calls.Done)
-    assert isinstance(leader.ask(calls.Stop(RUN), calls.Done), calls.Done)  # It has been upgraded.
-
-
-@pytest.mark.parametrize(("release", "reply"), [(__version__, HANGUP), ("", calls.Standby())])
-def test_a_change_of_leader_is_still_waited_for(release, reply):
-    leader = described_by(release, reply, calls.Done())
+@pytest.mark.parametrize("reply", [HANGUP, calls.Standby(), calls.Error("no greeting", 2)])
+def test_a_change_of_leader_is_still_waited_for(reply):
+    leader = leader_that_says([HANGUP, reply, calls.Done()])
     assert isinstance(leader.ask(calls.Stop(RUN), calls.Done), calls.Done)
-
-
-@pytest.mark.xfail(strict=True, raises=UnreachableError, reason="it never learns the release")
-def test_a_drain_names_the_release_of_a_leader_that_hangs_up_on_it():
-    with pytest.raises(InputError, match="release"):
-        leader_that_says(HANGUP).ask(calls.CountDrains(), calls.DrainCount)

@@ -145,7 +145,7 @@ class ClientChannel:
         self._process, self._meddle = process, meddle
         self._frames = Frames(calls.FromLeader)
         self._waiting = self._call = None
-        self._is_lost = False
+        self._is_lost, self.preface = False, []
         process.world.sleep(0.002)
         self._end = process.dial(address, self)
         if self._end is None:
@@ -153,8 +153,8 @@ class ClientChannel:
             raise SilenceError("timed out")
 
     def send(self, message, timeout_s):
-        self._call = message
-        self._end.write(self._frames.encode(message))
+        self._call, messages, self.preface = message, [*self.preface, message], []
+        self._end.write(b"".join(map(self._frames.encode, messages)))
 
     def receive(self, timeout_s):
         if not (self._frames.received or self._is_lost):

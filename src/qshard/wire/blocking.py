@@ -28,11 +28,14 @@ class BlockingChannel(Generic[Incoming]):
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self._socket = context.wrap_socket(plain)  # which takes over the descriptor
         self._frames: Frames[Incoming] = Frames(kind)
+        self.preface: list[object] = []
+        """Messages that go ahead of the next one, in the same write."""
 
     def send(self, message: object, timeout_s: float) -> None:
+        messages, self.preface = [*self.preface, message], []
         self._socket.settimeout(timeout_s)
         with _waiting(timeout_s):
-            self._socket.sendall(self._frames.encode(message))
+            self._socket.sendall(b"".join(map(self._frames.encode, messages)))
 
     def receive(self, timeout_s: float) -> Incoming:
         """The next message. Raises `TimeoutError` once nothing has come for `timeout_s`."""

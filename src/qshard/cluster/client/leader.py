@@ -4,9 +4,10 @@ import errno
 import math
 import time
 from collections.abc import Callable, Generator
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from itertools import count
+from ssl import SSLError
 from typing import Protocol, TypeVar
 from weakref import WeakSet
 
@@ -21,10 +22,11 @@ from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Committed, Event, Notice
+from qshard.cluster.protocol.releases import MixedReleasesError
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.cluster_file import ClusterFile, Coordinator
-from qshard.wire.errors import AuthenticationError, SilenceError, WireError
+from qshard.wire.errors import AuthenticationError, SilenceError
 from qshard.wire.timeouts import scaled_timeout_s
 
 R = TypeVar("R")
@@ -85,8 +87,7 @@ class Leader:
         self._closed = False
         self._seen = Testimony()
         """Covers every step that this client was told of. No leader that lacks it answers."""
-        self._release = __version__
-        """The leader's, as far as it has said."""
+        self._was_answered = False
         self._trouble = LedgerTrouble(self.timeouts, clock.monotonic)
         self._channels: WeakSet[BlockingChannel[calls.FromLeader]] = WeakSet()
         reset_after_fork(self)
@@ -158,8 +159,6 @@ class Leader:
                     raise
                 if failure := self.known_failure():
                     raise failure from error
-                if isinstance(error, WireError) and not heard:
-                    self._require_same_release()
                 if error.errno == errno.EMFILE:
                     raise RefusedError(f"refused: {error}. {lasting_cause(error)}") from error
                 now, losses = self.clock.monotonic(), losses + heard
@@ -179,12 +178,13 @@ class Leader:
 
     def exchange(self, call: calls.Call) -> Generator[Event | None, None, calls.Reply]:
         """One try, with one coordinator. If it fails, the next try goes to another."""
-        coordinator, channel, has_progress = self._coordinators[0], None, False
+        coordinator, channel, has_progress, message = self._coordinators[0], None, False, None
         try:
             try:
                 coordinator, channel = self._idle.pop()
             except IndexError:
                 self._channels.add(channel := self._dial(self._cluster, coordinator))
+                channel.preface = [calls.Greeting(__version__)]
                 if members := self._cluster.etcd_members:
                     report = calls.PositionReport(**asdict(self._seen), etcd_members=members)
                     channel.send(report, self.timeouts.silence_s)
@@ -217,15 +217,17 @@ class Leader:
                 if isinstance(message, orders.KeepAlive) and message.seen:
                     self._note(message.seen)
                 yield None if isinstance(message, orders.KeepAlive) else message
-        except BaseException:
+        except BaseException as error:
             self._coordinators = sorted(self._coordinators, key=coordinator.__eq__)
             if channel:
                 channel.close()
             self._drop_idle()
+            is_hangup = isinstance(error, ConnectionError | SSLError) and channel and not message
+            if is_hangup and not self._was_answered:
+                self._refuse_earlier_release(coordinator)
             raise
         self._idle.append((coordinator, channel))
-        if isinstance(message, calls.Description) and message.coordinator:
-            self._release = message.release
+        self._was_answered = True
         if isinstance(message, calls.Error):
             raise _ERRORS.get(message.exit_code, QshardError)(message.message)
         return message
@@ -235,14 +237,22 @@ class Leader:
         if seen.generation != self._seen.generation or seen.position > self._seen.position:
             self._seen = seen
 
-    def _require_same_release(self) -> None:
-        """A leader hangs up on a call that it does not know. It may be upgraded by the next."""
-        theirs, self._release = self._release, __version__
-        if theirs != __version__:
-            raise InputError(
-                f"the cluster hung up on this client. It runs {theirs or 'an earlier release'} of "
-                f"qshard, and the client {__version__}. Use one release on all nodes and clients"
-            )
+    def _refuse_earlier_release(self, coordinator: Coordinator) -> None:
+        """Raise if a coordinator has hung up because it leads with release 0.4.0 or earlier.
+
+        Those know no `Greeting`. They name their release only when they describe a run.
+        """
+        with suppress(OSError), closing(self._dial(self._cluster, coordinator)) as channel:
+            channel.send(calls.Describe(calls.RunRef("release")), self.timeouts.connect_s)
+            deadline = self.clock.monotonic() + self.timeouts.connect_s
+            while self.clock.monotonic() < deadline:
+                reply = channel.receive(self.timeouts.connect_s)
+                if isinstance(reply, calls.Description):
+                    raise MixedReleasesError.between(
+                        __version__, reply.release or "0.2.0 or earlier"
+                    )
+                if not isinstance(reply, orders.KeepAlive):
+                    return
 
     def _drop_idle(self) -> None:
         with suppress(IndexError):

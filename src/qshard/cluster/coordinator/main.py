@@ -9,6 +9,7 @@ import os
 import socket
 from collections import Counter
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -30,6 +31,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.kernels import KernelHolders, KernelRequest
 from qshard.cluster.protocol.options import JobOptions
+from qshard.cluster.protocol.releases import MixedReleasesError
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.generation_record import read_record
@@ -38,6 +40,7 @@ from qshard.storage.shard_owner import UNSHARED, find_owner
 from qshard.wire import clock
 from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.errors import WireError
 from qshard.wire.many_connections import run_with_many_connections
 
 _TERM_IS_OVER = 75
@@ -51,7 +54,8 @@ _FROM_AGENTS = (
     | orders.Leaving
     | orders.NodeAnswer
 )
-_INCOMING = calls.Call | calls.PositionReport | Challenge | KernelRequest | _FROM_AGENTS
+_FROM_CLIENTS = calls.Greeting | calls.PositionReport | calls.Call
+_INCOMING = _FROM_CLIENTS | Challenge | KernelRequest | _FROM_AGENTS
 _FOR_EVER_S = 1e6
 _MOST_TOLD_AT_ONCE, _SLACK_BEATS = 1500, 5
 _GATHERING_S = 1.5
@@ -232,6 +236,11 @@ class CoordinatorProcess:
 
     async def _serve(self, channel: Channel[Any]) -> None:
         first = await channel.receive(self._timeouts.silence_s)
+        if isinstance(first, calls.Greeting) and first.release == __version__:
+            first = await channel.receive(self._timeouts.silence_s)
+        elif isinstance(first, _FROM_CLIENTS) and not isinstance(first, orders.Shutdown):
+            await self._turn_away(channel, first)
+            return
         if isinstance(first, calls.PositionReport):
             report, first = first, await channel.receive(self._timeouts.silence_s)
             if refusal := await self._refusal_of(report):
@@ -253,6 +262,15 @@ class CoordinatorProcess:
                 await self._proof.answer(first, channel)
         else:
             await self._serve_client(channel, first)
+
+    async def _turn_away(self, channel: Channel[Any], message: object) -> None:
+        """Refuse a client of another release. A standby leaves that to the leader."""
+        theirs = message.release if isinstance(message, calls.Greeting) else "0.4.0 or earlier"
+        with suppress(WireError):  # It reads no answer before it has sent all of its call.
+            while not isinstance(message, calls.Call):
+                message = await channel.receive(self._timeouts.silence_s)
+        error = MixedReleasesError.between(theirs, __version__)
+        channel.post(calls.Error(str(error), error.exit_code) if self._leading else calls.Standby())
 
     async def _refusal_of(self, client: calls.PositionReport) -> calls.Standby | None:
         """Why this coordinator must not answer a client of the cluster's own etcd, if it must not.

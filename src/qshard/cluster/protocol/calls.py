@@ -221,8 +221,17 @@ class Lift(_ClientMessage, frozen=True):
     request: str = field(default_factory=new_token)
 
 
+class Greeting(_ClientMessage, frozen=True):
+    """Opens each connection of a client. Without it, only a `Shutdown` is obeyed.
+
+    Every later release must keep this message, `Error`, `Standby` and `Shutdown` as they are.
+    """
+
+    release: str
+
+
 class PositionReport(Testimony, frozen=True, tag=True):
-    """What a client was last told of a cluster's own etcd. It opens each of its connections."""
+    """What a client was last told of a cluster's own etcd. It follows each `Greeting`."""
 
     etcd_members: str = ""
     """By the client's cluster file."""
