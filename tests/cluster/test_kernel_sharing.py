@@ -151,8 +151,10 @@ def test_a_cluster_may_forbid_it(tmp_path, monkeypatch, capfd):
     assert "kernel_sharing:" not in capfd.readouterr().err
 
 
-def test_a_new_cluster_shares_kernels_but_a_file_without_the_key_does_not(tmp_path):
+def test_a_new_cluster_shares_no_kernels_until_its_owner_says_so(tmp_path):
     init_cluster(path := tmp_path / "cluster.toml")
+    assert not read_cluster_file(path).share_kernels
+    path.write_text(path.read_text().replace("share_kernels = false", "share_kernels = true"))
     assert read_cluster_file(path).share_kernels
     path.write_text(path.read_text().replace("share_kernels = true", ""))
     assert not read_cluster_file(path).share_kernels

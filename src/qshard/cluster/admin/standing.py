@@ -87,7 +87,6 @@ def init_cluster(
         exchange_network=exchange_network,
         data_folder=str(Path(data_folder or home / "nodes").absolute()),
         shard_folder=shard_folder and str(Path(shard_folder).absolute()),
-        share_kernels=True,
         coordinators=tuple(coordinators),
         ledger=OwnEtcd() if ledger == "etcd" else directory,
     )
