@@ -132,6 +132,6 @@ def test_on_a_standing_cluster_the_solver_leaves_no_runs_and_solve_its_yardstick
         assert not qshard.cluster_status(path).runs
         found = qshard.solve("lih", run="lih", steps=2, cluster=path)
         notices = [getattr(each, "message", "") for each in qshard.history("lih", cluster=path)]
-        assert notices.count(f"full CI energy: {found.exact_energy!r}") == 1
+        assert notices.count(f"target's full CI energy: {found.exact_energy!r}") == 1
     finally:
         qshard.cluster_down(path)

@@ -7,7 +7,6 @@ import pytest
 from pyscf import fci
 
 import qshard
-from qshard.api import exact_checks
 from qshard.api.search_problem import _FIRST_PENALTY, Wanted, search_problem
 from qshard.chemistry.states import guesses
 from qshard.formats import write_operator
@@ -214,9 +213,3 @@ def test_a_plan_counts_the_vectors_of_a_search():
     assert (one.vectors, three.vectors, one.storage) == (2, 9, "sector")
     more = three.memory_per_rank_bytes - one.memory_per_rank_bytes
     assert more == pytest.approx(7 * one.disk_per_save_bytes / 2, rel=0.1)
-
-
-def test_a_second_order_energy_that_overshoots_points_to_no_higher_spin(monkeypatch):
-    rough = guesses.Guess(np.zeros(1, int), np.ones(1), energy=0.3, estimate=-0.5, doubt=2.0)
-    monkeypatch.setattr(exact_checks, "lowest_guesses", lambda *_, rounds: [rough])
-    assert 0.1 < exact_checks.higher_spin_estimate(WATER) < 0.3

@@ -1,6 +1,7 @@
 """`solve(states=K)` against dense diagonalisation by PySCF, and what its verdict catches."""
 
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -8,8 +9,8 @@ from numpy.testing import assert_allclose, assert_array_equal
 from pyscf import fci, gto, mcscf, scf
 
 import qshard
-from qshard.api import several_states
-from qshard.api.spectrum import doubts_about
+from qshard.api import several_states, verdict
+from qshard.api.wanted import resolve
 from qshard.chemistry.states import guesses
 from qshard.chemistry.states.configurations import leading_configurations
 from qshard.forecast import sizing
@@ -153,8 +154,16 @@ def test_without_exact_energies_each_state_needs_its_own_evidence(monkeypatch):
     energies, zeros = dense_spectrum(molecule, 4, 0)[0], np.zeros(4)
 
     def doubts(count, added=zeros, spins=zeros, variances=zeros):
-        measured = (values[:count] for values in (energies + added, spins, variances))
-        return " ".join(doubts_about(molecule, *measured, None, 1.6e-3))
+        states = [
+            SimpleNamespace(
+                energy=energy,
+                variance=variance,
+                sector=SimpleNamespace(spin_squared=spin, electrons=(3, 3), has_left=False),
+            )
+            for energy, spin, variance in zip(energies + added, spins, variances, strict=True)
+        ]
+        question, occupied = resolve(molecule, count), ((0, 1, 2),) * 2
+        return " ".join(verdict.doubts(question, states[:count], None, 1.6e-3, occupied))
 
     second = np.eye(4)[1]
     assert not doubts(1)
@@ -177,7 +186,7 @@ def test_two_guesses_with_one_leading_configuration_get_starts_that_cover_both()
     ("options", "cause"),
     [
         ({"states": 0}, "from 1 to 32"),
-        ({"states": 16}, "there are only 15"),
+        ({"states": 16}, "has only 15 states"),
         ({"states": 2, "determinants": {"20000": 1.0}}, "Leave out --determinants"),
         ({"states": 2, "molecule": "heisenberg 2x2"}, "use qshard exact"),
     ],

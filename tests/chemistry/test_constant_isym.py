@@ -7,6 +7,7 @@ from pyscf.tools import fcidump
 import qshard
 from qshard import chemistry
 from qshard.api.targets import aim_at
+from qshard.api.wanted import resolve
 
 
 def amino_radical(**electrons):
@@ -51,17 +52,30 @@ def test_such_a_file_is_refused_until_an_irrep_chooses(as_molpro, irreps, two_st
         with pytest.raises(qshard.InputError, match=cause):
             chemistry.exact_energy(molecule)
         with pytest.raises(qshard.InputError, match=cause):
-            aim_at(molecule, False, "interleaved")
+            aim_at(resolve(molecule), False, "interleaved")
     for cas, irrep in zip(two_states, irreps, strict=True):
         found = chemistry.exact_energy(qshard.load_molecule(path, irrep=irrep))
         assert found == pytest.approx(cas.e_tot, abs=1e-7)
 
 
-def test_a_closed_shell_in_pyscf_s_numbering_may_have_any_symmetry(tmp_path):
+def test_a_smaller_space_of_a_closed_shell_is_refused_if_its_readings_differ(tmp_path):
     system = gto.M(atom="C 0 0 0; C 0 0 1.25", basis="6-31g", symmetry=True, verbose=0)
     fcidump.from_scf(system.RHF().run(), path := str(tmp_path / "FCIDUMP"))
     molecule = qshard.load_molecule(path, active_space=(4, 4), multiplicity=1)
-    assert chemistry.exact_energy(molecule) < chemistry.exact_energy(molecule.with_target(irrep=0))
+    for ask in chemistry.exact_energy, resolve:
+        with pytest.raises(qshard.InputError, match=r"ISYM=1.*--irrep 0"):
+            ask(molecule)
+
+
+@pytest.mark.parametrize("command", [qshard.solve, qshard.exact])
+def test_the_readings_must_agree_on_every_state(command, tmp_path):
+    system = gto.M(atom="O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59", symmetry=True, verbose=0)
+    fcidump.from_scf(system.RHF().run(), str(path := tmp_path / "FCIDUMP"))
+    resolve(qshard.load_molecule(path))
+    with pytest.raises(qshard.InputError, match=r"ISYM=1.*state 1 has another.*remove ISYM"):
+        command(path, states=2, run=tmp_path / "run")
+    path.write_text(path.read_text().replace("ISYM=1,", ""))
+    assert resolve(qshard.load_molecule(path), 2).system.target.irrep is None
 
 
 def test_a_closed_shell_that_is_solved_whole_is_refused_if_its_readings_differ(tmp_path):
@@ -73,6 +87,6 @@ def test_a_closed_shell_that_is_solved_whole_is_refused_if_its_readings_differ(t
         with pytest.raises(qshard.InputError, match=r"ISYM=1.*--irrep 0"):
             chemistry.exact_energy(molecule)
         with pytest.raises(qshard.InputError, match=r"ISYM=1.*--irrep 0"):
-            aim_at(molecule, False, "interleaved")
+            aim_at(resolve(molecule), False, "interleaved")
     found = chemistry.exact_energy(qshard.load_molecule(path, multiplicity=1, irrep=0))
     assert found == pytest.approx(cas.e_tot, abs=1e-7)

@@ -1,10 +1,13 @@
 """A lattice has the same solution in any unit of its couplings."""
 
+from unittest.mock import Mock
+
 import pytest
 
 import qshard
 from qshard import chemistry
 from qshard.api.notes import ChemistryNotes
+from qshard.api.wanted import resolve
 from qshard.api.yardsticks import PendingYardstick
 
 
@@ -32,5 +35,9 @@ def test_a_poor_state_has_not_converged_in_any_unit(unit, tmp_path):
 
 def test_a_rough_exact_energy_that_an_earlier_release_stored_is_replaced():
     lattice, stored = qshard.heisenberg(4, 1e-7), ChemistryNotes(exact_energy=-1.152e-7)
-    found = PendingYardstick(None, None, stored, lattice, None).result().exact_energy
+    found = (
+        PendingYardstick(Mock(), None, stored.with_remarks([]), resolve(lattice), None)
+        .result()
+        .exact_energy
+    )
     assert found == pytest.approx(-1e-7 * (3 + 12**0.5) / 4, rel=1e-9, abs=0)

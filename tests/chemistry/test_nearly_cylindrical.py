@@ -52,8 +52,9 @@ def test_a_training_is_judged_by_that_state(sigma_above_delta, is_quick, tmp_pat
 
 def test_a_search_does_not_list_a_delta_state_among_sigma_states(tmp_path):
     molecule = qshard.load_molecule(SULFANYL, spin=1, active_space=(7, 5), irrep="A1")
+    changed = replace(molecule, constant=0.0)  # So qshard cannot average its orbitals.
     with pytest.raises(qshard.InputError, match="state 1 would have another angular momentum"):
-        qshard.exact(molecule, run=tmp_path / "run", states=2)
+        qshard.exact(changed, run=tmp_path / "run", states=2)
 
 
 def test_a_search_finds_several_states_that_share_their_momentum(tmp_path):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from qshard import chemistry, load_molecule
 from qshard.api.targets import aim_at
+from qshard.api.wanted import resolve
 from qshard.chemistry.pools import build_pool
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.parities import circuit_parities
@@ -89,7 +90,7 @@ def test_a_warm_start_may_leave_out_the_gates_that_are_now_forbidden(order):
     own = chemistry.build_ansatz("uccsd", water, order).circuit
     lopsided = replace(water, one_body=water.one_body + 1e-3, point_group=None)
     earlier = chemistry.build_ansatz("uccsd", lopsided, order).circuit
-    aim = aim_at(water, True, order)
+    aim = aim_at(resolve(water), True, order)
     kept, whole = aim.ways_on_from(earlier, order)
     assert whole is earlier
     assert {gate.qubits for gate in kept.gates} == {gate.qubits for gate in own.gates}

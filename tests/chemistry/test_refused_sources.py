@@ -8,6 +8,7 @@ from pyscf import ao2mo, gto, mcscf
 import qshard
 from qshard import InputError, chemistry
 from qshard.api.targets import aim_at
+from qshard.api.wanted import resolve
 
 
 @pytest.mark.parametrize(
@@ -28,7 +29,7 @@ def test_a_cas_object_with_other_roots_has_a_hamiltonian_but_no_target(choose):
         with pytest.raises(InputError, match="excited root"):
             chemistry.exact_energy(molecule)
         with pytest.raises(InputError, match="excited root"):
-            aim_at(molecule, False, "interleaved")
+            aim_at(resolve(molecule), False, "interleaved")
     advised = mcscf.CASCI(cas._scf, cas.ncas, cas.nelecas).set(mo_coeff=cas.mo_coeff)
     assert chemistry.exact_energy(qshard.load_molecule(advised)) == pytest.approx(lowest, abs=1e-8)
 

@@ -9,6 +9,7 @@ import qshard
 from qshard import chemistry
 from qshard.adapters.pyscf import FciSolver
 from qshard.api import lowest_state, targets
+from qshard.api.wanted import resolve
 from qshard.chemistry.states import evidence, survey
 
 WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
@@ -74,16 +75,17 @@ def dimer_among_atoms():
 
 
 def test_the_survey_goes_on_while_another_symmetry_may_be_lower():
-    state = targets.aim_at(dimer_among_atoms(), True, "interleaved").state
+    state = targets.aim_at(resolve(dimer_among_atoms()), True, "interleaved").state
     assert state.expectation.ceiling == pytest.approx(-0.4, abs=1e-9)
 
 
 def test_a_symmetry_that_the_survey_left_out_is_a_doubt(monkeypatch):
     monkeypatch.setattr(survey, "_MOST_SYMMETRIES", 32)
     monkeypatch.setattr(evidence, "FULL_CI_DETERMINANTS", 0)
-    aim = targets.aim_at(molecule := dimer_among_atoms(), True, "interleaved")
+    aim = targets.aim_at(resolve(molecule := dimer_among_atoms()), True, "interleaved")
     energy = aim.state.expectation.ceiling
-    assert energy > -0.3 and evidence.lower_state(aim.question(molecule), aim.system, energy, 1e-3)
+    doubts = evidence.doubts_of_one(molecule.with_target(5), aim.state.occupied, energy, 0.0, 1e-3)
+    assert energy > -0.3 and "too close" in next(doubts)
 
 
 @pytest.fixture

@@ -1,7 +1,5 @@
 """Only the user narrows the state that is solved for, and every wish of theirs is used."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -13,7 +11,7 @@ from qshard import chemistry
 from qshard.adapters.pyscf import FciSolver
 from qshard.api import targets
 from qshard.api.notes import ChemistryNotes
-from qshard.api.yardsticks import PendingYardstick
+from qshard.api.wanted import resolve
 from qshard.chemistry import yardsticks
 from qshard.chemistry.states import survey
 
@@ -93,7 +91,9 @@ def test_full_ci_decides_where_another_symmetry_is_estimated_lower(monkeypatch):
     cation = qshard.load_molecule(WATER, charge=1, spin=1, active_space=(5, 4))
     monkeypatch.setattr(survey, "FULL_CI_DETERMINANTS", 0)
     monkeypatch.setattr(survey, "_contenders", lambda levels: levels)
-    state = targets.aim_at(cation.with_reference([0, 1, 2], [0, 2]), True, "interleaved").state
+    state = targets.aim_at(
+        resolve(cation.with_reference([0, 1, 2], [0, 2])), True, "interleaved"
+    ).state
     assert state.expectation.ceiling == pytest.approx(chemistry.exact_energy(cation), abs=1e-7)
 
 
@@ -317,16 +317,15 @@ def test_the_solver_doubts_a_state_if_its_survey_missed_a_lower_one(monkeypatch)
     assert not cas.converged and "above the exact one" in cas.ci.doubt
 
 
-def test_an_exact_energy_that_an_earlier_release_stored_is_checked():
-    molecule, remarks = qshard.load_molecule("lih"), []
-    exact, client = (
-        chemistry.exact_energy(molecule),
-        SimpleNamespace(remark=lambda _, text: remarks.append(text)),
-    )
-    for stored in exact, exact + 0.1:
-        found = PendingYardstick(client, None, ChemistryNotes(exact_energy=stored), molecule, None)
-        assert found.result().exact_energy == pytest.approx(exact, abs=1e-9)
-    assert not remarks
+@pytest.mark.parametrize("stored", [-7.7, -8.0])
+def test_an_exact_energy_that_an_earlier_release_stored_is_computed_again(
+    stored, tmp_path, monkeypatch
+):
+    with monkeypatch.context() as earlier:
+        earlier.setattr(ChemistryNotes, "remark", f"full CI energy: {stored}")
+        solved("lih", tmp_path, steps=2)
+    exact = chemistry.exact_energy(qshard.load_molecule("lih"))
+    assert solved("lih", tmp_path).exact_energy == pytest.approx(exact, abs=1e-9)
 
 
 @pytest.mark.parametrize("reorder", [True, False])

@@ -9,6 +9,7 @@ import qshard
 from qshard import chemistry
 from qshard.api.notes import ChemistryNotes
 from qshard.api.targets import aim_at
+from qshard.api.wanted import resolve
 from qshard.api.yardsticks import PendingYardstick
 from qshard.chemistry import fci, yardsticks
 from qshard.chemistry.states import survey
@@ -71,12 +72,14 @@ def test_a_large_molecule_gets_ccsd_t_or_a_warning(caplog, monkeypatch):
     ],
 )
 def test_ccsd_t_is_a_yardstick_only_where_it_is_near_full_ci(atoms, space, is_valid):
-    aim = aim_at(qshard.load_molecule(atoms, basis="6-31g", active_space=space), False, "blocked")
+    aim = aim_at(
+        resolve(qshard.load_molecule(atoms, basis="6-31g", active_space=space)), False, "blocked"
+    )
     molecule = qshard.load_molecule(atoms, basis="6-31g", active_space=space, multiplicity=1)
     remarks = []
     client = SimpleNamespace(remark=lambda _, text: remarks.append(text))
     notes = PendingYardstick(
-        client, None, ChemistryNotes(state=aim.state), molecule, False
+        client, None, ChemistryNotes(state=aim.state), resolve(molecule), False
     ).result()
     error = chemistry.ccsd_t_energy(molecule) - chemistry.exact_energy(molecule)
     assert bool(notes.yardstick) == bool(remarks) == (abs(error) < 1.6e-3) == is_valid

@@ -220,7 +220,8 @@ def test_a_large_space_keeps_a_symmetry_whose_guesses_lie_high():
     assert upper ^ space.reference in Basis(space.flips)
 
 
-def test_more_states_than_have_the_spin_are_refused():
+def test_more_states_than_have_the_spin_are_refused(monkeypatch):
+    monkeypatch.setattr("qshard.api.wanted.require_states", lambda *_: None)
     with pytest.raises(InputError, match="the space has only 3 states"):
         run_search(search_plan(qshard.hubbard(2).with_target(1), 1, states=4), 1)
 

@@ -20,6 +20,8 @@ from qshard.api.lowest_states import followed_states, lowest_states
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.several_states import MOST_STATES
 from qshard.api.transition import transition
+from qshard.api.verdict import momentum_operators
+from qshard.api.wanted import resolve
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry import Ansatz, AnsatzName, Molecule, from_ladder_terms, qubit_map
 from qshard.chemistry.ansatz.builder import MolecularBuilder
@@ -118,14 +120,13 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         molecule = self._molecule(h1e, eri, norb, nelec, ecore, wishes)
         molecule = with_target_of(self, wishes, molecule, given.molecule if given else ci0)
         earlier = given or self._last  # After a large step, PySCF passes no state.
+        question = resolve(molecule, wishes.nroots, any_spin=True)
+        observables = momentum_operators(question, self.ansatz.spin_order)
+        search = dataclasses.replace(self._search(molecule), observables=observables)
         if wishes.nroots == 1:
-            states = [
-                self._search(molecule).lowest(
-                    molecule, earlier if earlier and earlier.count == 1 else None
-                )
-            ]
+            states = [search.lowest(question, earlier if earlier and earlier.count == 1 else None)]
         else:
-            states = lowest_states(self._search(molecule), molecule, wishes.nroots, earlier)
+            states = lowest_states(search, question, earlier)
         self._last = states[0]
         self.converged = self._last.doubt is None
         if self._last.doubt:

@@ -8,15 +8,15 @@ from typing import Any, Literal, Unpack, overload
 from msgspec import Struct
 
 from qshard.api.connection import Connection, Resources, log, run_name, started
-from qshard.api.exact_checks import higher_spin_estimate, report_higher_spin, require_clear_target
 from qshard.api.inputs import load_operator, read_operator
 from qshard.api.molecules import is_same_hamiltonian
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow
-from qshard.api.search_problem import System, Wanted, with_search_target
+from qshard.api.search_problem import System, Wanted
 from qshard.api.search_runs import recipe_of, start_search
 from qshard.api.sources import load_system
+from qshard.api.wanted import resolve
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
 from qshard.chemistry.molecule import electron_counts
@@ -125,8 +125,7 @@ def exact(  # type: ignore[misc]
         raise InputError(f"--tolerance is {tolerance}, but must be above 0")
     electrons = None if electrons is None else electron_counts(electrons)
     with started(resources, detach) as (connection, options):
-        client, given = connection.client, load_searched(system)
-        loaded = with_search_target(given)
+        client, loaded, question = connection.client, load_searched(system), None
         if electrons and not isinstance(loaded, PauliSum):
             raise InputError("--electrons is for an operator. A molecule or lattice has its own")
         ref, entry = client.look_up(run_name(run))
@@ -135,14 +134,17 @@ def exact(  # type: ignore[misc]
                 f"the run {run} is no search for eigenstates. Choose another --run, and start from "
                 f"this one with --warm-start {shlex.quote(os.fspath(run))}"
             )
-        if entry and (earlier := _intact_problem(connection, ref)):
+        earlier = _intact_problem(connection, ref) if entry else None
+        if not isinstance(loaded, PauliSum):
+            count = earlier.search.count if earlier and earlier.search else states or 1
+            question = resolve(loaded, count, is_search=True)
+            loaded = question.system
+        if earlier:
             _require_alike(
                 run, earlier, loaded, electrons, (states, spin_order, vectors, tolerance)
             )
             events = client.resume(ref, steps, save_state, options)
         else:
-            if isinstance(loaded, Molecule):
-                require_clear_target(loaded, states or 1)
             if warm_start is not None and not isinstance(warm_start, RunState):
                 warm_start = RunState(warm_start)
             warm = (
@@ -154,19 +156,14 @@ def exact(  # type: ignore[misc]
             wanted = Wanted(
                 states or 1, order, electrons, options.storage or "auto", vectors, tolerance
             )
-            events = start_search(connection, options, ref, loaded, wanted, warm, steps, save_state)
+            events = start_search(
+                connection, options, ref, question or loaded, wanted, warm, steps, save_state
+            )
         if detach:
             return detach_from(connection, events)
-        rival = math.inf
-        if (
-            isinstance(given, Molecule)
-            and isinstance(loaded, Molecule)
-            and given.target.multiplicity != loaded.target.multiplicity
-        ):
-            rival = higher_spin_estimate(loaded)  # Meanwhile the ranks start.
+        if question:
+            question.report_lower_state()  # Meanwhile the ranks start.
         status = follow(connection, events, on_step)
-        if isinstance(loaded, Molecule) and status.converged and status.energy is not None:
-            report_higher_spin(loaded, rival, status.energy)
         return _result(connection, events.run, os.fspath(run), loaded, status)
 
 

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from qshard.api.connection import Connection, log
 from qshard.api.runs import follow
+from qshard.api.wanted import Question, resolve
 from qshard.chemistry import Molecule, SpinLattice
-from qshard.chemistry.axial import is_nearly_cylindrical
+from qshard.chemistry.axial import axial_momentum, wanted_momentum, with_exact_axis
 from qshard.chemistry.fci import determinant_count, target_energies
-from qshard.chemistry.yardsticks import is_exact_usual
+from qshard.chemistry.yardsticks import is_exact_quick, is_exact_usual
 from qshard.cluster.client.session import PLANNED_ANEW
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed
@@ -41,10 +42,9 @@ class ExactYardstick:
         self._options = replace(options, storage=None, layout=None)
         self._run = RunRef(run.name, run.identity)
 
-    def energies(
-        self, system: Molecule | SpinLattice, count: int = 1, is_last_resort: bool = False
-    ) -> list[float] | None:
+    def energies(self, question: Question, is_last_resort: bool = False) -> list[float] | None:
         """Find the target's lowest energies. Return None if that is too costly, or fails."""
+        system, count = question.system, question.states
         try:
             entry = self._connection.client.look_up(self._run)[1]
             steps = entry.steps.length if entry else 0
@@ -55,8 +55,14 @@ class ExactYardstick:
             is_wanted = is_cheap or steps >= _ENOUGH_STEPS if self._exact is None else self._exact
             if not is_wanted:
                 return None
-            if isinstance(system, Molecule) and is_nearly_cylindrical(system):
-                return [*map(float, target_energies(system, count))]  # Ranks cannot follow a state.
+            if isinstance(system, Molecule) and (
+                is_exact_quick(system)
+                or (
+                    wanted_momentum(system) is not None
+                    and not axial_momentum(with_exact_axis(system))
+                )
+            ):
+                return [*map(float, target_energies(system, count))]
             return self._search(system, count, steps, shape_of(entry))
         except QshardError as error:
             log.warning("warning: the exact energy is left out: %s", error)
@@ -80,7 +86,7 @@ class ExactYardstick:
                 connection,
                 self._options,
                 ref,
-                system,
+                resolve(system, count, is_search=True),
                 Wanted(count),
                 save_state=ONLY_UNASKED,
                 like=like,

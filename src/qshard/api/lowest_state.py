@@ -2,14 +2,13 @@
 
 import secrets
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import structs
 
 from qshard.api.analysis import Analysis, analyze
 from qshard.api.choices import Fields
@@ -21,15 +20,16 @@ from qshard.api.in_process.training import trained as trained_here
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.pools import with_pool
 from qshard.api.runs import follow, trained_circuit
+from qshard.api.verdict import doubts
+from qshard.api.wanted import Question
 from qshard.arrays import Floats
 from qshard.chemistry import Ansatz, Molecule, SpinOrder, jordan_wigner
 from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.fci import is_cheap
 from qshard.chemistry.operators import spin_weight, state_penalty
-from qshard.chemistry.point_groups import high_spin_electrons
 from qshard.chemistry.pools import build_pool
 from qshard.chemistry.states.configurations import StartVectors
-from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation, lower_state
+from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation
 from qshard.chemistry.states.start import (
     START_WEIGHT,
     has_symmetry,
@@ -40,7 +40,6 @@ from qshard.chemistry.states.start import (
 from qshard.chemistry.states.survey import (
     DEGENERATE,
     Level,
-    is_surveyed_whole,
     lowest_levels,
     settled,
 )
@@ -113,6 +112,8 @@ class StateSearch:
     """Whether a small sector is simulated in this process."""
     energy_unit: float
     """That of the molecule."""
+    observables: Sequence[PauliSum] = ()
+    """Those that the verdict needs."""
     starts: StartVectors | None = None
     """Those of the circuits, if they are for several states."""
 
@@ -129,8 +130,10 @@ class StateSearch:
     def tolerance(self) -> float:
         return TOLERANCE * self.energy_unit
 
-    def lowest(self, molecule: Molecule, earlier: TrainedState | None) -> TrainedState:
+    def lowest(self, question: Question, earlier: TrainedState | None) -> TrainedState:
         """Each state that the survey cannot rule out is trained, `earlier`'s first."""
+        molecule = question.system
+        assert isinstance(molecule, Molecule)
         goals = _goals(lowest_levels(molecule))
         goals.sort(key=lambda goal: not (earlier and _has_symmetry_of(goal.level, earlier)))
         best, tried = self._reached(goals[0], earlier), 1
@@ -143,7 +146,13 @@ class StateSearch:
             other, tried = self._reached(goal, None), tried + 1
             if other.energy < best.energy - DEGENERATE * self.energy_unit:
                 best = other
-        return best if best.doubt else replace(best, doubt=_missed_state(molecule, best))
+        if best.doubt:
+            return best
+        exact = yardstick(molecule, exact=True).exact_energy if is_cheap(molecule) else None
+        energies = None if exact is None else [exact]
+        tolerance = self.tolerance + DEGENERATE * self.energy_unit
+        reasons = doubts(question, [best.analysis], energies, tolerance, best.molecule.occupied)
+        return replace(best, doubt=next(reasons, None))
 
     def followed(self, molecule: Molecule, earlier: TrainedState) -> TrainedState:
         """A few steps on the circuit as it is, for integrals that have changed a little."""
@@ -156,7 +165,7 @@ class StateSearch:
         self, molecule: Molecule, found: Ansatz, penalty: PauliSum, unit: PauliSum | None = None
     ) -> TrainedState:
         """With the mean of a `unit` penalty, the variance is measured too."""
-        order, own = self.spin_order, [unit] if unit else []
+        order, own = self.spin_order, [unit, *self.observables] if unit else []
         operators = [jordan_wigner(molecule, order), *own]
         if sector := self._small_sector(found.circuit, operators):
             analysis, matrix = analysed(sector, found.params, molecule, operators, order)
@@ -193,9 +202,11 @@ class StateSearch:
         objective, ends = jordan_wigner(level.molecule, order) + shift * unit, []
         for molecule, found in self._attempts(level, objective, earlier):
             state = self.analysed(molecule, found, shift * unit, unit)
-            (contamination,), variance = state.analysis.observables, state.analysis.variance
+            contamination, variance = state.analysis.observables[0], state.analysis.variance
             value = state.energy + shift * contamination
-            doubt = expected.doubt(value, variance, contamination, self.tolerance, self.energy_unit)
+            doubt = expected.doubt(
+                value, variance, contamination, self.tolerance, level.space.scale
+            )
             state = replace(state, doubt=doubt)
             log.debug(
                 "%d angles reach %.8f: %s", len(found.params), value, state.doubt or "converged"
@@ -327,25 +338,6 @@ def _goals(levels: list[Level]) -> list[_Goal]:
         return [_Goal(level, Expectation.of(level), level.least) for level in levels]
     lowest = [(level, exact[level.space]) for level in levels if level.space in exact]
     return [_Goal(level, Expectation(energy, None), energy) for level, energy in lowest]
-
-
-def _missed_state(molecule: Molecule, state: TrainedState) -> str | None:
-    """The survey can overlook a state or a whole symmetry. Full CI of the target cannot."""
-    if is_surveyed_whole(molecule):
-        return None
-    if not is_cheap(molecule):
-        return lower_state(molecule, state.molecule, state.energy, TOLERANCE * molecule.energy_unit)
-    least, multiplicity = (
-        abs(molecule.electrons[0] - molecule.electrons[1]) + 1,
-        molecule.target.multiplicity,
-    )
-    if multiplicity not in (None, least):
-        electrons = high_spin_electrons(sum(molecule.electrons), molecule.orbitals, multiplicity)
-        molecule = structs.replace(molecule, electrons=electrons, occupied=None)
-    exact, energy = yardstick(molecule, exact=True).exact_energy, state.energy
-    if exact is None or energy - exact < (TOLERANCE + DEGENERATE) * molecule.energy_unit:
-        return None
-    return f"its energy is {1000 * (energy - exact):.3g} mHa above the exact one"
 
 
 def _is_contaminated(state: TrainedState) -> bool:

@@ -7,32 +7,34 @@ import numpy as np
 from msgspec import structs
 
 from qshard.api.lowest_state import REFIT_STEPS, RESPONSE_STEPS, StateSearch, TrainedState
-from qshard.api.several_states import aim_at_target, with_starts
-from qshard.api.spectrum import doubts_about
+from qshard.api.several_states import aim_at_several, with_starts
 from qshard.api.subspace import diagonalised
 from qshard.api.targets import Aim
-from qshard.arrays import Floats
+from qshard.api.verdict import doubts
+from qshard.api.wanted import Question
 from qshard.chemistry import Ansatz, Molecule, jordan_wigner
 from qshard.chemistry.fci import is_cheap, target_energies
 from qshard.chemistry.states.start import with_random_gates, without_forbidden_gates
-from qshard.chemistry.states.survey import with_multiplicity
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
 
 def lowest_states(
-    search: StateSearch, molecule: Molecule, count: int, earlier: TrainedState | None
+    search: StateSearch, question: Question, earlier: TrainedState | None
 ) -> list[TrainedState]:
-    """Find the target's `count` lowest states. They share one `doubt`, and go on from `earlier`."""
-    molecule, order = with_multiplicity(molecule, molecule.target.multiplicity), search.spin_order
-    aim = aim_at_target(molecule, count, search.ansatz.name, order)
+    """Find the states that are asked for. They share one `doubt`, and go on from `earlier`."""
+    molecule, order = question.system, search.spin_order
+    assert isinstance(molecule, Molecule)
+    aim = aim_at_several(question, search.ansatz.name, order)
+    assert aim.state
     spin_weight = max(aim.penalties.spin_squared, search.least_spin_penalty)
     penalty = structs.replace(aim.penalties, spin_squared=spin_weight).operator(molecule, order)
-    exact = target_energies(molecule, count) if is_cheap(molecule) else None
+    exact = target_energies(molecule, question.states).tolist() if is_cheap(molecule) else None
     ends = []
     for own, found in _attempts(search, aim, jordan_wigner(molecule, order) + penalty, earlier):
         states = _eigenstates(own, molecule, found, penalty)
-        doubt = _doubt(molecule, states, exact, search.tolerance)
+        analyses = [state.analysis for state in states]
+        doubt = next(doubts(question, analyses, exact, search.tolerance, aim.state.occupied), None)
         ends.append([replace(state, doubt=doubt) for state in states])
         if doubt is None:
             return ends[-1]
@@ -97,13 +99,3 @@ def _eigenstates(
         search.analysed(molecule, Ansatz(found.circuit, point), penalty, penalty)
         for point in subspace.points
     ]
-
-
-def _doubt(
-    molecule: Molecule, states: list[TrainedState], exact: Floats | None, tolerance: float
-) -> str | None:
-    analyses = [state.analysis for state in states]
-    energies, variances = np.array([(found.energy, found.variance) for found in analyses]).T
-    spins = np.array([found.sector and found.sector.spin_squared for found in analyses])
-    held = spins if molecule.target.multiplicity else None
-    return next(doubts_about(molecule, energies, held, variances, exact, tolerance), None)

@@ -38,11 +38,12 @@ from qshard.api.relaxation import (
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.several_states import aim_at_several, state_count, with_starts
-from qshard.api.solution import Solution, analysis_of, solution_from
+from qshard.api.solution import Solution, analyses_of, solution_from
 from qshard.api.sources import load_system
 from qshard.api.spectrum import as_one_of_several, solution_of_several
 from qshard.api.starts import start_of_system
 from qshard.api.targets import aim_at, aim_of_run, has_spins_of, is_same_state
+from qshard.api.wanted import resolve
 from qshard.api.warm_start import (
     continued_circuit,
     lowest_start,
@@ -210,7 +211,6 @@ def solve(
             earlier, damage = None, error
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
         relaxes = stored.optimizes_orbitals if optimize_orbitals is None else optimize_orbitals
-        all_orbitals = all_orbitals_of(loaded) if relaxes else None
         defaults: Fields = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
         count = state_count(run, states, stored if earlier else None, determinants is not None)
         defaults = {**defaults, "name": "adapt"} if count > 1 else defaults
@@ -223,12 +223,16 @@ def solve(
             system = _with_stored_start(system, stored.determinants, stored)
         if earlier and warm_start and stored.warm_start_source:
             require_same_source(connection, run, stored.warm_start_source, warm_start)
+        question = resolve(system, count)
+        system = question.system
+        all_orbitals = all_orbitals_of(system) if relaxes else None
         if earlier:
             aim = aim_of_run(system, stored.state)
         elif count > 1:
-            aim = aim_at_several(system, count, choice.name, choice.spin_order)
+            aim = aim_at_several(question, choice.name, choice.spin_order)
+            question.report_lower_state()
         else:
-            aim = aim_at(system, grows, choice.spin_order)
+            aim = aim_at(question, grows, choice.spin_order)
         if all_orbitals:
             aim, all_orbitals = with_common_symmetry(aim, all_orbitals, earlier)
         weights = _weights(penalties, stored.penalties if earlier else aim.penalties)
@@ -276,16 +280,19 @@ def solve(
                 optimizes_orbitals=bool(relaxes),
             )
             start = built.params
+            as_trained = partial(with_starts, starts=aim.state.starts if aim.state else None)
             if warm_start is not None and grows:
                 ways = partial(aim.ways_on_from, spin_order=choice.spin_order)
                 problem, start = continued_circuit(
-                    connection, options, warm_start, problem, start, ways, first
+                    connection, options, warm_start, problem, start, ways, first, as_trained
                 )
             elif warm_start is not None:
                 starts = warm_starts(connection, warm_start, problem, start)
+                starts = [as_trained(problem, each)[1] for each in starts]
+                problem, start = as_trained(problem, start)
                 start = lowest_start(connection, options, problem, starts, cold=start)
-            if aim.state and aim.state.starts:
-                problem, start = with_starts(problem, start, aim.state.starts)
+            else:
+                problem, start = as_trained(problem, start)
             if grows:
                 usual = "fermionic" if isinstance(loaded, Molecule) else "qubit-excitation"
                 is_paired = not (aim.start or first)
@@ -315,10 +322,10 @@ def solve(
             events = client.train(ref, problem, start, optimizer, total, save_state, options)
         if detach:
             return detach_from(connection, events)
-        question, outcome = aim.question(system), None
+        outcome = None
         if relaxes or count > 1:  # The yardstick needs the final orbitals.
             outcome = follow(connection, events, on_step)
-            question, notes = in_final_orbitals(events.run, question, notes)
+            question = in_final_orbitals(question, client.result(events.run)[0])
         basis, resources["cluster"] = None if relaxes else basis, connection
         resources["storage"] = resources["layout"] = None  # A resuming call may leave them out.
         if count > 1:
@@ -329,10 +336,12 @@ def solve(
             PendingYardstick(client, events.run, notes, question, exact, on_ranks)
         ) as pending:
             outcome = outcome or follow(connection, events, on_step)
-            analysis = analysis_of(events.run, resources)
+            (analysis,) = analyses_of(events.run, question, notes, resources)
             if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):
                 analysis = _in_orbitals(basis, analysis, events.run, notes, resources)
-            solution = solution_from(pending.result(analysis.variance), outcome, analysis, question)
+            notes = pending.result(analysis.variance)
+        energies = None if notes.exact_energy is None else [notes.exact_energy]
+        solution = solution_from(question, notes, outcome, [analysis], energies)
         solution = replace(solution, run=events.run.name)
         solution = with_nuclear_gradient(solution, events.run, resources) if relaxes else solution
         return as_one_of_several(solution) if states else solution

@@ -21,6 +21,8 @@ from qshard.model.problem import Problem
 _KEY = "chemistry"
 _VALID_CCSD_T = "single-reference CCSD(T)"
 """Formats up to 4 have "CCSD(T)", which may not be valid for its molecule, and is passed over."""
+_CHECKED_FULL_CI = "target's full CI"
+"""Releases up to 0.4.0 have "full CI", which may be that of another state, and is passed over."""
 
 
 class Penalties(Struct, frozen=True, omit_defaults=True):
@@ -128,7 +130,7 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
         """The yardstick, as the message of a notice."""
         if self.yardstick is None or self.optimizes_orbitals:
             return None
-        name = _VALID_CCSD_T if self.exact_energy is None else "full CI"
+        name = _VALID_CCSD_T if self.exact_energy is None else _CHECKED_FULL_CI
         return f"{name} energy: {self.yardstick[1]!r}"
 
     def with_remarks(self, history: Iterable[Event]) -> Self:
@@ -140,7 +142,7 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
         found = {name: float(energy) for name, _, energy in parts}
         return msgspec.structs.replace(
             self,
-            exact_energy=found.get("full CI", self.exact_energy),
+            exact_energy=found.get(_CHECKED_FULL_CI),
             ccsd_t_energy=found.get(_VALID_CCSD_T, self.ccsd_t_energy),
         )
 

@@ -4,44 +4,38 @@ from msgspec.structs import replace
 
 from qshard.api.casscf import STATIONARY_ORBITALS, nuclear_gradient
 from qshard.api.connection import Resources, log
-from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import orbitals_of
 from qshard.api.solution import Solution
-from qshard.chemistry import Molecule, SpinLattice
+from qshard.api.wanted import Question
+from qshard.chemistry import Molecule
 from qshard.chemistry.molecule import SYMMETRY_TOLERANCE
-from qshard.chemistry.states.evidence import Expectation
-from qshard.chemistry.states.survey import lowest_levels, state_name
 from qshard.chemistry.symmetry import asymmetry
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import InputError, RefusedError
+from qshard.model.problem import Problem
 from qshard.model.relaxation import RelaxedOrbitals
 
 
-def in_final_orbitals(
-    run: RunRef, asked: Molecule | SpinLattice, notes: ChemistryNotes
-) -> tuple[Molecule | SpinLattice, ChemistryNotes]:
-    """Return the molecule in the run's orbitals, and what a selected CI expects of it there.
+def in_final_orbitals(question: Question, problem: Problem) -> Question:
+    """Ask the same question in the orbitals that a run's result has reached.
 
-    The orbitals of a linear molecule keep only its Abelian subgroup, so that names the state.
     Orbitals that have left the point group no longer have its labels.
     """
-    if not ((orbitals := _orbitals_at(run)) and isinstance(asked, Molecule)):
-        return asked, notes
-    terms, group, irrep = orbitals.integrals, asked.point_group, asked.target.irrep
+    asked = question.system
+    if not (problem.orbitals and isinstance(asked, Molecule)):
+        return question
+    terms, group = problem.orbitals.integrals, asked.point_group
     molecule = replace(
         Molecule.from_integrals(terms.constant, terms.one_body, terms.coulomb(), asked.electrons),
         occupied=asked.occupied,
-        point_group=group and replace(group.abelian, linear=None),
-        target=replace(asked.target, irrep=irrep and irrep % 10),
+        point_group=group,
+        target=asked.target,
+        orbital_basis=orbitals_of(problem),
     )
-    if group and irrep is None and asymmetry(molecule, group) > SYMMETRY_TOLERANCE:
+    if group and asked.target.irrep is None and asymmetry(molecule, group) > SYMMETRY_TOLERANCE:
         molecule = replace(molecule, point_group=None)
-    if not (state := notes.state):
-        return molecule, notes
-    is_renamed = group and (group.is_linear or not molecule.point_group)
-    name = state_name(molecule) if is_renamed else state.name
-    expectation = Expectation.of(lowest_levels(molecule)[0])
-    return molecule, replace(notes, state=replace(state, name=name, expectation=expectation))
+    return question._replace(system=molecule)
 
 
 def with_nuclear_gradient(solution: Solution, run: RunRef, resources: Resources) -> Solution:

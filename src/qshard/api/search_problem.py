@@ -13,18 +13,19 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import with_orbitals
 from qshard.api.search_space import (
     Span,
+    leaving_weight,
     require_conserved,
     space_holding,
     vector_count,
     within_counts,
 )
+from qshard.api.wanted import Question, resolve
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
-from qshard.chemistry.axial import axial_momentum, with_exact_axis
+from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.molecule import Occupation, check_size
 from qshard.chemistry.operators import spin_squared_operator, state_penalty
 from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, lowest_guesses
-from qshard.chemistry.states.survey import lowest_levels, state_name
-from qshard.chemistry.symmetry import symmetry_labels
+from qshard.chemistry.symmetry import symmetry_labels, target_labels
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
@@ -33,7 +34,6 @@ from qshard.model.search import EigenSearch, KnownState, basis_state_circuit
 from qshard.numerics.gf2 import Basis, null_space
 from qshard.state.layout import mask_of, members_of
 from qshard.state.sector import Storage
-from qshard.units import counted
 
 System = Molecule | SpinLattice | PauliSum
 
@@ -41,6 +41,8 @@ _TOLERANCES = 1e-10, 1e-6
 """Residuals: for the energy, and for the state that Lanczos's method makes afterwards."""
 _FIRST_PENALTY = 0.15
 """In hartree. It puts most states of other spins above the wanted ones, and more slows a search."""
+NEGLIGIBLE_SHARE = 0.1
+"""Of the tolerance. Terms that weigh less together may lead out of a search's span."""
 
 
 class Wanted(NamedTuple):
@@ -59,9 +61,13 @@ class Wanted(NamedTuple):
     """Gives the size of all machines together, whatever is free at the moment."""
 
 
-def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) -> Problem:
+def search_problem(
+    asked: Question | System, wanted: Wanted, warm: Circuit | None = None
+) -> Problem:
     """Describe the search for a system's lowest states, which may start from a circuit's state."""
-    system, order = with_search_target(system), wanted.spin_order
+    if isinstance(asked, Molecule):
+        asked = resolve(asked, wanted.states, is_search=True)
+    system, order = asked.system if isinstance(asked, Question) else asked, wanted.spin_order
     hamiltonian = load_operator(system, order)
     if isinstance(system, Molecule):
         span, search = _of_molecule(system, hamiltonian, wanted)
@@ -93,25 +99,13 @@ def search_problem(system: System, wanted: Wanted, warm: Circuit | None = None) 
     return with_orbitals(problem, system.orbital_basis if isinstance(system, Molecule) else None)
 
 
-def with_search_target(system: System) -> System:
-    """Give a molecule the least spin that its Sz allows, as `solve` does, and an exact axis.
-
-    A lattice takes any spin.
-    """
-    if not isinstance(system, Molecule) or (system.on_sites and not system.target.multiplicity):
-        return system
-    alpha, beta = system.electrons
-    multiplicity = abs(alpha - beta) + 1 if system.restricted and not system.spinors else None
-    target = replace(system.target, multiplicity=multiplicity)
-    return with_exact_axis(replace(system, target=target))
-
-
 def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> EigenSearch:
     """Describe a search from random starts, in the unit of the largest coupling."""
     sizes, is_diagonal = np.abs(hamiltonian.coefficients), hamiltonian.x == 0
     unit = 4 * float(sizes[~is_diagonal].max(initial=0.0) or sizes.max(initial=0.0)) or 1.0
     terms = (part[is_diagonal] for part in (hamiltonian.x, hamiltonian.z, hamiltonian.coefficients))
-    least, most = (tolerance * min(unit, 1.0) for tolerance in _TOLERANCES)
+    size = 4 * float(sizes.max(initial=0.0)) or 1.0
+    least, most = (tolerance * min(size, 1.0) for tolerance in _TOLERANCES)
     return EigenSearch(
         count=wanted.states,
         conserved=span.conserved,
@@ -142,14 +136,17 @@ def _of_molecule(
     molecule: Molecule, hamiltonian: PauliSum, wanted: Wanted
 ) -> tuple[Span, EigenSearch]:
     order, target = wanted.spin_order, molecule.target
-    span = _span_of_spins(molecule.orbitals, reference_occupation(molecule), order)
+    occupied, group = reference_occupation(molecule), molecule.point_group
+    if group and target.irrep is not None and group.irrep_of(*occupied) != target.irrep % 10:
+        occupied = reference_occupation(replace(molecule, occupied=None))
+    span = _span_of_spins(molecule.orbitals, occupied, order)
     if molecule.spinors:
         span = within_counts(span.qubits, span.reference, [sum(span.conserved)])
         return span, _plain_search(hamiltonian, span, wanted)
     search, axial = _plain_search(hamiltonian, span, wanted), axial_momentum(molecule)
     if not molecule.on_sites:
         least, most = (molecule.energy_unit * tolerance for tolerance in _TOLERANCES)
-        search = replace(search, unit=molecule.energy_unit, tolerances=(least, most))
+        search = replace(search, unit=molecule.energy_scale, tolerances=(least, most))
     if molecule.restricted:
         search = replace(search, spin_squared=spin_squared_operator(molecule.orbitals, order))
     if target.multiplicity:
@@ -157,27 +154,20 @@ def _of_molecule(
     if target.multiplicity or axial:
         penalty = state_penalty(molecule, axial, order)
         search = replace(search, penalty=penalty, penalty_weight=search.unit / 2)
-    own_symmetry = _keeping(span, symmetry_labels(molecule).tolist(), order)
-    group, allowed = molecule.point_group, span
-    is_own = target.keeps_reference and not (target.in_point_group and group)
-    if is_own:
-        allowed = own_symmetry
-    elif group and (target.keeps_reference or target.irrep is not None):
-        allowed = _keeping(span, [*group.abelian.orbitals] * 2, order)
-    if not (molecule.on_sites or molecule.is_complex):
-        guesses = lowest_guesses(molecule, wanted.states, order)
-        if len(guesses) >= wanted.states:
-            return _with_guesses(hamiltonian, own_symmetry, allowed, search, guesses)
-        if guesses and not any(guess.doubt for guess in guesses):
-            raise InputError(
-                f"the active space has only {counted(len(guesses), 'state')} of the kind that is "
-                f"asked for: {state_name(molecule)}"
-            )
-    if not is_own and allowed is not span:
-        occupied = reference_occupation(lowest_levels(molecule)[0].molecule)
-        reference = _span_of_spins(molecule.orbitals, occupied, order).reference
-        allowed = allowed._replace(reference=reference)
-    return allowed, search
+    allowed = span
+    for labels, _ in (conditions := target_labels(molecule)):
+        allowed = _keeping(allowed, labels.tolist(), order)
+    if molecule.on_sites or molecule.is_complex:
+        return allowed, search
+    labels = symmetry_labels(molecule)
+    symmetry = _keeping(allowed, labels.tolist(), order)
+    joining = leaving_weight(hamiltonian, symmetry) - leaving_weight(hamiltonian, allowed)
+    if joining > NEGLIGIBLE_SHARE * min(search.tolerances[0], wanted.tolerance or math.inf):
+        symmetry, labels = allowed, conditions[-1][0] if conditions else 0 * labels
+    guesses = lowest_guesses(molecule, wanted.states, order, labels)
+    if len(guesses) < wanted.states:
+        return allowed, search
+    return _with_guesses(hamiltonian, symmetry, allowed, search, guesses)
 
 
 def _keeping(span: Span, labels: list[int], order: SpinOrder) -> Span:

@@ -10,6 +10,7 @@ from qshard.api.connection import Connection, log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource
 from qshard.api.search_problem import System, Wanted, search_problem
+from qshard.api.wanted import Question
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.cluster.client import RunEvents
 from qshard.cluster.protocol.calls import RunRef
@@ -27,7 +28,7 @@ def start_search(
     connection: Connection,
     options: Options,
     run: RunRef,
-    system: System,
+    asked: Question | System,
     wanted: Wanted,
     warm: StateSource | None = None,
     steps: int | None = None,
@@ -40,7 +41,8 @@ def start_search(
     if warm and (order := ChemistryNotes.order_of(warm.problem)) not in (None, wanted.spin_order):
         raise InputError(f"the warm start has {order} spins, not {wanted.spin_order}")
     wanted = wanted._replace(memory_bytes=partial(_memory_size, connection))
-    problem = search_problem(system, wanted, warm.problem.circuit if warm else None)
+    system = asked.system if isinstance(asked, Question) else asked
+    problem = search_problem(asked, wanted, warm.problem.circuit if warm else None)
     problem = replace(problem, notes=problem.notes | {KIND: recipe_of(system, wanted.electrons)})
     assert problem.space
     is_lanczos = problem.space.vectors == LANCZOS_VECTORS

@@ -19,6 +19,7 @@ from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS, EigenSearch, Space
+from qshard.model.symmetry import kept_labels, label_of
 from qshard.numerics.gf2 import null_space, units
 from qshard.state.layout import MIN_SHARD_QUBITS, Shape
 from qshard.state.sector import Sector, Storage
@@ -56,6 +57,19 @@ class Span(NamedTuple):
 def within_counts(qubits: int, reference: int, conserved: Sequence[int]) -> Span:
     flips = null_space(units((1 << qubits) - 1), conserved)
     return Span(qubits, reference, tuple(conserved), tuple(flips))
+
+
+def span_of(problem: Problem) -> Span:
+    """Return the span in which a stored search looks."""
+    assert problem.space and problem.search
+    reference, flips = problem.space.reference, problem.space.flips
+    return Span(problem.circuit.qubits, reference, problem.search.conserved, flips)
+
+
+def leaving_weight(operator: PauliSum, span: Span) -> float:
+    """Add up the sizes of the terms whose flips lead out of a span."""
+    is_leaving = label_of(operator.x, kept_labels(span.flips, span.qubits)) != 0
+    return math.fsum(abs(operator.coefficients[is_leaving]))
 
 
 def require_conserved(operator: PauliSum, span: Span) -> None:

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.targets import Aim, group_of_irrep
+from qshard.api.wanted import Question
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
-from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.axial import axial_momentum, with_any_momentum
 from qshard.chemistry.determinants import Determinants, without_reference
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
@@ -22,7 +23,7 @@ from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts
 from qshard.paths import FilePath
-from qshard.units import counted, several_of
+from qshard.units import counted
 
 MOST_STATES = 32
 _CLEARANCE = 0.1
@@ -47,32 +48,20 @@ def state_count(
     return count
 
 
-def aim_at_several(
-    system: Molecule | SpinLattice, count: int, ansatz: str, spin_order: SpinOrder
-) -> Aim:
-    """Aim at the `count` lowest states of the least spin that Sz allows, and of any given irrep.
-
-    A Hubbard lattice's may have any spin, unless it has a multiplicity.
-    """
-    if isinstance(system, SpinLattice) or system.spinors or system.is_complex:
+def aim_at_several(question: Question, ansatz: str, spin_order: SpinOrder) -> Aim:
+    """Aim at all states of a question, with a start for each."""
+    wanted, count = question.system, question.states
+    if isinstance(wanted, SpinLattice) or wanted.spinors or wanted.is_complex:
         raise InputError(
             "one circuit is trained on several states only for electrons with real integrals that "
             "keep the spins apart. For this system's lowest states, use qshard exact --states"
         )
-    if system.target.unmet:
-        raise InputError(system.target.unmet)
-    alpha, beta = system.electrons
-    has_spin = system.restricted and (system.target.multiplicity or not system.on_sites)
-    multiplicity = abs(alpha - beta) + 1 if has_spin else None
-    wanted = replace(system, roots=1, target=replace(system.target, multiplicity=multiplicity))
-    return aim_at_target(wanted, count, ansatz, spin_order)
-
-
-def aim_at_target(wanted: Molecule, count: int, ansatz: str, spin_order: SpinOrder) -> Aim:
-    """Aim at the `count` lowest states of the molecule's target, which may allow any spin."""
     if ansatz == "hva":
         raise InputError("hva prepares its own start, so it cannot take several. Use adapt")
-    guesses = _guesses_for(wanted, count, spin_order)
+    if len(guesses := lowest_guesses(wanted, count, spin_order)) < count:
+        raise InputError(
+            f"starts were found for only {len(guesses)} of these states. Use qshard exact --states"
+        )
     starts = leading_configurations(guesses[:count], wanted.orbitals, spin_order, wanted.on_sites)
     starts = replace(starts, has_phases=ansatz == "lucj")
     occupied = Determinants(starts.states, (), ()).occupation(wanted.orbitals, spin_order)
@@ -88,24 +77,13 @@ def aim_at_target(wanted: Molecule, count: int, ansatz: str, spin_order: SpinOrd
     )
 
 
-def _guesses_for(molecule: Molecule, count: int, spin_order: SpinOrder) -> list[Guess]:
-    """List guesses for at least `count` states of the target, or refuse if it has fewer."""
-    guesses = lowest_guesses(molecule, count, spin_order)
-    if len(guesses) < count:
-        raise InputError(
-            f"{several_of(state_name(molecule), count)} are asked for, but there are only "
-            f"{len(guesses)}. Ask for fewer, or enlarge the active space"
-        )
-    return guesses
-
-
 def _penalties_for(
     molecule: Molecule, guesses: list[Guess], count: int, spin_order: SpinOrder
 ) -> Penalties:
     """Choose weights that raise every other spin and momentum above the highest wanted state."""
-    unit, target, (fewer, more) = molecule.energy_unit, molecule.target, sorted(molecule.electrons)
-    group, irrep = molecule.point_group, target.irrep and target.irrep % 10
-    abelian = replace(molecule, occupied=None, point_group=group and group.abelian)
+    unit, target, (fewer, more) = molecule.energy_scale, molecule.target, sorted(molecule.electrons)
+    abelian = replace(with_any_momentum(molecule), occupied=None)
+    irrep = abelian.target.irrep
 
     def shift(rivals: list[Guess]) -> float:
         lowest = min((rival.estimate for rival in rivals), default=np.inf)
@@ -132,8 +110,12 @@ def _weight_in(guesses: list[Guess], other: Guess) -> float:
     return weight
 
 
-def with_starts(problem: Problem, params: Floats, starts: StartVectors) -> tuple[Problem, Floats]:
+def with_starts(
+    problem: Problem, params: Floats, starts: StartVectors | None
+) -> tuple[Problem, Floats]:
     """Put gates that can prepare any of the starts in place of the circuit's reference."""
+    if starts is None:
+        return problem, params
     opening, values = starts.opening.circuit(problem.circuit.qubits), starts.values
     circuit = opening.compose(without_reference(problem.circuit))
     return replace(problem, circuit=circuit, starts=values), np.append(values[0], params)

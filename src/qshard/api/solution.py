@@ -1,5 +1,7 @@
 """What `solve` found, and how far it is from the true ground state."""
 
+from functools import partial
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -8,16 +10,15 @@ from qshard.api.connection import Resources, log
 from qshard.api.inputs import load_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState
+from qshard.api.verdict import doubts, momentum_operators, require_momenta, spin_doubts, spin_excess
+from qshard.api.wanted import Question
 from qshard.arrays import Floats, Numbers
-from qshard.chemistry import Molecule, OrbitalBasis, SpinLattice
-from qshard.chemistry.states.evidence import Expectation, lower_state
+from qshard.chemistry import OrbitalBasis, SpinLattice
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.errors import RefusedError
 from qshard.optimizers.scale import tolerance_scale
-from qshard.units import CHEMICAL_ACCURACY
-
-TOLERATED_SPIN_EXCESS = 0.01
+from qshard.units import CHEMICAL_ACCURACY, several_of
 
 
 class Solution(Struct, frozen=True, eq=False):
@@ -77,96 +78,63 @@ class Solution(Struct, frozen=True, eq=False):
         return self.orbital_basis.mo_coeff if self.orbital_basis else None
 
 
-def analysis_of(run: RunRef, resources: Resources, state: int = 0) -> Analysis:
-    """Analyse a run's state. The variance needs two vectors, which SPSA may have no room for."""
+def analyses_of(
+    run: RunRef, question: Question, notes: ChemistryNotes, resources: Resources
+) -> list[Analysis]:
+    """Measure a run's states for a verdict. The variance needs two vectors, which may not fit."""
+    operators = momentum_operators(question, notes.spin_order)
+    measure = partial(analyze, run=run, observables=operators, **resources)
     try:
-        return analyze(run=run, state=state, variance=True, **resources)
+        return [measure(state=state, variance=True) for state in range(question.states)]
     except RefusedError as error:
         log.warning("warning: the variance is left out: %s", error)
-        return analyze(run=run, state=state, **resources)
+        return [measure(state=state) for state in range(question.states)]
 
 
 def solution_from(
-    notes: ChemistryNotes, status: RunStatus, analysis: Analysis, asked: Molecule | SpinLattice
+    question: Question,
+    notes: ChemistryNotes,
+    status: RunStatus,
+    states: list[Analysis],
+    exact: list[float] | None,
 ) -> Solution:
-    """For the target of `asked`. Warns if the state has another total spin, or a part with one."""
-    energy, sector, contamination = analysis.energy, analysis.sector, None
-    assert energy is not None
-    if sector and sector.spin_squared is not None:
-        spin = abs(sector.electrons[0] - sector.electrons[1]) / 2
-        contamination = sector.spin_squared - spin * (spin + 1)
-        is_any_spin_wanted = notes.on_sites and notes.state is None
-        if contamination > TOLERATED_SPIN_EXCESS and not (sector.has_left or is_any_spin_wanted):
-            log.warning(
-                "warning: spin contamination: S^2 is %.4g, and a pure state of spin %g has %g. "
-                "Use a larger --spin-penalty, or --multiplicity for a state of higher spin.",
-                *(sector.spin_squared, spin, spin * (spin + 1)),
-            )
-    if isinstance(asked, SpinLattice) or asked.on_sites:
-        unit = tolerance_scale(load_operator(asked, notes.spin_order))
+    """Judge a run's states, warn of any doubt, and describe the lowest."""
+    system, chosen, lowest = question.system, notes.state, replace(states[0], observables=[])
+    require_momenta(question, states, is_held=bool(notes.penalties.lz))
+    if isinstance(system, SpinLattice) or (system.on_sites and len(states) == 1):
+        unit = tolerance_scale(load_operator(system, notes.spin_order))
     else:
-        unit = asked.energy_unit
-    tolerance = CHEMICAL_ACCURACY * unit
-    if notes.ccsd_t_energy is not None and notes.ccsd_t_energy > energy + tolerance:
-        notes = replace(notes, ccsd_t_energy=None)  # The trained energy is an upper bound.
-    known = notes.yardstick
-    error = energy - known[1] if known else None
-    doubt = asked.unmet_wish if isinstance(asked, Molecule) else None
-    doubt = doubt or _doubt(notes, analysis, error, contamination or 0.0, unit)
-    if not doubt and notes.state and notes.exact_energy is None and isinstance(asked, Molecule):
-        doubt = lower_state(asked, asked, energy, tolerance)
-        doubt = doubt and f"{doubt}; --irrep chooses a symmetry, and --exact decides"
+        unit = system.energy_unit
+    energy, tolerance, ccsd_t = lowest.energy, CHEMICAL_ACCURACY * unit, notes.ccsd_t_energy
+    assert energy is not None
+    if exact or (ccsd_t is not None and ccsd_t > energy + tolerance):
+        ccsd_t = None  # The trained energy is an upper bound.
+    occupied = chosen.occupied if chosen else None
+    doubt = (chosen and chosen.unmet) or next(
+        doubts(question, states, exact, tolerance, occupied, ccsd_t), None
+    )
+    has_left = lowest.sector and lowest.sector.has_left
+    if not has_left and (impure := next(spin_doubts(question, states), None)):
+        log.warning("warning: spin contamination: %s.", impure)
     if doubt and status.converged:
-        name = notes.state.name if notes.state else "state"
+        name = chosen.name if chosen else "state"
+        name = several_of(name, len(states)) if len(states) > 1 else name
         log.warning("warning: the run has not converged to the lowest %s: %s.", name, doubt)
+    yardstick = exact[0] if exact else ccsd_t
     return Solution(
         energy,
         notes.reference_energy,
-        notes.exact_energy,
+        exact[0] if exact else None,
         status,
-        analysis,
-        ccsd_t_energy=notes.ccsd_t_energy,
-        error=error,
-        variance=analysis.variance,
-        spin_contamination=contamination,
-        state=notes.state.name if notes.state else None,
+        lowest,
+        ccsd_t_energy=ccsd_t,
+        error=None if yardstick is None else energy - yardstick,
+        variance=lowest.variance,
+        spin_contamination=max(
+            (x for x in map(spin_excess, states) if x is not None), default=None
+        ),
+        state=chosen.name if chosen else None,
         converged=status.converged and not doubt,
         doubt=doubt,
-        dipole_au=analysis.dipole_au,
+        dipole_au=lowest.dipole_au,
     )
-
-
-def _doubt(
-    notes: ChemistryNotes,
-    analysis: Analysis,
-    error: float | None,
-    contamination: float,
-    unit: float,
-) -> str | None:
-    tolerance = CHEMICAL_ACCURACY * unit
-    if analysis.sector and analysis.sector.has_left:
-        return "it has other numbers of electrons"
-    energy, state, is_exact = analysis.energy, notes.state, notes.exact_energy is not None
-    assert energy is not None
-    other = "exact one" if is_exact else "estimate of CCSD(T)"
-    if state and state.expectation.gaps is None and not is_exact:
-        error, other = energy - state.expectation.ceiling, "exact one of its symmetry"
-    gap = f"{abs(error or 0):.3g}" if notes.on_sites else f"{1000 * abs(error or 0):.3g} mHa"
-    if error is not None and error > tolerance:
-        return f"its energy is {gap} above the {other}"
-    if state is None or notes.electrons is None:
-        if error is not None and is_exact and error < -tolerance:
-            return f"its energy is {gap} below the exact one"
-        return None if error is not None else "there is no energy to compare it with"
-    if state.unmet:
-        return state.unmet
-    expected = (
-        state.expectation if notes.exact_energy is None else Expectation(notes.exact_energy, None)
-    )
-    weight = contamination / (abs(notes.electrons[0] - notes.electrons[1]) + 2)
-    if doubt := expected.doubt(energy, analysis.variance, weight, tolerance, unit):
-        return doubt
-    variance = analysis.variance or 0.0
-    if error is None and variance > tolerance * unit:  # See journal/valid-yardsticks.md.
-        return f"its variance, {variance:.2g}, is too large to show its accuracy; --exact decides"
-    return None

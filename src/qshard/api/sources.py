@@ -9,13 +9,13 @@ from typing import Any
 from msgspec.structs import replace
 
 from qshard import chemistry, formats
+from qshard.api.wanted import needs_averaged_orbitals
 from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
-from qshard.chemistry.axial import BrokenAxisError, axial_momentum, with_exact_axis
+from qshard.chemistry.axial import wanted_momentum
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
-from qshard.chemistry.molecule import log
+from qshard.chemistry.molecule import Averaging, log
 from qshard.chemistry.states.pyscf_labels import has_chosen_wfnsym
-from qshard.chemistry.states.survey import lowest_levels
 from qshard.errors import InputError
 from qshard.formats.fcidump import fcidump_molecule, is_fcidump
 from qshard.formats.lattices import is_lattice, parse_lattice
@@ -100,8 +100,11 @@ def load_molecule(
 
     molecule = loaded(cylindrical=False)
     has_orbitals = isinstance(found, Molecule) or hasattr(found, "mo_coeff")
-    if not has_orbitals and _needs_cylindrical_orbitals(molecule):
+    if not has_orbitals and needs_averaged_orbitals(molecule):
         molecule = loaded(cylindrical=True)
+    elif not has_orbitals and wanted_momentum(molecule) is not None:  # Higher states may need it.
+        found = found if isinstance(found, str) else source.copy()
+        molecule = replace(molecule, averaging=Averaging(molecule, lambda: loaded(True)))
     if occupied is not None:
         molecule = molecule.with_occupation(*occupied)
         if irrep is not None and molecule.target.irrep is None:
@@ -133,20 +136,6 @@ def _charge_of(source: Any) -> int | None:
         return 0 if is_bundled else None
     system = source.mol if hasattr(source, "mo_coeff") and hasattr(source, "mol") else source
     return getattr(system, "charge", None)
-
-
-def _needs_cylindrical_orbitals(molecule: Molecule) -> bool:
-    """Hartree-Fock's serve if the lowest state of the Abelian irrep has the wanted momentum."""
-    group, (alpha, beta) = molecule.point_group, molecule.electrons
-    if not (group and group.is_linear) or molecule.target.irrep is None:
-        return False
-    molecule = with_exact_axis(molecule)
-    try:
-        if axial_momentum(molecule) is None:
-            lowest_levels(molecule.with_target(abs(alpha - beta) + 1))
-    except BrokenAxisError:
-        return True
-    return False
 
 
 def load_system(source: Any, **options: Any) -> Molecule | SpinLattice:

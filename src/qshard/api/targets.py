@@ -1,8 +1,5 @@
 """Chooses the state that `solve` trains for, and with it the reference, start and penalties."""
 
-from collections.abc import Callable
-from functools import partial
-from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -10,13 +7,14 @@ from msgspec.structs import replace
 
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
+from qshard.api.wanted import Question
 from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
 from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.constant_isym import require_one_reading
 from qshard.chemistry.determinants import reference_flips
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.evidence import Expectation
+from qshard.chemistry.states.rivals import full_name, has_higher_spin, levels_and_rivals
 from qshard.chemistry.states.start import (
     START_WEIGHT,
     has_symmetry,
@@ -24,21 +22,18 @@ from qshard.chemistry.states.start import (
     penalty_shift,
     without_forbidden_gates,
 )
-from qshard.chemistry.states.survey import Level, lowest_levels, settled, state_name
+from qshard.chemistry.states.survey import Level, settled
 from qshard.chemistry.symmetry import (
     determinant_of,
     is_of_target,
-    reference_irrep,
     symmetry_labels,
 )
-from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.model.symmetry import label_of
 from qshard.units import CHEMICAL_ACCURACY
 
 _LEAST_WEIGHT = 0.02
-_NOTICEABLE = 1e-5
 _PARTNERS = 2e-4
 """Selected CIs of two components of one degenerate state agree to this, in hartree."""
 
@@ -52,13 +47,6 @@ class Aim(NamedTuple):
     penalties: Penalties = Penalties()
     start: Ansatz | None = None
     """For ADAPT-VQE, if the reference alone may lead to another state."""
-
-    def question(self, asked: Molecule | SpinLattice) -> Molecule | SpinLattice:
-        """What the result is judged by: the user's target, whatever symmetry the search chose."""
-        if self.state is None or isinstance(asked, SpinLattice):
-            return asked
-        target = replace(asked.target, multiplicity=self.state.multiplicity)
-        return replace(asked, occupied=self.state.occupied, target=target)
 
     @property
     def ceiling(self) -> float | None:
@@ -97,21 +85,16 @@ class Aim(NamedTuple):
         return [each for each in ways if has_symmetry(each, self.system, spin_order, has_irrep)]
 
 
-def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -> Aim:
-    """The spin is the least that Sz allows, and the symmetry by default that of the lowest state.
+def aim_at(question: Question, grows: bool, spin_order: SpinOrder) -> Aim:
+    """Aim at the lowest state that the question allows, in the symmetry that is likeliest.
 
     `grows` is for ADAPT-VQE, which can reach any state that lies below its start.
     """
-    if isinstance(system, SpinLattice) or system.spinors:
-        return Aim(system)
-    if system.unmet_wish:
-        raise InputError(system.unmet_wish)
-    asked, (alpha, beta) = system.target, system.electrons
-    if system.on_sites and not asked.multiplicity:
-        return Aim(system)
-    multiplicity = abs(alpha - beta) + 1 if system.restricted else None
-    wanted = replace(system, target=replace(asked, multiplicity=multiplicity))
-    level, lowest = _surveyed(wanted, asked, partial(_likeliest, molecule=system))
+    if not (system := question.surveyed_molecule):
+        return Aim(question.system)
+    asked, multiplicity = system.target, system.target.multiplicity
+    levels, lowest = levels_and_rivals(system, question.is_spin_chosen)
+    level = _likeliest(levels, system)
 
     molecule, start = level.molecule, None
     weight, largest = _weight(level, level, system), float(abs(level.amplitudes).max() ** 2)
@@ -121,10 +104,10 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         molecule, start = leading_ansatz(level, spin_order, START_WEIGHT)
     molecule = replace(molecule, target=Target(multiplicity, asked.irrep, keeps_reference=True))
 
-    higher_spins = [each.least for each in lowest if _has_higher_spin(each, level)]
+    higher_spins = [each.least for each in lowest if has_higher_spin(each, level)]
     unwanted = min([level.space.lowest_unwanted(), *higher_spins])
     reach = reference_energy(molecule) if grows else level.root.energy
-    reach += CHEMICAL_ACCURACY * level.space.unit
+    reach += CHEMICAL_ACCURACY * level.space.scale
     shift = penalty_shift(level, unwanted) if unwanted < reach else 0.0
     penalties = Penalties(
         spin_squared=shift * spin_weight(molecule) if multiplicity else 0.0,
@@ -132,29 +115,8 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
     )
     assert molecule.occupied
     evidence = Expectation.of(level), group_of_irrep(molecule)
-    state = ChosenState(_name(molecule), molecule.occupied, multiplicity, *evidence)
+    state = ChosenState(full_name(molecule), molecule.occupied, multiplicity, *evidence)
     return Aim(molecule, state, penalties, start)
-
-
-def reviewed_level(molecule: Molecule) -> Level:
-    """Estimate the target's lowest state, with `aim_at`'s refusals and warnings but no full CI."""
-    if molecule.unmet_wish:
-        raise InputError(molecule.unmet_wish)
-    return _surveyed(molecule, molecule.target, itemgetter(0))[0]
-
-
-def _surveyed(
-    wanted: Molecule, asked: Target, choose: Callable[[list[Level]], Level]
-) -> tuple[Level, list[Level]]:
-    """Return the level that is chosen among the wanted ones, and the lowest of any kind."""
-    lowest = lowest_levels(replace(wanted, target=Target()))
-    level = choose([each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted))
-    level.require_momentum_of(wanted)
-    if asked.ignores_isym and wanted.point_group:
-        require_one_reading(wanted, reference_irrep(level.molecule), level.estimate, _estimate)
-    if others := [each for each in lowest if not _is_target(each, wanted)]:
-        _report_lower(others[0], level, wanted, asked)
-    return level, lowest
 
 
 def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None) -> Aim:
@@ -206,10 +168,6 @@ def is_run_of(system: Molecule | SpinLattice, problem: Problem) -> bool:
     )
 
 
-def _estimate(molecule: Molecule) -> float:
-    return lowest_levels(molecule)[0].estimate
-
-
 def group_of_irrep(molecule: Molecule) -> str | None:
     group = molecule.point_group
     return group.name if group and molecule.target.irrep is not None else None
@@ -232,15 +190,6 @@ def _likeliest(levels: list[Level], molecule: Molecule) -> Level:
     return own
 
 
-def _is_target(level: Level, wanted: Molecule) -> bool:
-    """Of a level that was found with any spin and symmetry, and so with any angular momentum."""
-    return (
-        level.space.molecule.electrons == wanted.electrons
-        and bool(is_of_target(wanted, level.space.determinants[:1])[0])
-        and axial_momentum(wanted) is None
-    )
-
-
 def _weight(level: Level, state: Level, molecule: Molecule) -> float | None:
     """Of the molecule's reference in a `state`. None if it has not the level's symmetry."""
     if molecule.occupied is None:
@@ -260,41 +209,3 @@ def _is_ambiguous(level: Level, molecule: Molecule) -> bool:
     rival = max((_weight(level, each, molecule) or 0.0 for each in others), default=0.0)
     is_mixed = molecule.restricted and not (alpha <= beta or beta <= alpha)
     return is_mixed or (_weight(level, level, molecule) or 0.0) < max(2 * rival, _LEAST_WEIGHT)
-
-
-def _has_higher_spin(other: Level, level: Level) -> bool:
-    """And the same spatial symmetry, which only the singly filled orbitals have."""
-    count, labels = level.molecule.orbitals, symmetry_labels(level.space.molecule)
-    both = other.space.determinants[:1] ^ level.space.determinants[:1]
-    is_higher = other.molecule.electrons != level.molecule.electrons
-    return is_higher and not label_of(both ^ both >> count, labels[:count])[0]
-
-
-def _report_lower(lowest: Level, level: Level, wanted: Molecule, asked: Target) -> None:
-    """It is a warning unless the user has chosen what tells the two states apart."""
-    if lowest.most > level.least - _NOTICEABLE * level.space.unit:
-        return
-    other, options = lowest.molecule, []
-    if other.electrons != wanted.electrons:
-        options.append(f"--multiplicity {other.target.multiplicity}")
-    is_chosen = bool(options and asked.multiplicity)
-    if not (options and _has_higher_spin(lowest, level)):
-        is_chosen |= asked.irrep is not None
-        if (group := other.point_group) and not group.is_linear:
-            options.append(f"--irrep {group.irrep_name(reference_irrep(other))}")
-    name = _name(other) + " of another symmetry" * (not options)
-    advice = f"; {' '.join(options)} chooses it" * bool(options)
-    gap = 1000 * (level.estimate - lowest.estimate)
-    message = f"{name} lies about {gap:.3g} mHa below the {_name(level.molecule)}{advice}."
-    if is_chosen:
-        log.info("A %s", message)
-    else:
-        log.warning("warning: a %s", message)
-
-
-def _name(molecule: Molecule) -> str:
-    """With the reference's irrep, if the target has none."""
-    group, target = molecule.point_group, molecule.target
-    if group and target.irrep is None and not group.is_linear and any(group.orbitals):
-        molecule = replace(molecule, target=replace(target, irrep=reference_irrep(molecule)))
-    return state_name(molecule)

@@ -151,10 +151,11 @@ def continued_circuit(
     cold: Floats,
     ways_on_from: Callable[[Circuit], list[Circuit]],
     start: Determinants | None,
+    as_trained: Callable[[Problem, Floats], tuple[Problem, Floats]],
 ) -> tuple[Problem, Floats]:
     """For ADAPT-VQE: `problem` with the trained circuit of `run`, if that is lower than its own.
 
-    A `start` takes the place of the run's.
+    A `start` takes the place of the run's. `as_trained` adds the starts of several states.
     """
     earlier, params = _as_one_state(*connection.client.result(run_name(run)))
     before, now = (ChemistryNotes.of(each) for each in (earlier, problem))
@@ -179,6 +180,7 @@ def continued_circuit(
         for each in filter(None, circuits)
         for way in ways_on_from(each)
     ]
+    candidates = [as_trained(*each) for each in candidates]
     energies = [
         connection.session(each, options).request(Evaluate(values)).outcome.energy or 0.0
         for each, values in candidates

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from qshard.api.connection import log
 from qshard.api.exact_yardstick import ExactYardstick
 from qshard.api.notes import ChemistryNotes
+from qshard.api.wanted import Question
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.yardsticks import is_exact_quick, is_exact_usual, yardstick
 from qshard.cluster.client import Client
@@ -17,7 +18,6 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import QshardError
 from qshard.units import CHEMICAL_ACCURACY
 
-_SAME_ENERGY = 1e-6
 _HOPELESS_VARIANCE = 5 * CHEMICAL_ACCURACY
 """Hartree squared. The error is usually the variance over 1 to 4 hartree."""
 
@@ -26,8 +26,6 @@ class PendingYardstick:
     """A thread computes it, unless the `notes` have it, and has the run's history record it.
 
     An exact energy that is not quick here is left to `on_ranks`, after the training.
-    An exact energy that an earlier release stored is checked, and a lower one is used. That is
-    not recorded, since an old recipe does not tell for sure which symmetries were allowed.
     """
 
     def __init__(
@@ -35,13 +33,15 @@ class PendingYardstick:
         client: Client,
         run: RunRef,
         notes: ChemistryNotes,
-        system: Molecule | SpinLattice,
+        question: Question,
         exact: bool | None,
         on_ranks: ExactYardstick | None = None,
     ) -> None:
         self._client, self._run, self._notes = client, run, notes
         self._found: Future[ChemistryNotes] | None = None
-        self._system, self._complaints = system, list[str]()
+        self._question, self._complaints, system = question, list[str](), question.system
+        if notes.state and isinstance(system, Molecule):  # CCSD(T) starts where the circuit does.
+            system = replace(system, occupied=notes.state.occupied)
         self._is_wanted, self._recording = True, threading.Lock()
         self._on_ranks = (
             None if is_exact_quick(system) or notes.exact_energy is not None else on_ranks
@@ -49,11 +49,8 @@ class PendingYardstick:
         if self._on_ranks:  # CCSD(T) serves if the training turns out too short for them.
             is_sure = is_exact_usual(system) if exact is None else exact
             is_due, exact = not (is_sure or notes.yardstick), False
-        elif notes.exact_energy is None:
-            is_due = bool(exact or not notes.yardstick)
         else:
-            is_due = not notes.is_judged_as_asked and (bool(exact) or is_exact_usual(system))
-            exact = True
+            is_due = notes.exact_energy is None and bool(exact or not notes.yardstick)
         if is_due:
             self._found = Future()
             threading.Thread(
@@ -67,7 +64,7 @@ class PendingYardstick:
         """
         notes = self._found.result() if self._found else self._notes
         is_last_resort = not notes.yardstick and (variance or 0.0) < _HOPELESS_VARIANCE
-        if self._on_ranks and (found := self._on_ranks.energies(self._system, 1, is_last_resort)):
+        if self._on_ranks and (found := self._on_ranks.energies(self._question, is_last_resort)):
             notes = replace(notes, exact_energy=found[0], ccsd_t_energy=None)
         else:
             for complaint in self._complaints:
@@ -88,13 +85,7 @@ class PendingYardstick:
             state = self._notes.state
             ceiling = state.expectation.ceiling if state else math.inf
             energies = yardstick(system, exact, ceiling, self._complaints.append)
-            stored = self._notes.exact_energy
             notes = replace(self._notes, **energies._asdict())
-            if stored is not None and (
-                notes.exact_energy is None
-                or notes.exact_energy > stored - _SAME_ENERGY * min(abs(stored), 1)
-            ):
-                notes = self._notes
             self._record(notes)
         except Exception as error:
             found.set_exception(error)
@@ -104,5 +95,5 @@ class PendingYardstick:
     def _record(self, notes: ChemistryNotes) -> None:
         """If that fails, the next `solve` computes it again."""
         with self._recording, suppress(QshardError):
-            if self._is_wanted and notes.remark and self._notes.exact_energy is None:
+            if self._is_wanted and notes.remark:
                 self._client.remark(self._run, notes.remark)

@@ -160,10 +160,7 @@ def active_part(
         molecule.point_group and molecule.point_group.among(a.tolist()),
         molecule.target.irrep,
     )
-    target = molecule.target
-    if part.orbitals < molecule.orbitals and part.electrons[0] == part.electrons[1]:
-        target = replace(target, ignores_isym=False)  # The file's writer never solved this space.
-    part = replace(part, point_group=group, target=target, roots=molecule.roots)
+    part = replace(part, point_group=group, target=molecule.target, roots=molecule.roots)
     if molecule.restricted and molecule.real_orbitals and not molecule.on_sites:
         part = replace(part, surroundings=surroundings_in(molecule, core[0].tolist(), a.tolist()))
     if molecule.orbital_basis:

@@ -1,16 +1,19 @@
 """A linear molecule's angular momentum about its axis, which real orbitals leave off-diagonal."""
 
-from collections.abc import Callable
+import math
 from itertools import product
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints, Numbers
+from qshard.chemistry.axis_rotation import active_rotation
 from qshard.chemistry.mapping import from_ladder_terms
 from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
-from qshard.chemistry.point_groups import PointGroup, is_sine, momentum_of
+from qshard.chemistry.point_groups import is_sine, momentum_of
+from qshard.chemistry.pyscf_import import has_pyscf
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 
@@ -19,7 +22,9 @@ _LARGEST_ASYMMETRY = 1e-3
 """The change of the integrals for each radian of a rotation about the axis, in hartree."""
 _EXACT_ASYMMETRY = 1e-11
 """A penalty on Lz moves nearly equal levels by up to that change. Rounding gives about 1e-15."""
-_LARGEST_EXCESS = 0.5
+_UNRESOLVED = 1e-10
+"""Of the largest squared change. Below it, rounding hides which rotation changes H least."""
+LARGEST_EXCESS = 0.5
 """Of Lz^2. The next momentum in an Abelian irrep has at least 4."""
 
 
@@ -49,6 +54,35 @@ class AxialMomentum(Struct, frozen=True):
         return excess.squared() / (4 * self.wanted - 4) ** 2
 
 
+class MomentumMeter(NamedTuple):
+    """Measures a state's Lz^2, also in orbitals that are not cylindrical."""
+
+    axial: AxialMomentum
+    """Lz among the active orbitals."""
+    lacking: Floats
+    """What an unpaired electron adds in each orbital, as far as its partner is not active."""
+
+    def operator(self, spin_order: SpinOrder) -> PauliSum:
+        count = len(self.lacking)
+        both = (1 << qubit_map(count, spin_order)).sum(axis=0).tolist()
+        halves = (-self.lacking / 2).tolist()
+        unpaired = PauliSum.from_masks([0] * count, both, halves, -math.fsum(halves))
+        return self.axial.squared(count, spin_order) + unpaired
+
+    def outside(self, determinants: Ints, amplitudes: Numbers) -> float:
+        """Return the part of a state's Lz^2 that `axial` lacks. Alpha orbitals come first."""
+        unpaired, weights = determinants ^ determinants >> len(self.lacking), abs(amplitudes) ** 2
+        return float(sum(x * weights @ (unpaired >> p & 1) for p, x in enumerate(self.lacking)))
+
+    def is_wanted(self, squared: float) -> bool:
+        return abs(squared - self.axial.wanted**2) <= LARGEST_EXCESS
+
+    def is_another(self, squared: float) -> bool:
+        """Tell whether this is the Lz^2 of another state of the Abelian irrep, and no mixture's."""
+        steps = round((math.sqrt(max(squared, 0.0)) - self.axial.wanted) / 2)
+        return bool(steps) and abs(squared - (self.axial.wanted + 2 * steps) ** 2) <= LARGEST_EXCESS
+
+
 class BrokenAxisError(InputError):
     """The orbitals are not cylindrical, and the target cannot be found without that."""
 
@@ -71,32 +105,38 @@ def is_nearly_cylindrical(molecule: Molecule) -> bool:
     return not _generator(with_exact_axis(molecule), np.array(group.orbitals))[1]
 
 
-def require_momentum(
-    molecule: Molecule,
-    squared: Callable[[AxialMomentum], float],
-    determinants: Callable[[], Ints],
-    amplitudes: Numbers,
-) -> None:
-    """Where H does not keep Lz, the lowest state of the Abelian irrep stands for Sigma or Pi.
+def wanted_momentum(molecule: Molecule) -> int | None:
+    """Return the target's |Lz|, or None unless it is an irrep of a linear molecule."""
+    group, irrep = molecule.point_group, molecule.target.irrep
+    return momentum_of(irrep) if group and group.is_linear and irrep is not None else None
 
-    But it may be Delta or Phi. `squared` gives its mean of Lz^2 among the active orbitals. An
-    unpaired electron in an orbital whose partner is not active adds that orbital's momentum.
-    """
+
+def with_any_momentum(molecule: Molecule) -> Molecule:
+    """Widen the target to all states of its Abelian irrep, which are its rivals."""
+    group, irrep = molecule.point_group, molecule.target.irrep
+    target = replace(molecule.target, irrep=irrep and irrep % 10)
+    return replace(molecule, point_group=group and group.abelian, target=target)
+
+
+def momentum_meter(molecule: Molecule) -> MomentumMeter | None:
+    """Return what tells whether a state has the target's Lz, or None if that has none."""
     axial, is_kept = _nearest_momentum(molecule)
     if axial is None or is_kept:
-        return
-    assert molecule.point_group and molecule.target.irrep is not None
+        return MomentumMeter(axial, np.zeros(molecule.orbitals)) if axial else None
+    if rotation := _rotation_in_space(molecule):
+        inside, lacking = rotation
+        return MomentumMeter(_momentum(axial.wanted, np.triu(inside)), lacking.round(9))
+    assert molecule.point_group
     lacking = np.array([momentum_of(each) ** 2.0 for each in molecule.point_group.orbitals])
     for p, q, size in axial.elements:
         lacking[[p, q]] -= size**2
-    both, weights = determinants(), abs(amplitudes) ** 2
-    unpaired = both ^ both >> molecule.orbitals
-    outside = sum(each * weights @ (unpaired >> p & 1) for p, each in enumerate(lacking))
-    if squared(axial) + outside > axial.wanted**2 + _LARGEST_EXCESS:
-        raise _broken_axis(molecule.point_group, molecule.target.irrep)
+    return MomentumMeter(axial, lacking)
 
 
-def _broken_axis(group: PointGroup, irrep: int) -> BrokenAxisError:
+def broken_axis(molecule: Molecule) -> BrokenAxisError:
+    """Word the refusal of a target whose lowest state lacks the wanted Lz."""
+    group, irrep = molecule.point_group, molecule.target.irrep
+    assert group and irrep is not None
     return BrokenAxisError(
         f"the active orbitals do not have the symmetry {group.name}, so no state is "
         f"{group.irrep_name(irrep)}; make both orbitals of each degenerate pair active, and give "
@@ -106,15 +146,23 @@ def _broken_axis(group: PointGroup, irrep: int) -> BrokenAxisError:
 
 def _nearest_momentum(molecule: Molecule) -> tuple[AxialMomentum | None, bool]:
     """Also whether H keeps it."""
-    group, irrep = molecule.point_group, molecule.target.irrep
-    if group is None or irrep is None or not group.is_linear:
+    if (wanted := wanted_momentum(molecule)) is None:
         return None, False
-    generator, is_kept = _generator(molecule, np.array(group.orbitals))
-    if not is_kept and momentum_of(irrep) > 1:
-        raise _broken_axis(group, irrep)
-    pairs = np.argwhere(abs(generator) > _NEGLIGIBLE).tolist()
-    elements = tuple((p, q, round(float(generator[p, q]), 9)) for p, q in pairs)
-    return AxialMomentum(momentum_of(irrep), elements), is_kept
+    assert molecule.point_group
+    generator, is_kept = _generator(molecule, np.array(molecule.point_group.orbitals))
+    return _momentum(wanted, generator), is_kept
+
+
+def _momentum(wanted: int, half: Floats) -> AxialMomentum:
+    pairs = np.argwhere(abs(half) > _NEGLIGIBLE).tolist()
+    return AxialMomentum(wanted, tuple((p, q, round(float(half[p, q]), 9)) for p, q in pairs))
+
+
+def _rotation_in_space(molecule: Molecule) -> tuple[Floats, Floats] | None:
+    """Return `active_rotation`, if the orbitals' basis functions are known."""
+    basis = molecule.orbital_basis
+    is_known = basis and basis.mole and basis.mo_coeff.ndim == 2 and has_pyscf()
+    return active_rotation(basis) if basis and is_known else None
 
 
 def _generator(molecule: Molecule, irreps: np.ndarray) -> tuple[Floats, bool]:
@@ -129,18 +177,35 @@ def _generator(molecule: Molecule, irreps: np.ndarray) -> tuple[Floats, bool]:
         is_paired &= len(rows) == len(columns)
         blocks.append((momentum_of(cosine), rows, columns))
     generator = np.zeros((count, count))
-    places = sorted((p, q) for _, rows, columns in blocks for p, q in product(rows, columns))
+    places = sorted(
+        (int(p), int(q)) for _, rows, columns in blocks for p, q in product(rows, columns)
+    )
     if not places:
         return generator, is_paired
     unit = np.eye(count)
     changes = np.array([_change(molecule, np.outer(unit[p], unit[q])) for p, q in places])
-    generator[*zip(*places, strict=True)] = np.linalg.eigh(changes @ changes.T)[1][:, 0]
+    generator[*zip(*places, strict=True)] = _least_change(molecule, places, changes)
     for momentum, rows, columns in blocks:
         left, _, right = np.linalg.svd(generator[np.ix_(rows, columns)], full_matrices=False)
         generator[np.ix_(rows, columns)] = momentum * left @ right
     change = abs(_change(molecule, generator)).max() / molecule.energy_unit
     limit = _EXACT_ASYMMETRY if molecule.target.needs_exact_axis else _LARGEST_ASYMMETRY
     return generator, is_paired and change < limit
+
+
+def _least_change(molecule: Molecule, places: list[tuple[int, int]], changes: Floats) -> Floats:
+    """Combine rotations of these pairs of orbitals, so that their `changes` cancel best.
+
+    Distant atoms can each turn alone. Their orbitals in space then tell how they turn together,
+    or else what little they still interact.
+    """
+    squares, ways = np.linalg.eigh(changes @ changes.T)
+    free = ways[:, squares <= _UNRESOLVED * max(squares[-1], molecule.energy_unit**2)]
+    if free.shape[1] < 2:
+        return np.asarray(ways[:, 0])
+    if rotation := _rotation_in_space(molecule):
+        return np.asarray(free @ (free.T @ rotation[0][*zip(*places, strict=True)]))
+    return np.asarray(free @ np.linalg.svd(free.T @ changes, full_matrices=False)[0][:, -1])
 
 
 def _change(molecule: Molecule, half: Floats) -> Floats:

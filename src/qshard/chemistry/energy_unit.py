@@ -10,6 +10,10 @@ _LEAST_SUM = 0.5
 """Of the couplings in hartree. Two orbitals of a molecule have more, and so have k-points."""
 _RESOLVED = 1e-8
 """Of the orbitals' common energy, whose rounding would hide the thresholds of a smaller unit."""
+_LARGEST_IN_HARTREE = 4.0
+"""A molecule's widest orbital repels by less."""
+_DEEPEST_CORE, _MOST_RATIO = 4.0, 32.0
+"""Its hopping is at most so many times that, and its repulsion so many times its exchange."""
 
 
 def energy_unit(one_body: Numbers, two_body: Numbers) -> float:
@@ -34,3 +38,17 @@ def unit_of(sizes: Floats) -> float:
 
 def common_level(one_body: Numbers) -> float:
     return float(np.einsum("...pp->...p", one_body).real.mean())
+
+
+def energy_scale(one_body: Numbers, two_body: Numbers) -> float:
+    """Return the size of typical gaps: `energy_unit`, or a power of two in large units.
+
+    A large repulsion alone does not raise it, since the terms that move electrons set the gaps.
+    """
+    moves = 1 - np.eye(one_body.shape[-1])
+    exchange = float((abs(two_body) * moves).max())
+    repulsion = min(float(abs(np.einsum("...pppp->...p", two_body)).min()), _MOST_RATIO * exchange)
+    size = max(repulsion, max(float((abs(one_body) * moves).max()), exchange) / _DEEPEST_CORE)
+    if size > _LARGEST_IN_HARTREE:
+        return math.ldexp(1.0, math.frexp(size)[1])
+    return energy_unit(one_body, two_body)

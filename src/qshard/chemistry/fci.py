@@ -18,7 +18,13 @@ from msgspec.structs import replace
 
 from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
-from qshard.chemistry.axial import is_nearly_cylindrical, require_momentum
+from qshard.chemistry.axial import (
+    MomentumMeter,
+    axial_momentum,
+    broken_axis,
+    is_nearly_cylindrical,
+    momentum_meter,
+)
 from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.constant_isym import require_one_reading
 from qshard.chemistry.energy_unit import common_level
@@ -27,6 +33,7 @@ from qshard.chemistry.point_groups import Target
 from qshard.chemistry.projection import Projector
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.spinors import with_one_spin
+from qshard.chemistry.state_counts import target_state_count
 from qshard.errors import InputError, QshardError
 
 MAX_DETERMINANTS = 250_000
@@ -54,7 +61,10 @@ _CANCELLED = 0.1
 """A direction of which a smaller share is new is projected again, as its rounding has grown."""
 _LARGEST_SUBSPACE = 24
 """Up to `MAX_DETERMINANTS` it is twice that, so that a restart keeps a crowd of close states."""
+_MOST_PASSED_STATES = 8
+"""Of another Lz, for each wanted state."""
 _BLOCK_DETERMINANTS, _RESTART_DETERMINANTS = 512, 1 << 16
+_NO_STATE = "the active space has no state of that spin and symmetry"
 
 _Operator: TypeAlias = Callable[[Numbers], Numbers]
 _Eigenpair: TypeAlias = tuple[float, Numbers]
@@ -99,33 +109,49 @@ def exact_energy(molecule: Molecule) -> float:
     if molecule.unmet_wish:
         raise InputError(molecule.unmet_wish)
     is_given = molecule.target.multiplicity or molecule.target.irrep is not None
-    energy, state = _lowest_state(molecule if is_given else replace(molecule, target=Target()))
+    [(energy, state)] = _lowest_states(molecule if is_given else replace(molecule, target=Target()))
     if molecule.target.ignores_isym and (group := molecule.point_group):
         alpha, beta = (strings_of(molecule.orbitals, count) for count in molecule.electrons)
         row, column = divmod(int(abs(state).argmax()), len(beta))
         unpaired = [k for k in range(molecule.orbitals) if (alpha[row] ^ beta[column]) >> k & 1]
-        require_one_reading(molecule, group.irrep_of(unpaired, ()), energy, target_energy)
+        lowest = [(group.irrep_of(unpaired, ()), energy)]
+        require_one_reading(molecule, lowest, lambda other: [target_energy(other)])
     return energy
 
 
 def target_energy(molecule: Molecule) -> float:
     """As `exact_energy`, but the target may also be the symmetry of the reference alone."""
-    return _lowest_state(molecule)[0]
+    return _lowest_states(molecule)[0][0]
 
 
 def target_energies(molecule: Molecule, count: int) -> Floats:
-    """Find the target's `count` lowest energies, from random starts that avoid the others.
+    """Find the target's `count` lowest energies."""
+    return np.sort([energy for energy, _ in _lowest_states(molecule, count)])
+
+
+def _lowest_states(molecule: Molecule, count: int = 1) -> list[_Eigenpair]:
+    """Find the target's lowest states, from random starts that avoid the others.
 
     Each needs a new start, since the state that was found is all that the old one has of its level.
+    Where H does not keep Lz, its eigenstates are told apart by their mean of Lz^2.
     """
-    found = list[_Eigenpair]()
-    for _ in range(count):
-        found.append(_lowest_state(molecule, [state for _, state in found]))
-    return np.sort([energy for energy, _ in found])
+    found, below, meter = list[_Eigenpair](), list[Numbers](), momentum_meter(molecule)
+    while len(found) < count:
+        if meter and len(below) >= min(_MOST_PASSED_STATES * count, target_state_count(molecule)):
+            raise broken_axis(molecule) if len(below) > len(found) else InputError(_NO_STATE)
+        energy, state, squared = _lowest_state(molecule, below, meter)
+        below.append(state)
+        if not meter or meter.is_wanted(squared):
+            found.append((energy, state))
+        elif axial_momentum(molecule) or not meter.is_another(squared):
+            raise broken_axis(molecule)
+    return found
 
 
-def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpair:
-    """Find the target's lowest state that is orthogonal to the eigenstates `below`."""
+def _lowest_state(
+    molecule: Molecule, below: Sequence[Numbers], meter: MomentumMeter | None
+) -> tuple[float, Numbers, float]:
+    """Find the lowest state that is orthogonal to those `below`, with its energy and Lz^2."""
     require_within_limit(molecule)
     size, most = determinant_count(molecule), most_determinants(molecule)
     if molecule.spinors:
@@ -147,9 +173,9 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
     top = diagonal.max()
     diagonal[~project.allowed] = top
     if not project(np.random.default_rng(0).normal(size=size)).round(6).any():
-        raise InputError("the active space has no state of that spin and symmetry")
+        raise InputError(_NO_STATE)
 
-    def lowest(apply: _Operator) -> _Eigenpair:
+    def lowest(apply: _Operator) -> tuple[float, Numbers, float]:
         """Projections cost more than the Hamiltonian, and the target is often lowest without."""
         in_irrep = partial(np.multiply, project.allowed)
         for onto_target in in_irrep, project:
@@ -164,12 +190,11 @@ def _lowest_state(molecule: Molecule, below: Sequence[Numbers] = ()) -> _Eigenpa
                 _, state = _davidson(apply, diagonal, in_irrep, molecule.is_complex, near=pure)
         # Davidson's own value has the projector's error, times the width of the spectrum.
         energy = molecule.constant + unit * float(np.vdot(state, apply(state)).real)
-        state = _new_direction(pure, np.reshape(below, (-1, size)), np.asarray)
-        squared = partial(project.mean_momentum_squared, state)
-        require_momentum(
-            molecule, squared, lambda: np.ravel(alpha[:, None] | beta << molecule.orbitals), state
-        )
-        return energy, state
+        squared = 0.0
+        if meter:
+            both = np.ravel(alpha[:, None] | beta << molecule.orbitals)
+            squared = project.mean_momentum_squared(state, meter.axial) + meter.outside(both, state)
+        return energy, _new_direction(pure, np.reshape(below, (-1, size)), np.asarray), squared
 
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:

@@ -2,7 +2,8 @@
 
 import logging
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from typing import Literal, TypeAlias
 
 import numpy as np
@@ -10,11 +11,12 @@ from msgspec import Struct, structs
 from numpy.typing import ArrayLike
 
 from qshard.arrays import Floats, Ints, Numbers
+from qshard.chemistry.axis_rotation import quarter_turned
 from qshard.chemistry.determinant_search import filling_energy, search_filling
-from qshard.chemistry.energy_unit import energy_unit
+from qshard.chemistry.energy_unit import energy_scale, energy_unit
 from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons, turned_irrep
-from qshard.chemistry.surroundings import Surroundings
+from qshard.chemistry.surroundings import AllOrbitals, LostInPickling, Surroundings
 from qshard.errors import InputError
 from qshard.model.numbers import number_array, real_number, whole_numbers, whole_pair
 from qshard.model.pauli import MAX_QUBITS
@@ -72,6 +74,8 @@ class Molecule(Struct, frozen=True, eq=False):
     """The source's other orbitals, into which `solve` can relax these."""
     relaxing_irreps: tuple[int, ...] | None = None
     """If the orbitals are to relax, the irreps that they keep. No other symmetry then lasts."""
+    averaging: "Averaging | None" = None
+    """If qshard chose a linear molecule's orbitals, and so may average them about the axis."""
 
     @classmethod
     def from_integrals(
@@ -135,6 +139,11 @@ class Molecule(Struct, frozen=True, eq=False):
         """What stands for a hartree in tolerances: 1, or less for a model in small units."""
         return energy_unit(*(self.spinors or (self.one_body, self.two_body)))
 
+    @property
+    def energy_scale(self) -> float:
+        """What stands for a hartree in margins and penalties. It is also large in large units."""
+        return energy_scale(*(self.spinors or (self.one_body, self.two_body)))
+
     def coulomb(self, first_spin: int, second_spin: int) -> Numbers:
         """(pq|rs) with pq of the first spin and rs of the second."""
         block: Numbers = self.two_body[first_spin + second_spin]
@@ -168,16 +177,14 @@ class Molecule(Struct, frozen=True, eq=False):
                     f"the occupation {list(filled)} is not {count} different orbitals "
                     f"from 0 to {self.orbitals - 1}"
                 )
-        group, irrep = self.point_group, self.target.irrep
+        molecule, group, irrep = self, self.point_group, self.target.irrep
         if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:
             if group.linear and group.turned().irrep_of(*occupied) == irrep % 10:
-                group = group.turned()
+                molecule = _turned(self)
             else:
                 irrep = None
         target = Target(self.target.multiplicity, irrep, keeps_reference=True)
-        return structs.replace(
-            self, electrons=electrons, occupied=occupied, point_group=group, target=target
-        )
+        return structs.replace(molecule, electrons=electrons, occupied=occupied, target=target)
 
     def with_reference(self, alpha: Iterable[int], beta: Iterable[int]) -> "Molecule":
         """As `with_occupation`, but the state that is wanted stays the same."""
@@ -208,13 +215,31 @@ class Molecule(Struct, frozen=True, eq=False):
                 )
             group = self.point_group.that_has(irrep)
             target = Target(target.multiplicity, number := group.irrep_number(irrep))
-            if group.linear and turned_irrep(number) != number:
-                group = _best_turned(molecule, group, number)
-            fits = molecule.occupied and group.irrep_of(*molecule.occupied) == number % 10
-            molecule = structs.replace(
-                molecule, point_group=group, occupied=molecule.occupied if fits else None
-            )
+            molecule = structs.replace(molecule, point_group=group)
+            if group.linear and turned_irrep(number) != number and _suits_turned(molecule, number):
+                molecule, group = _turned(molecule), group.turned()
+            if not (molecule.occupied and group.irrep_of(*molecule.occupied) == number % 10):
+                molecule = structs.replace(molecule, occupied=None)
         return structs.replace(molecule, target=target)
+
+
+@dataclass(frozen=True, repr=False)
+class Averaging(LostInPickling):
+    """Loads a linear molecule again, in orbitals that are averaged about its axis."""
+
+    loaded: Molecule
+    find: Callable[[], Molecule]
+
+    def of(self, molecule: Molecule) -> Molecule | None:
+        """Return the molecule in those orbitals, or None if it was changed after it was loaded."""
+        old, target = self.loaded, molecule.target
+        is_as_loaded = (
+            molecule.one_body is old.one_body
+            and molecule.two_body is old.two_body
+            and (molecule.constant, molecule.electrons) == (old.constant, old.electrons)
+            and (target.irrep, target.keeps_reference) == (old.target.irrep, False)
+        )
+        return structs.replace(self.find(), target=target) if is_as_loaded else None
 
 
 def diagonal_energies(molecule: Molecule) -> tuple[Floats, Floats]:
@@ -240,8 +265,28 @@ def lowest_filling(molecule: Molecule) -> Floats:
     )
 
 
-def _best_turned(molecule: Molecule, group: PointGroup, irrep: int) -> PointGroup:
-    """Hartree-Fock's orbitals suit one component of a Pi state, which both names then mean."""
+def _turned(molecule: Molecule) -> Molecule:
+    """Give a linear molecule's orbitals a quarter turn about its axis."""
+    group, basis, outer = molecule.point_group, molecule.orbital_basis, molecule.surroundings
+    assert group
+
+    def all_turned() -> AllOrbitals:
+        assert outer
+        found = outer.find()
+        return found._replace(basis=quarter_turned(found.basis))
+
+    return structs.replace(
+        molecule,
+        point_group=group.turned(),
+        orbital_basis=basis and quarter_turned(basis),
+        surroundings=outer and Surroundings(all_turned),
+    )
+
+
+def _suits_turned(molecule: Molecule, irrep: int) -> bool:
+    """Tell whether Hartree-Fock's orbitals suit the other component of this Pi state better."""
+    group = molecule.point_group
+    assert group
 
     def energy(way: PointGroup) -> float:
         if molecule.occupied and way.irrep_of(*molecule.occupied) == irrep % 10:
@@ -254,8 +299,7 @@ def _best_turned(molecule: Molecule, group: PointGroup, irrep: int) -> PointGrou
         except InputError:
             return math.inf
 
-    is_lower = energy(group.turned()) < energy(group) - _DEGENERATE * molecule.energy_unit
-    return group.turned() if is_lower else group
+    return energy(group.turned()) < energy(group) - _DEGENERATE * molecule.energy_unit
 
 
 def electron_counts(electrons: object) -> tuple[int, int]:

@@ -3,6 +3,7 @@
 A determinant is a bit mask with all alpha orbitals first.
 """
 
+import itertools
 import math
 from functools import cache
 from typing import NamedTuple
@@ -17,7 +18,7 @@ from qshard.model.pauli import PauliSum
 from qshard.model.symmetry import label_of
 
 _ROOTS = 4
-_FIRST_SHIFT, _MOST_RAISES = 0.5, 4
+_FIRST_SHIFT = 0.5
 _MOST_COUPLINGS = 2_000_000
 """Bounds the work of the second-order correction, which starts from the largest determinants."""
 _NEGLIGIBLE = 1e-3
@@ -86,8 +87,8 @@ class SelectedCi:
         self._labels, self._candidates, self._is_whole = labels, candidates, is_whole
         self.determinants = self._promising = np.zeros(0, np.int64)
         self.roots: list[Root] = []
-        self.unit = molecule.energy_unit
-        self.shift = _FIRST_SHIFT * self.unit
+        self.unit, self.scale = molecule.energy_unit, molecule.energy_scale
+        self.shift = _FIRST_SHIFT * self.scale
         self.lowest_determinant = float(determinant_energies(molecule, candidates[:1])[0])
         self.last_change = 0.0
         """Of the lowest corrected energy, in the last growth."""
@@ -114,13 +115,14 @@ class SelectedCi:
         hamiltonian, penalty = (
             x.matrix(self.determinants) for x in (self._hamiltonian, self._penalty)
         )
-        for raises in range(_MOST_RAISES + 1):
-            self.shift = _FIRST_SHIFT * self.unit * 4**raises
+        spread = abs(hamiltonian - hamiltonian[0, 0] * np.eye(len(hamiltonian))).sum(axis=0).max()
+        for raises in itertools.count():
+            self.shift = _FIRST_SHIFT * self.scale * 4**raises
             energies, vectors = np.linalg.eigh(hamiltonian + self.shift * penalty)
             self._spectrum = energies, vectors, penalty
             energies, vectors = energies[:_ROOTS], vectors[:, :_ROOTS]
             is_wanted = _means(penalty, vectors) < 0.5
-            if is_wanted[0]:
+            if is_wanted[0] or self.shift > 4 * spread:  # Then any wanted state would be lowest.
                 break
         corrections = np.zeros(len(energies)) if self.is_exact else self._perturb(energies, vectors)
         fields = energies.tolist(), corrections.tolist(), vectors.T, is_wanted.tolist()

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
@@ -40,17 +40,21 @@ class AllOrbitals(NamedTuple):
         )
 
 
-@dataclass(frozen=True, repr=False)
-class Surroundings:
-    """Finds `AllOrbitals` when they are needed. A pickled molecule does not keep it."""
-
-    find: Callable[[], AllOrbitals]
+class LostInPickling:
+    """A part of a molecule that reads its source later. Copies share it, and pickles lack it."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(None), ()
 
-    def __deepcopy__(self, _: object) -> "Surroundings":
+    def __deepcopy__(self, _: object) -> Self:
         return self
+
+
+@dataclass(frozen=True, repr=False)
+class Surroundings(LostInPickling):
+    """Finds `AllOrbitals` when they are needed."""
+
+    find: Callable[[], AllOrbitals]
 
 
 class FixedOrbitalsError(InputError):

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
+from qshard.chemistry.axial import axial_momentum, wanted_momentum
 from qshard.chemistry.molecule import Molecule, Occupation
 from qshard.chemistry.occupation import reference_occupation
-from qshard.chemistry.point_groups import PointGroup
+from qshard.chemistry.point_groups import PointGroup, momentum_of
 from qshard.model.symmetry import NEGLIGIBLE, kept_labels, label_of, labels_of
 from qshard.numerics.gf2 import echelon_form, null_space, units
 
@@ -28,7 +29,8 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     are noise, such as that of a rounded geometry.
 
     In restricted orbitals the flips of S^2 count too. Without exchange, as between distant atoms,
-    H also keeps the spin of each fragment, but a state of definite total spin does not.
+    H also keeps the spin of each fragment, but a state of definite total spin does not. So do
+    those of Lz^2 if the target has an Lz, since distant atoms also keep their own reflections.
     """
     if molecule.relaxing_irreps:
         return np.tile(molecule.relaxing_irreps, 2)
@@ -50,7 +52,27 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     group = molecule.point_group
     if molecule.target.irrep is not None or (group and _fits(molecule, group)):
         flips = flips[label_of(flips, _irreps(molecule)) == 0]
-    return kept_labels(flips, 2 * count)
+    labels = kept_labels(flips, 2 * count)
+    if len(turns := _splitting_turns(molecule, labels)):
+        return kept_labels(np.union1d(flips, turns), 2 * count)
+    return labels
+
+
+def _splitting_turns(molecule: Molecule, labels: Ints) -> Ints:
+    """List the flips of the target's Lz^2 that lead from one of these symmetries to another."""
+
+    def leaving(pairs: list[tuple[int, int]]) -> Ints:
+        hops = np.array([1 << p | 1 << q for p, q in pairs], np.int64)
+        flips = hops[:1] ^ hops
+        return np.asarray(flips[label_of(flips, labels) != 0])
+
+    if not (molecule.point_group and wanted_momentum(molecule) is not None):
+        return leaving([])
+    irreps = molecule.point_group.orbitals
+    pairs = combinations_with_replacement(range(len(irreps)), 2)
+    partners = [(p, q) for p, q in pairs if momentum_of(irreps[p]) and irreps[p] ^ irreps[q] == 1]
+    axial = axial_momentum(molecule) if len(leaving(partners)) else None  # That takes longer.
+    return leaving([(p, q) for p, q, _ in axial.elements] if axial else [])
 
 
 def irreps_in(one_body: Floats, by_pairs: Floats, noise: float) -> tuple[int, ...]:
@@ -104,19 +126,23 @@ def is_of_target(molecule: Molecule, *parts: Ints) -> NDArray[np.bool_]:
 
     The determinants may be given as `parts` that broadcast, such as alpha and beta strings.
     """
-    target, fits = molecule.target, np.ones(np.broadcast(*parts).shape, bool)
+    fits = np.ones(np.broadcast(*parts).shape, bool)
+    for labels, wanted in target_labels(molecule):
+        fits &= reduce(np.bitwise_xor, (label_of(part, labels) for part in parts)) == wanted
+    return fits
 
-    def found(labels: Ints) -> Ints:
-        return reduce(np.bitwise_xor, (label_of(part, labels) for part in parts))
 
+def target_labels(molecule: Molecule) -> list[tuple[Ints, int]]:
+    """List the target's Abelian conditions: labels of the spin orbitals, and their wanted XOR."""
+    target, conditions = molecule.target, []
     if target.irrep is not None:
-        fits &= found(_irreps(molecule)) == target.irrep % 10
+        conditions.append((_irreps(molecule), target.irrep % 10))
     if target.keeps_reference and molecule.occupied:
         reference = determinant_of(molecule.occupied, molecule.orbitals)
         in_group = target.in_point_group and molecule.point_group
         labels = _irreps(molecule) if in_group else symmetry_labels(molecule)
-        fits &= found(labels) == label_of(np.array([reference]), labels)
-    return fits
+        conditions.append((labels, int(label_of(np.array([reference]), labels)[0])))
+    return conditions
 
 
 def reference_irrep(molecule: Molecule) -> int:

@@ -8,7 +8,7 @@ import numpy as np
 
 from qshard.arrays import Numbers
 from qshard.chemistry.amplitudes import fock_matrix, generalised_ccsd, unrestricted_ccsd
-from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.axial import momentum_meter
 from qshard.chemistry.fci import (
     CHEAP_DETERMINANTS,
     determinant_count,
@@ -27,8 +27,6 @@ _QUICK_PRODUCTS, _QUICK_LATTICE_STATES = 1e9, 200_000
 """See journal/exact-yardstick.md."""
 _LARGEST_AMPLITUDE = 0.15
 """Up to this, CCSD(T) is near full CI. See journal/valid-yardsticks.md."""
-_LARGEST_EXCESS = 0.5
-"""Of the reference's Lz^2. One that is half Sigma and half Delta has 2."""
 
 
 class Yardstick(NamedTuple):
@@ -81,10 +79,10 @@ def _require_one_determinant(molecule: Molecule) -> None:
     occupied = reference_occupation(molecule)
     alpha, beta = map(set, occupied)
     is_mixed = bool(molecule.target.multiplicity and alpha - beta and beta - alpha)
-    if axial := axial_momentum(molecule):
+    if meter := momentum_meter(molecule):
         reference = np.array([determinant_of(occupied, molecule.orbitals)])
-        squared = Couplings(axial.squared(molecule.orbitals, "blocked")).matrix(reference).real
-        is_mixed |= axial.wanted > 1 or abs(squared.item() - axial.wanted**2) > _LARGEST_EXCESS
+        squared = Couplings(meter.operator("blocked")).matrix(reference).real
+        is_mixed |= meter.axial.wanted > 1 or not meter.is_wanted(squared.item())
     if is_mixed:
         raise QshardError("CCSD(T) cannot describe this state, which needs several determinants")
 

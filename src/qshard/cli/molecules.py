@@ -251,6 +251,7 @@ def ansatz(
     from qshard.api.molecules import chosen_ansatz, usual_ansatz
     from qshard.api.starts import start_of_system
     from qshard.api.targets import aim_at
+    from qshard.api.wanted import resolve
 
     if circuit.ansatz == "adapt":
         raise InputError("adapt's circuit grows in training. Use qshard solve, then qshard export")
@@ -258,7 +259,7 @@ def ansatz(
     defaults = {"name": usual_ansatz(molecule)}
     settings = chosen_ansatz(circuit.fields(seed), defaults, determinants is not None)
     start, molecule = start_of_system(determinants, molecule, settings.name, settings.spin_order)
-    molecule = aim_at(molecule, False, settings.spin_order).system
+    molecule = aim_at(resolve(molecule), False, settings.spin_order).system
     built = settings.build(molecule)
     if start:
         built = chemistry.Ansatz(start.before(built.circuit), built.params)

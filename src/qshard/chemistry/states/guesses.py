@@ -49,18 +49,19 @@ class Guess(NamedTuple):
 
 
 def lowest_guesses(
-    molecule: Molecule, count: int, spin_order: SpinOrder, rounds: int | None = None
+    molecule: Molecule, count: int, spin_order: SpinOrder, labels: Ints | None = None
 ) -> list[Guess]:
     """List orthogonal guesses for the target's `count` lowest states and some more, by estimate.
 
     The integrals must be real. With a multiplicity, the guesses have the least spin that Sz allows.
-    Fewer `rounds` give rougher ones.
+    `labels` tell the symmetries apart. By default they are the `symmetry_labels`.
     """
     hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
-    spaces = [*islice(spaces_of(molecule, hamiltonian, _SpinAdaptedCi), MOST_SYMMETRIES + count)]
+    every_space = spaces_of(molecule, hamiltonian, _SpinAdaptedCi, labels)
+    spaces = [*islice(every_space, MOST_SYMMETRIES + count)]
     spin = Couplings(state_penalty(molecule, None, "blocked"))
     growing = spaces
-    for size in SIZES[:rounds]:
+    for size in SIZES:
         for space in growing:
             space.solve(max(size, 2 * count), count, spin)
         energies = sorted(root.energy for space in spaces for root in space.roots)
@@ -68,7 +69,7 @@ def lowest_guesses(
         growing = [
             space
             for space in spaces
-            if not space.is_exact and space.floor < ceiling + _NEAR * space.unit
+            if not space.is_exact and space.floor < ceiling + _NEAR * space.scale
         ]
     guesses = (space.guess(root, spin_order) for space in spaces for root in space.roots)
     return sorted(guesses, key=lambda guess: guess.estimate)
@@ -88,7 +89,7 @@ class _SpinAdaptedCi(SelectedCi):
             return
         matrix = _within(functions, self._hamiltonian.matrix(self.determinants).real)
         penalty = np.zeros_like(matrix)
-        self.shift = self.unit if axial_momentum(self.molecule) else 0.0
+        self.shift = self.scale if axial_momentum(self.molecule) else 0.0
         if self.shift:
             penalty = _within(functions, self._penalty.matrix(self.determinants).real)
         energies, vectors = eigh(matrix + self.shift * penalty)
@@ -115,7 +116,7 @@ class _SpinAdaptedCi(SelectedCi):
             return 0.0
         lowest = float(_diagonal(self.molecule, self._candidates[:1])[0])
         correlation = max(lowest - self.roots[0].energy, 0.0)
-        return _LEAST_DOUBT * self.unit - 2 * root.correction + _DOUBTED_CORRELATION * correlation
+        return _LEAST_DOUBT * self.scale - 2 * root.correction + _DOUBTED_CORRELATION * correlation
 
     def _select(self, size: int, spin: Couplings) -> Floats:
         """Choose the determinants, and return the spin functions as rows over them."""

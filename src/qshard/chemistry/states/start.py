@@ -90,5 +90,5 @@ def penalty_shift(level: Level, unwanted: float) -> float:
 
     Nearer states would slow training down, and so would a larger penalty.
     """
-    unit = level.space.unit
+    unit = level.space.scale
     return unit * round(max(level.root.energy + _CLEARANCE * unit - unwanted, 0.0) / unit, 3)

@@ -5,13 +5,14 @@ The energy of a determinant does not tell: in C2 the lowest one belongs to an ex
 
 import math
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Ints, Numbers
-from qshard.chemistry.axial import AxialMomentum, axial_momentum, require_momentum
+from qshard.chemistry.axial import MomentumMeter, axial_momentum
 from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.fci import determinant_count, is_cheap, strings_of, target_energy
 from qshard.chemistry.mapping import jordan_wigner
@@ -20,9 +21,11 @@ from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.operators import state_penalty
 from qshard.chemistry.point_groups import Target, high_spin_electrons, multiplet_name
 from qshard.chemistry.selected_ci import Couplings, Root, SelectedCi, determinant_energies
+from qshard.chemistry.state_counts import target_state_count
 from qshard.chemistry.symmetry import determinant_of, is_of_target, symmetry_labels
 from qshard.errors import InputError
 from qshard.model.symmetry import label_of
+from qshard.units import counted, several_of
 
 _Ci = TypeVar("_Ci", bound=SelectedCi)
 
@@ -56,9 +59,6 @@ class Level(NamedTuple):
     def amplitudes(self) -> Numbers:
         return self.root.amplitudes
 
-    def require_momentum_of(self, wanted: Molecule) -> None:
-        require_state_momentum(wanted, self.space.determinants, self.amplitudes)
-
     @property
     def estimate(self) -> float:
         return self.root.energy + self.root.correction
@@ -74,14 +74,10 @@ class Level(NamedTuple):
         return self.root.energy
 
 
-def require_state_momentum(wanted: Molecule, determinants: Ints, amplitudes: Numbers) -> None:
-    """Refuse a sum of determinants that lacks the target's Lz, where H does not keep that."""
-
-    def squared(axial: AxialMomentum) -> float:
-        operator = Couplings(axial.squared(wanted.orbitals, "blocked"))
-        return float(np.vdot(amplitudes, operator.matrix(determinants) @ amplitudes).real)
-
-    require_momentum(wanted, squared, lambda: determinants, amplitudes)
+def momentum_squared(meter: MomentumMeter, determinants: Ints, amplitudes: Numbers) -> float:
+    """Measure Lz^2 in a sum of determinants."""
+    matrix = Couplings(meter.operator("blocked")).matrix(determinants)
+    return float(np.vdot(amplitudes, matrix @ amplitudes).real)
 
 
 def lowest_levels(molecule: Molecule) -> list[Level]:
@@ -89,36 +85,50 @@ def lowest_levels(molecule: Molecule) -> list[Level]:
 
     They have the target's multiplicity, or else any that the molecule's Sz allows.
     """
-    if not (levels := _contenders(_levels(_surveyed(molecule)[0]))):
+    if levels := _contenders(_levels(_surveyed(molecule)[0])):
+        return levels
+    require_states(with_multiplicity(molecule, molecule.target.multiplicity), 1)
+    raise InputError(
+        f"no start was found for the {state_name(molecule)}; give its determinant with --occupied"
+    )
+
+
+def require_states(molecule: Molecule, count: int) -> None:
+    """Refuse a target that has fewer states than this. Its spin must be |Sz|."""
+    if not (found := target_state_count(molecule)):
         raise InputError(f"the active space has no {state_name(molecule)}")
-    levels[0].require_momentum_of(molecule)
-    return levels
+    if found < count:
+        raise InputError(
+            f"{several_of(state_name(molecule), count)} are asked for, but the active space has "
+            f"only {counted(found, 'state')} of that kind. Ask for fewer, or enlarge it"
+        )
 
 
-def rival_energy(molecule: Molecule, trained: Molecule) -> float:
-    """How low a state of the target may lie, but for the first with the `trained` one's symmetry.
+def own_and_rival(molecule: Molecule, occupied: Occupation) -> tuple[Level | None, float]:
+    """Find the first level with this determinant's symmetry, and how low any other may lie.
 
-    The estimate of each is lowered by its second-order part, and by half of the correlation energy
-    in its symmetry. What was solved exactly counts as it is.
+    Both are of the molecule's target. The estimate of each rival is lowered by its second-order
+    part, and by half of the correlation energy in its symmetry. What was solved exactly counts as
+    it is.
     """
-    spaces, floor = _surveyed(molecule)
-    assert trained.occupied
-    reference = determinant_of(trained.occupied, molecule.orbitals)
+    (spaces, floor), own = _surveyed(molecule), None
+    reference = determinant_of(occupied, molecule.orbitals)
     for space in spaces:
         if not (levels := _levels([space])):
             continue
         labels = symmetry_labels(space.molecule)
-        is_own = space.molecule.electrons == trained.electrons and not any(
+        is_own = space.molecule.electrons == tuple(map(len, occupied)) and not any(
             label_of(space.determinants[:1] ^ reference, labels)
         )
+        own = levels[0] if is_own else own
         margin = 0.0 if space.is_exact else _correlation(levels[0]) / 2
         floor = min([floor, *(level.least - margin for level in levels[is_own:])])
-    return floor
+    return own, floor
 
 
 def _surveyed(molecule: Molecule) -> tuple[list[SelectedCi], float]:
     """The selected CIs, and how low a state may lie in a symmetry that got none."""
-    unit = molecule.energy_unit
+    unit = molecule.energy_scale
     with one_blas_thread():
         hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
         spaces, best, correlation, left_out = list[SelectedCi](), math.inf, 0.0, math.inf
@@ -127,7 +137,9 @@ def _surveyed(molecule: Molecule) -> tuple[list[SelectedCi], float]:
             for count, space in enumerate(own):
                 height = (space.lowest_determinant - 2 * correlation - best) / unit
                 is_usual = count < _USUAL_SYMMETRIES
-                if not is_usual and (height > -DEGENERATE or count == _MOST_SYMMETRIES):
+                if not is_usual and (
+                    height * unit > -DEGENERATE * space.unit or count == _MOST_SYMMETRIES
+                ):
                     left_out = min(left_out, space.lowest_determinant)
                     break
                 if space.is_within(SIZES[-1]):
@@ -146,14 +158,6 @@ def _surveyed(molecule: Molecule) -> tuple[list[SelectedCi], float]:
                 if space.roots and min(least, default=-math.inf) < best + _NEAR * unit:
                     space.grow(size)
     return spaces, left_out - 2 * correlation
-
-
-def is_surveyed_whole(molecule: Molecule) -> bool:
-    """Whether `lowest_levels` solves every symmetry exactly."""
-    if determinant_count(molecule) > SIZES[-1]:
-        return False
-    labels = label_of(_low_determinants(molecule)[0], symmetry_labels(molecule))
-    return len(np.unique(labels)) <= _USUAL_SYMMETRIES
 
 
 def settled(levels: list[Level], may_wait: bool = False) -> dict[SelectedCi, float] | None:
@@ -236,13 +240,19 @@ def with_multiplicity(molecule: Molecule, multiplicity: int | None) -> Molecule:
     return replace(molecule, electrons=electrons, occupied=None, target=target)
 
 
-def spaces_of(molecule: Molecule, hamiltonian: Couplings, kind: type[_Ci]) -> Iterator[_Ci]:
+def spaces_of(
+    molecule: Molecule, hamiltonian: Couplings, kind: type[_Ci], labels: Ints | None = None
+) -> Iterator[_Ci]:
     """Yield a CI for each symmetry that the target allows, by their lowest determinants."""
     determinants, is_whole = _low_determinants(molecule)
     determinants = determinants[is_of_target(molecule, determinants)]
+    if not (is_whole or len(determinants)):
+        with suppress(InputError):  # No determinant has that irrep.
+            own = determinant_of(reference_occupation(molecule), molecule.orbitals)
+            determinants = np.array([own])
     energies = determinant_energies(molecule, determinants) / molecule.energy_unit
     determinants = determinants[np.argsort(energies.round(7), kind="stable")]
-    labels = symmetry_labels(molecule)
+    labels = symmetry_labels(molecule) if labels is None else labels
     found = label_of(determinants, labels)
     penalty = state_penalty(molecule, axial_momentum(molecule), "blocked")
     operators = hamiltonian, Couplings(penalty)

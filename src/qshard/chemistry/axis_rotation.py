@@ -1,0 +1,56 @@
+"""Rotations of a linear molecule's orbitals about its axis, from their basis functions."""
+
+import math
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arrays import Floats
+from qshard.chemistry.orbital_basis import OrbitalBasis
+from qshard.chemistry.pyscf_import import single_threaded_pyscf
+
+
+def active_rotation(basis: OrbitalBasis) -> tuple[Floats, Floats]:
+    """Return Lz / i among the active orbitals, and each one's Lz^2 that leads out of them."""
+    with single_threaded_pyscf("a linear molecule's irrep") as pyscf:
+        system = _system(pyscf, basis)
+        overlap, active = system.intor("int1e_ovlp"), basis.active.real
+        images = _generator(system) @ active
+        inside = active.T @ overlap @ images
+        return inside, (images * (overlap @ images)).sum(axis=0) - (inside * inside).sum(axis=0)
+
+
+def quarter_turned(basis: OrbitalBasis) -> OrbitalBasis:
+    """Turn all orbitals by 90 degrees. That changes the dipole, and none of H's integrals."""
+    from scipy.linalg import expm
+
+    assert basis.dipole
+    with single_threaded_pyscf("a linear molecule's irrep") as pyscf:
+        system = _system(pyscf, basis)
+        turned = expm(math.pi / 2 * _generator(system)) @ basis.mo_coeff
+        positions = system.intor("int1e_r")
+        moved = turned.T @ positions @ turned - basis.mo_coeff.T @ positions @ basis.mo_coeff
+    core, active = slice(basis.ncore), slice(basis.ncore, None)
+    dipole = replace(
+        basis.dipole,
+        constant=basis.dipole.constant - 2 * moved[:, core, core].trace(0, 1, 2),
+        integrals=basis.dipole.integrals - moved[:, active, active],
+    )
+    return replace(basis, mo_coeff=turned, dipole=dipole)
+
+
+def _system(pyscf: Any, basis: OrbitalBasis) -> Any:
+    assert basis.mole
+    return pyscf.M(**basis.mole, verbose=0)
+
+
+def _generator(system: Any) -> Floats:
+    """Return how orbitals' coefficients change for each radian. It mixes only within a shell."""
+    places = system.atom_coords()
+    axis = max(places - places[0], key=lambda offset: float(offset @ offset))
+    with system.with_common_origin(places[0]):
+        momentum = np.tensordot(axis / np.linalg.norm(axis), system.intor("int1e_cg_irxp"), 1)
+    shells = np.repeat(np.arange(system.nbas), np.diff(system.ao_loc))
+    is_within = np.equal.outer(shells, shells)
+    return np.asarray(np.linalg.solve(system.intor("int1e_ovlp") * is_within, momentum * is_within))

@@ -1,0 +1,68 @@
+"""Surveys a target beside the states that it leaves out, and says if one of those lies lower."""
+
+from msgspec.structs import replace
+
+from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.molecule import Molecule, log
+from qshard.chemistry.point_groups import Target
+from qshard.chemistry.states.survey import Level, lowest_levels, state_name
+from qshard.chemistry.symmetry import is_of_target, reference_irrep, symmetry_labels
+from qshard.model.symmetry import label_of
+
+_NOTICEABLE = 1e-5
+
+
+def levels_and_rivals(wanted: Molecule, is_spin_chosen: bool) -> tuple[list[Level], list[Level]]:
+    """Return the levels that may be the target's lowest, and those that may be lowest of all."""
+    lowest = lowest_levels(replace(wanted, target=Target()))
+    levels = [each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted)
+    if others := [each for each in lowest if not _is_target(each, wanted)]:
+        _report_lower(others[0], levels[0], wanted, is_spin_chosen)
+    return levels, lowest
+
+
+def has_higher_spin(other: Level, level: Level) -> bool:
+    """Tell whether `other` has a higher spin than the level, and the same spatial symmetry."""
+    count, labels = level.molecule.orbitals, symmetry_labels(level.space.molecule)
+    both = other.space.determinants[:1] ^ level.space.determinants[:1]
+    is_higher = other.molecule.electrons != level.molecule.electrons
+    return is_higher and not label_of(both ^ both >> count, labels[:count])[0]
+
+
+def full_name(molecule: Molecule) -> str:
+    """Name the target, with the reference's irrep if it has none of its own."""
+    group, target = molecule.point_group, molecule.target
+    if group and target.irrep is None and not group.is_linear and any(group.orbitals):
+        molecule = replace(molecule, target=replace(target, irrep=reference_irrep(molecule)))
+    return state_name(molecule)
+
+
+def _is_target(level: Level, wanted: Molecule) -> bool:
+    """Of a level that was found with any spin and symmetry, and so with any angular momentum."""
+    return (
+        level.space.molecule.electrons == wanted.electrons
+        and bool(is_of_target(wanted, level.space.determinants[:1])[0])
+        and axial_momentum(wanted) is None
+    )
+
+
+def _report_lower(lowest: Level, level: Level, wanted: Molecule, is_spin_chosen: bool) -> None:
+    """It is a warning unless the user has chosen what tells the two states apart."""
+    if lowest.most > level.least - _NOTICEABLE * level.space.unit:
+        return
+    other, options = lowest.molecule, []
+    if other.electrons != wanted.electrons:
+        options.append(f"--multiplicity {other.target.multiplicity}")
+    is_chosen = bool(options and is_spin_chosen)
+    if not (options and has_higher_spin(lowest, level)):
+        is_chosen |= wanted.target.irrep is not None
+        if (group := other.point_group) and not group.is_linear:
+            options.append(f"--irrep {group.irrep_name(reference_irrep(other))}")
+    name = full_name(other) + " of another symmetry" * (not options)
+    advice = f"; {' '.join(options)} chooses it" * bool(options)
+    gap = 1000 * (level.estimate - lowest.estimate)
+    message = f"{name} lies about {gap:.3g} mHa below the {full_name(level.molecule)}{advice}."
+    if is_chosen:
+        log.info("A %s", message)
+    else:
+        log.warning("warning: a %s", message)
