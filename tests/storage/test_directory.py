@@ -1,3 +1,4 @@
+import errno
 import os
 import random
 import shutil
@@ -197,3 +198,16 @@ def test_a_folder_that_a_crash_left_with_an_empty_log_takes_its_first_entry(tmp_
     assert log.entries() == {}
     assert log.append(0, b"first")
     assert RunFolder(tmp_path).entries() == {0: b"first"}
+
+
+def test_a_file_system_that_has_failed_shows_no_step(tmp_path, monkeypatch):
+    def refuse(_):
+        raise OSError(code, os.strerror(code))
+
+    commit_step(begun_run(DirectoryLog(tmp_path)))
+    monkeypatch.setattr(os, "fsync", refuse)
+    code = errno.EINVAL
+    assert RunView(DirectoryLog(tmp_path)).step == 1
+    code = errno.EROFS
+    with pytest.raises(UnavailableError, match="Mount it again"):
+        RunView(DirectoryLog(tmp_path))

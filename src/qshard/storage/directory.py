@@ -230,11 +230,17 @@ class DirectoryLog:
         return {int(m[1]) for m in matches if not m[2]}, {m[0]: int(m[1]) for m in matches if m[2]}
 
     def _sync_for_reader(self) -> None:
-        """The writer may have died between link and sync. Read-only media need no sync."""
+        """The writer may have died between link and sync. Some read-only media have no sync.
+
+        ext4 syncs without an error if it was mounted read-only, and gives EROFS once it has failed.
+        """
         try:
             sync_folder(self._entries)
         except OSError as error:
-            if error.errno not in (errno.EROFS, errno.EINVAL):
+            if error.errno == errno.EROFS:
+                advice = "it has failed, and may show steps that it has not stored. Mount it again"
+                raise OSError(errno.EROFS, f"{error.strerror}: {advice}") from error
+            if error.errno != errno.EINVAL:
                 raise
 
 
