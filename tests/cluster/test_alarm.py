@@ -1,7 +1,9 @@
 """What sets off the alarm against a ledger that has gone back, with etcd's answers in hand."""
 
 import asyncio
+import shutil
 import struct
+import time
 import zlib
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -20,6 +22,7 @@ from qshard.cluster.protocol.events import Committed
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import FORMER_LEDGER, GenerationRecord
 from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
+from tests.support.runs import create_run
 
 RECORD = GenerationRecord("new", {"old": (3, 100), FORMER_LEDGER + "a" * 16: (7, 900)})
 
@@ -37,10 +40,11 @@ def rig(tmp_path):
     )
     settings.etcd_folder.mkdir()
     ledger, witnesses = DirectoryLedger(tmp_path / "ledger"), Witnesses(settings)
+    create_run(ledger.run_log("a"))
     ledger.position, read_record = Mock(return_value=(2, 50)), Mock(return_value=RECORD)
 
-    def hear(position, generation, overrides=0, name="node w"):
-        witnesses.hear(name, witness.Testimony(position, generation, overrides, witnesses.cluster))
+    def hear(position, generation, stamp=0, name="node w"):
+        witnesses.hear(name, witness.Testimony(position, generation, stamp, witnesses.cluster))
 
     alarm = Alarm(settings, ledger, read_record, witnesses)
     return SimpleNamespace(
@@ -119,14 +123,57 @@ def test_what_is_heard_during_a_reading_waits_for_the_next(rig):
 
 def test_an_override_silences_only_what_was_recorded_before_it(rig, tmp_path):
     """The ledger is a backup from before two earlier overrides."""
-    rig.hear((2, 9), "discarded", overrides=2)
+    rig.hear((2, 9), "discarded", stamp=2)
     assert sounds(rig.alarm)
     (word := tmp_path / "etcd" / OBEYED_FILE).touch()
     rig.alarm._obey()
-    rig.hear((2, 9), "discarded earlier", overrides=1, name="node late")
+    rig.hear((2, 9), "discarded earlier", stamp=1, name="node late")
     assert not sounds(rig.alarm) and not word.exists()
-    rig.hear((2, 51), "new", rig.alarm.testimony.overrides)
+    rig.hear((2, 51), "new", rig.alarm.testimony.stamp)
     assert sounds(rig.alarm)
+
+
+def obey(rig, folder):
+    (folder / "etcd" / OBEYED_FILE).touch()
+    rig.alarm._obey()
+
+
+def test_a_word_for_a_copy_silences_nothing_that_its_original_did_later(rig, tmp_path):
+    obey(rig, tmp_path)
+    (tmp_path / "ledger/cluster").rename(tmp_path / "copy")
+    rig.read_record.return_value = GenerationRecord("original")
+    rig.alarm.check()
+    rig.witnesses.hear("node w", rig.alarm.testimony)
+    (tmp_path / "copy").rename(tmp_path / "ledger/cluster")
+    rig.read_record.return_value = RECORD
+    assert sounds(rig.alarm)
+
+
+def test_a_second_restore_silences_the_absent_witnesses_of_the_first(rig, tmp_path):
+    obey(rig, tmp_path)
+    rig.alarm.check()
+    absent = rig.alarm.testimony
+    shutil.rmtree(tmp_path / "ledger/cluster")
+    rig.read_record.return_value = GenerationRecord("second")
+    obey(rig, tmp_path)
+    rig.witnesses.hear("node w", absent)
+    assert not sounds(rig.alarm)
+
+
+def test_a_word_silences_a_witness_whose_leader_had_a_fast_clock(rig, tmp_path):
+    rig.hear((2, 99), "new", stamp=2 * time.time_ns() // 1000)
+    obey(rig, tmp_path)
+    assert not sounds(rig.alarm)
+    rig.hear((2, 51), "new", rig.alarm.testimony.stamp)
+    assert sounds(rig.alarm)
+
+
+def test_a_ledger_that_never_had_a_run_is_not_held_against_another(rig, tmp_path):
+    shutil.rmtree(tmp_path / "ledger/runs")
+    rig.alarm.check()
+    rig.witnesses.hear("node w", rig.alarm.testimony)
+    rig.read_record.return_value = GenerationRecord("real")
+    assert not sounds(rig.alarm)
 
 
 def test_only_the_furthest_of_many_witnesses_are_kept(rig):

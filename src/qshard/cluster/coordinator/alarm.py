@@ -19,7 +19,7 @@ from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
 from qshard.storage.etcd.generation_record import GenerationRecord
-from qshard.storage.ledger import DamagedError, Ledger, Position, UnavailableError
+from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, Position, UnavailableError
 from qshard.storage.register import Register
 from qshard.wire import clock
 
@@ -49,7 +49,7 @@ class Alarm:
         """The last reading of the ledger that no witness contradicted."""
         self._timeouts, self._folder = settings.cluster.timeouts, settings.etcd_folder
         self._ledger, self._read_record, self._witnesses = ledger, read_record, witnesses
-        self._overrides_read_at = -math.inf
+        self._override_read_at, self._has_had_run = -math.inf, False
         self._is_wanted, self._next_check = asyncio.Event(), asyncio.Event()
 
     @property
@@ -68,20 +68,24 @@ class Alarm:
         heard = {seen for _, seen in self._witnesses.testimonies()}
         record, position = self._read_position()
         lacking = {seen for seen in heard if not seen.is_covered_by(record, position)}
-        overrides, now = self.testimony.overrides, time.monotonic()
+        override, now = self._witnesses.silenced_before, time.monotonic()
         if (
-            any(seen.overrides >= overrides for seen in lacking)
+            any(seen.stamp >= override for seen in lacking)
             or record.generation != self.record.generation
-            or now > self._overrides_read_at + self._timeouts.heartbeat_s
+            or now > self._override_read_at + self._timeouts.heartbeat_s
         ):
-            overrides, self._overrides_read_at = self._overrides().value or 0, now
-        lacking = {seen for seen in lacking if seen.overrides >= overrides}
+            override, self._override_read_at = self._override().value or 0, now
+            self._witnesses.silenced_before = override
+        lacking = {seen for seen in lacking if seen.stamp >= override}
         if lacking:
             names = self._witnesses.objection(lambda seen: seen not in lacking)
             self.objection = self._witnesses.advice(names)
             raise RolledBackError(self.objection)
         cluster, self.objection = self._witnesses.cluster, ""
-        self._checked = record, Testimony(position, record.generation, overrides, cluster)
+        # A ledger that was founded by mistake must not be held against the real one.
+        self._has_had_run = self._has_had_run or bool(self._ledger.run_logs())
+        position, stamp = position if self._has_had_run else NOWHERE, max(override, _stamp_now())
+        self._checked = record, Testimony(position, record.generation, stamp, cluster)
 
     async def admits(self, witness: str, seen: Testimony) -> bool:
         """Whether the leader may serve this witness. If its ledger falls short, its term ends."""
@@ -121,22 +125,22 @@ class Alarm:
     def _obey(self) -> None:
         if not (word := self._folder / OBEYED_FILE).exists():
             return
-        register, reading = self._overrides(), self._read_position()
+        register, reading = self._override(), self._read_position()
         before = register.value or 0
         names = self._witnesses.objection(
-            lambda seen: seen.overrides < before or seen.is_covered_by(*reading)
+            lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
         )
-        # A restored ledger has forgotten the overrides since its backup.
-        shown = (seen.overrides for _, seen in self._witnesses.testimonies())
-        register.store(1 + max([before, *shown]))
+        # Another leader's clock may have been ahead of this one's.
+        shown = (seen.stamp for _, seen in self._witnesses.testimonies())
+        register.store(1 + max(before, _stamp_now(), *shown))
         if names:
             log.warning(
                 "obeys %s, and discards the later steps known to %s", SOLE_SURVIVOR_FILE, names
             )
         word.unlink()
 
-    def _overrides(self) -> Register[int]:
-        """Read the count of overrides. A damaged one silences nobody, and the next replaces it."""
+    def _override(self) -> Register[int]:
+        """Read the stamp of the last `sole-survivor`. A damaged one silences nobody."""
         register = Register(self._ledger.cluster_log("alarm"), int)
         with suppress(DamagedError):
             register.load()
@@ -144,8 +148,9 @@ class Alarm:
 
     def _holds(self, seen: Testimony) -> bool:
         record, own = self._checked
-        is_void = seen.overrides < own.overrides or seen.cluster not in ("", own.cluster)
-        return is_void or seen.is_covered_by(record, own.position)
+        is_silenced = seen.stamp < self._witnesses.silenced_before
+        is_foreign = seen.cluster not in ("", own.cluster)
+        return is_silenced or is_foreign or seen.is_covered_by(record, own.position)
 
     def _read_position(self) -> tuple[GenerationRecord, Position]:
         """Read a position between two readings of one generation, so that it belongs to that."""
@@ -157,3 +162,7 @@ class Alarm:
             if record.generation == generation:
                 return record, position
             generation = record.generation
+
+
+def _stamp_now() -> int:
+    return time.time_ns() // 1000

@@ -1,18 +1,19 @@
 """What nodes and clients have shown one coordinator of how far the etcd ledger had got."""
 
 from collections.abc import Callable, Iterable
-
-from msgspec.structs import replace
+from operator import attrgetter
 
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.sources import Folder
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.storage.etcd.generation_record import GenerationRecord
-from qshard.storage.ledger import NOWHERE, Position
+from qshard.storage.ledger import NOWHERE
 from qshard.wire.keys import derive
 
 _MOST_NAMES = 4
+_RANKINGS = attrgetter("position", "stamp"), attrgetter("stamp", "position")
+"""The furthest testimony may be silenced, so the latest is kept too."""
 
 
 class Witnesses:
@@ -21,24 +22,23 @@ class Witnesses:
     def __init__(self, settings: NodeSettings) -> None:
         self._settings = settings
         self.cluster = derive(settings.cluster.key, "ledger position").hex()[:8]
-        self._heard: dict[Testimony, dict[str, Position]] = {}
-        """The few furthest witnesses of each generation. Other threads read the inner tables."""
+        self.silenced_before = 0
+        """The stamp of the ledger's last `sole-survivor`, once it has been read."""
+        self._heard: dict[object, dict[str, Testimony]] = {}
+        """The first few of each generation and ranking. Other threads read the inner tables."""
 
     def hear(self, witness: str, seen: Testimony) -> None:
         if seen.position == NOWHERE or seen.cluster not in ("", self.cluster):
             return
-        subject = Testimony(NOWHERE, seen.generation, seen.overrides, ledger=seen.ledger)
-        known = self._heard.get(subject, {})
-        known = known | {witness: max(seen.position, known.get(witness, NOWHERE))}
-        furthest = sorted(known, key=known.__getitem__, reverse=True)[: _MOST_NAMES + 1]
-        self._heard[subject] = {name: known[name] for name in furthest}
+        for rank in _RANKINGS:
+            known = self._heard.get(subject := (seen.generation, seen.ledger, rank), {})
+            known = known | {witness: max(seen, known.get(witness, seen), key=rank)}
+            ranks = {name: rank(each) for name, each in known.items()}
+            first = sorted(ranks, key=ranks.__getitem__, reverse=True)[: _MOST_NAMES + 1]
+            self._heard[subject] = {name: known[name] for name in first}
 
-    def testimonies(self) -> list[tuple[str, Testimony]]:
-        return [
-            (witness, replace(subject, position=position))
-            for subject, known in self._heard.copy().items()
-            for witness, position in known.items()
-        ]
+    def testimonies(self) -> set[tuple[str, Testimony]]:
+        return {each for known in self._heard.copy().values() for each in known.items()}
 
     def objection(self, is_held: Callable[[Testimony], bool]) -> str:
         """Name those who have seen more than is held. Empty if nobody has."""
@@ -47,10 +47,11 @@ class Witnesses:
 
     def objection_to(self, folders: Iterable[Folder]) -> str:
         """Name those who have seen more than these folders hold, for the time that no etcd runs."""
-        overrides = max((seen.overrides for _, seen in self.testimonies()), default=0)
         held = [(GenerationRecord(one.generation, one.imported), one.position) for one in folders]
         return self.objection(
-            lambda seen: seen.overrides < overrides or any(seen.is_covered_by(*at) for at in held)
+            lambda seen: (
+                seen.stamp < self.silenced_before or any(seen.is_covered_by(*at) for at in held)
+            )
         )
 
     def advice(self, names: str) -> str:

@@ -23,7 +23,7 @@ POSITION_FILE = "ledger.position"
 """In each node's folder."""
 
 _RECORD = struct.Struct("<QQ16sQ8s")
-"""The position, the generation, the overrides and the cluster. A CRC-32 follows."""
+"""The position, the generation, the stamp and the cluster. A CRC-32 follows."""
 _FORMER_RECORD = struct.Struct("<QQ?16s")
 """Of 0.3.0: the position, whether the ledger's identity is known, and that. A CRC-32 follows."""
 _BARE_POSITION = struct.Struct("<QQ")
@@ -37,8 +37,11 @@ class Testimony(Struct, frozen=True):
     position: Position = NOWHERE
     generation: str | None = None
     """None in a record of 0.3.0 or earlier."""
-    overrides: int = 0
-    """How often an operator had by then given up what the ledger lacked."""
+    stamp: int = 0
+    """When it was given, in microseconds since 1970, but never before the last `sole-survivor`.
+
+    0.4.0 counted those files instead, so its stamps come before all others.
+    """
     cluster: str = ""
     """Derived from the secret, since a node's folder may have served another cluster before."""
     ledger: str | None = None
@@ -59,8 +62,8 @@ def recall(path: Path) -> Testimony:
             return Testimony(_BARE_POSITION.unpack(data))
         record = data[:-_CRC_BYTES]
         if data == _sealed(record) and len(record) == _RECORD.size:
-            term, index, generation, overrides, cluster = _RECORD.unpack(record)
-            return Testimony((term, index), _text(generation), overrides, _text(cluster))
+            term, index, generation, stamp, cluster = _RECORD.unpack(record)
+            return Testimony((term, index), _text(generation), stamp, _text(cluster))
         if data == _sealed(record) and len(record) == _FORMER_RECORD.size:
             term, index, is_known, ledger = _FORMER_RECORD.unpack(record)
             return Testimony((term, index), ledger=_text(ledger) if is_known else None)
@@ -70,7 +73,7 @@ def recall(path: Path) -> Testimony:
 def remember(path: Path, testimony: Testimony) -> None:
     """Write a position file in place: one sector is written whole, and fits on a full disk."""
     generation, cluster = (testimony.generation or "").encode(), testimony.cluster.encode()
-    record = _RECORD.pack(*testimony.position, generation, testimony.overrides, cluster)
+    record = _RECORD.pack(*testimony.position, generation, testimony.stamp, cluster)
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
     try:
         is_new = os.fstat(descriptor).st_size == 0
