@@ -11,11 +11,11 @@ from qshard.storage.directory import DirectoryLedger
 from qshard.storage.growth import Growth
 from qshard.storage.history import PAGE_ROWS
 from qshard.storage.ledger import FencedError
-from qshard.storage.manifest import Activity, identity_of
+from qshard.storage.manifest import PSI, Activity, SavedState, identity_of
 from qshard.storage.names import RunName
 from qshard.storage.run import Run
 from qshard.storage.run_import import RunImport
-from tests.support.runs import begun_run, commit_step, delete_run, flip_a_bit
+from tests.support.runs import begun_run, commit_step, delete_run, flip_a_bit, make_state
 
 
 class Fork:
@@ -214,3 +214,28 @@ def test_a_growth_without_a_step_is_imported_with_the_plan_before_it(fork, live,
     kept = fork.view(fork.names()[-1])
     assert kept.blob(kept.spec.plan) == b"round 2"
     assert kept.blob(kept.entry.growth.previous_plan) == b"round 1"
+
+
+def test_a_copy_that_has_only_more_orders_leaves_the_run_its_files_and_history(fork, tmp_path):
+    ours, theirs = fork.go_on(fork.live, 3), fork.go_on(fork.old, 3, "repeat")
+    for run in ours, theirs:
+        state = make_state(folder=tmp_path / "shards", attempt=run.new_attempt())
+        saved = SavedState(run.step, run.spec.initial_params, state)
+        run.commit(Advance(vectors={PSI: saved, "other": saved}))
+    assert [fork.add()[0], fork.add()[0]] == ["advanced", "present"]
+    assert fork.view().entry.attempts == ours.entry.attempts != theirs.entry.attempts
+    assert fork.view().history() == ours.history() and facts(fork.view()) == facts(theirs)
+
+
+def test_an_import_wins_against_a_run_that_commits_before_each_of_its_writes(fork, monkeypatch):
+    def after_a_commit(run, entry):
+        for leader in leaders:
+            commit_step(leader)
+        replace_with(run, entry)
+
+    theirs, leaders = fork.go_on(fork.old, PAGE_ROWS), [fork.go_on(fork.live)]
+    replace_with = RunCopy.replace_with
+    monkeypatch.setattr(RunCopy, "replace_with", after_a_commit)
+    runs = RunImport(fork.live, "a backup", end_term=leaders.clear)
+    assert runs.add(fork.name, RunCopy(fork.old.run_log(fork.name))).outcome == "advanced"
+    assert fork.view().history() == theirs.history()

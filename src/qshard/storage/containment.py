@@ -2,7 +2,7 @@
 
 from functools import cached_property
 
-from qshard.storage.ledger import Log
+from qshard.storage.ledger import DamagedError, Log
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of, progress_of
 from qshard.storage.view import RunView
 
@@ -19,6 +19,19 @@ class RunCopy(RunView):
     def name_log(self) -> Log:
         return self._name_log
 
+    @property
+    def blob_names(self) -> list[str]:
+        """The hashes of the problem and the plans that it needs."""
+        previous_plan = self.entry.growth.previous_plan if self.entry.growth else ""
+        return [*filter(None, [self.spec.problem, self.spec.plan, previous_plan])]
+
+    def has_blob(self, content_hash: str) -> bool:
+        try:
+            self.blob(content_hash)
+        except DamagedError:
+            return False
+        return True
+
     def replace_with(self, entry: RunEntry) -> None:
         """Append an entry. Raises `FencedError` if the run has changed since it was read."""
         self._register.store(entry)
@@ -29,6 +42,27 @@ class RunCopy(RunView):
         Steps follow from the orders before them. So equal orders give equal steps, and only a
         replan makes two copies compute different ones.
         """
+        return self._leads(other) and self._energies.items() >= other._energies.items()
+
+    def still_contains(self, other: "RunCopy") -> bool:
+        """Read what a copy that this one contained has gained since, and compare only that."""
+        before = other.entry
+        other.refresh()
+        if other.entry.receipts != before.receipts:
+            vars(other).pop("_orders", None)
+        if other.entry.events != before.events:
+            vars(other).pop("_replans", None)
+        vars(other).pop("_energies", None)
+        known = before.steps.length if other.entry.steps.suffix == before.steps.suffix else 0
+        return self._leads(other) and self._energies.items() >= other._energies_after(known).items()
+
+    def has_same_work(self, other: "RunCopy") -> bool:
+        """Tell whether a copy that this one contains has computed all that this one has."""
+        is_as_far = progress_of(self.entry) == progress_of(other.entry)
+        return is_as_far and self.spec.plan == other.spec.plan and self._replans == other._replans
+
+    def _leads(self, other: "RunCopy") -> bool:
+        """Whether it is at least as far on, after the same orders."""
         if origin_of(self.spec) != origin_of(other.spec):
             return False
         if progress_of(self.entry) < progress_of(other.entry):
@@ -44,7 +78,6 @@ class RunCopy(RunView):
             and self.entry.receipts.length >= other.entry.receipts.length
             and self._replans[: len(other._replans)] == other._replans
             and all(step >= other.step for step in later_replans)
-            and self._energies.items() >= other._energies.items()
         )
 
     @cached_property
@@ -59,4 +92,7 @@ class RunCopy(RunView):
     @cached_property
     def _energies(self) -> dict[int, str]:
         """The steps that can still be read. A copy that has lost a page does not contain them."""
-        return {record.step: repr(record.energy) for record in self.history()}
+        return self._energies_after(0)
+
+    def _energies_after(self, step: int) -> dict[int, str]:
+        return {record.step: repr(record.energy) for record in self.history(step)}

@@ -6,6 +6,7 @@ makes the change, so an import may be killed, repeated, or raced by a leader or 
 
 import re
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from typing import Literal, NamedTuple, TypeAlias
@@ -29,6 +30,8 @@ ImportOutcome: TypeAlias = Literal["present", "copied", "advanced", "forked", "d
 _WAITING_STATES = "queued", "running", "refused"
 _FORK = re.compile(r"(\.fork[0-9]+)+$")
 _LONGEST_STEM = 90
+_RACES = 20
+"""After losing this many in a row to the commits of a run, an import has its leader step down."""
 
 
 class ImportedRun(NamedTuple):
@@ -61,10 +64,18 @@ class RunImport:
     """Imports runs into `ledger`. `source` says in their notices where they came from.
 
     If it `keeps_deletions`, it creates no run under a name from which one has been deleted.
+    `end_term` makes the leader stop committing for a moment.
     """
 
-    def __init__(self, ledger: Ledger, source: str, keeps_deletions: bool = False) -> None:
+    def __init__(
+        self,
+        ledger: Ledger,
+        source: str,
+        keeps_deletions: bool = False,
+        end_term: Callable[[], None] = lambda: None,
+    ) -> None:
         self._ledger, self._source, self._keeps_deletions = ledger, source, keeps_deletions
+        self._end_term = end_term
         self._names: defaultdict[str, set[str]] = defaultdict(set)
         for name in ledger.run_logs():
             self._names[_stem(name)].add(name)
@@ -78,7 +89,7 @@ class RunImport:
             kin = self._kin(name)
             for kept_as, live in kin.items():
                 if live.contains(old):
-                    _copy_blobs(old, live.entry, live.log)
+                    _copy_blobs(old, live.blob_names, live.log)
                     return ImportedRun(name, kept_as, outcome, old.step)
             with suppress(FencedError, NoSuchRunError):
                 if behind := [kept_as for kept_as, live in kin.items() if old.contains(live)]:
@@ -102,9 +113,29 @@ class RunImport:
         return runs
 
     def _advance(self, old_name: str, old: RunCopy, kept_as: str, live: RunCopy) -> ImportOutcome:
-        """Replace a run by one that contains it. The new epoch shuts out whoever trains it."""
+        """Replace a run by one that contains it. The new epoch shuts out whoever trains it.
+
+        The pages are copied once. Raises `FencedError` if the run is then no longer contained.
+        """
+        copied = self._written_to(live.log, old)
+        fault_point("import.advancing")
+        races = 0
+        while old.still_contains(live):
+            with suppress(FencedError):
+                live.replace_with(self._advanced(old_name, old, kept_as, live, copied))
+                return "advanced"
+            if (races := races + 1) % _RACES == 0:
+                self._end_term()
+        raise FencedError(f"{kept_as} has changed during its import")
+
+    def _advanced(
+        self, old_name: str, old: RunCopy, kept_as: str, live: RunCopy, entry: RunEntry
+    ) -> RunEntry:
+        """Make the entry that follows the live run's, from the old run's copied `entry`."""
         message = f"{self._source} had step {old.step} of this run, and the ledger step {live.step}"
-        entry = self._written_to(live.log, old, message)
+        if old.has_same_work(live):
+            entry = _with_own_work(entry, live)
+        entry = _with_notice(entry, message)
         spec = replace(entry.spec, identity=live.spec.identity, origin=live.spec.origin)
         # That a fork was stopped is no order, so it does not pass from one name to another.
         has_new_orders = old.entry.receipts.length > live.entry.receipts.length
@@ -113,16 +144,13 @@ class RunImport:
             activity = live.activity
         if _FORK.search(kept_as) and spec.identity != old.spec.identity:
             activity = activity if live.activity.state in _WAITING_STATES else _stopped(activity)
-        entry = replace(
+        return replace(
             entry,
             spec=spec,
             epoch=max(live.next_epoch, old.next_epoch),
             term=max(live.entry.term, entry.term),
             activity=activity,
         )
-        fault_point("import.advancing")
-        live.replace_with(entry)
-        return "advanced"
 
     def _free_name(self, name: str) -> tuple[str, Name]:
         """This name if no run has it, and otherwise the first of its forks' names that is free."""
@@ -152,7 +180,7 @@ class RunImport:
 
         def write_run(log: Log) -> None:
             log.require_room()
-            entry = self._written_to(log, old, message)
+            entry = _with_notice(self._written_to(log, old), message)
             entry = replace(entry, spec=spec, activity=activity, epoch=old.next_epoch)
             with suppress(FencedError):  # An earlier try got this far.
                 entries_in(log).store(entry)
@@ -160,14 +188,14 @@ class RunImport:
         RunName(self._ledger.run_log(kept_as)).fill(vacant.vacancy, identity_of(spec), write_run)
         return outcome
 
-    def _written_to(self, log: Log, old: RunCopy, message: str) -> RunEntry:
+    def _written_to(self, log: Log, old: RunCopy) -> RunEntry:
         """Copy a run's objects to `log`, and return its entry with the names that they have there.
 
         The log may have pages of another history, so these get a suffix of their own.
         """
         entry = old.entry
         suffix = f"-{codec.content_hash(codec.encode(entry))[:16]}"
-        _copy_blobs(old, entry, log)
+        _copy_blobs(old, old.blob_names, log)
         copied = {name: replace(series, suffix=suffix) for name, series in old.series.items()}
         for name, series in old.series.items():
             for page in range(series.pages):
@@ -176,10 +204,27 @@ class RunImport:
                     rows = unseal(old.log, item, old.log.get(item))
                     new_item = page_name(name, copied[name], page)
                     log.put(new_item, seal(new_item, rows), twice=True)
-        # Not through `extended`: pages are filled only with rows that were committed.
-        notice = StoredEvent("imported", message, step=old.step, epoch=old.epoch)
-        copied["events"] = replace(copied["events"], recent=(*entry.events.recent, notice))
         return replace(entry, change="epoch", **copied)
+
+
+def _with_notice(entry: RunEntry, message: str) -> RunEntry:
+    """Add an import's notice. Not through `extended`: pages get only rows that were committed."""
+    notice = StoredEvent("imported", message, step=entry.steps.length, epoch=entry.epoch)
+    return replace(entry, events=replace(entry.events, recent=(*entry.events.recent, notice)))
+
+
+def _with_own_work(entry: RunEntry, live: RunCopy) -> RunEntry:
+    """Keep the files and the history of a run that gains only orders. No import copies files."""
+    own = live.entry
+    if _last_saved_step(own) >= _last_saved_step(entry):
+        entry = replace(entry, saved=own.saved, other_vectors=own.other_vectors, data=own.data)
+    if not live.gaps:
+        entry = replace(entry, steps=own.steps, events=own.events)
+    return replace(entry, saved_position=own.saved_position or entry.saved_position)
+
+
+def _last_saved_step(entry: RunEntry) -> int:
+    return max((saved.step for saved in entry.vectors.values()), default=-1)
 
 
 def _stopped(activity: Activity) -> Activity:
@@ -189,10 +234,9 @@ def _stopped(activity: Activity) -> Activity:
     )
 
 
-def _copy_blobs(old: RunCopy, entry: RunEntry, log: Log) -> None:
-    """Store the entry's problem and plans, where only the old run has an intact copy."""
-    previous_plan = entry.growth.previous_plan if entry.growth else ""
-    for content_hash in filter(None, [entry.spec.problem, entry.spec.plan, previous_plan]):
+def _copy_blobs(old: RunCopy, names: list[str], log: Log) -> None:
+    """Store a problem and plans, where only the old run has an intact copy."""
+    for content_hash in names:
         with suppress(DamagedError):
             put_blob(log, old.blob(content_hash))
 
