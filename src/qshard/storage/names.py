@@ -13,7 +13,7 @@ from functools import partial
 from qshard.errors import InputError
 from qshard.faults import fault_point
 from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, FencedError, Log
-from qshard.storage.manifest import Name, RunEntry, identity_of
+from qshard.storage.manifest import Name, RunEntry, RunSpec, identity_of
 from qshard.storage.register import Register
 from qshard.storage.retention import UNMARKED
 from qshard.storage.view import NoSuchRunError, entries_in, load_name
@@ -122,6 +122,13 @@ def store_name(register: Register[RunEntry | Name], name: Name) -> None:
     with suppress(FencedError):
         for _ in range(KEPT_ENTRIES - 1):
             register.store(name)
+
+
+def has_deleted(log: Log, spec: RunSpec) -> bool:
+    """Tell whether a name's log shows that this very run was deleted."""
+    with suppress(DamagedError, InputError):
+        return not {spec.identity, identity_of(spec)}.isdisjoint(RunName(log).read().deleted)
+    return False
 
 
 def is_taken(log: Log) -> bool:

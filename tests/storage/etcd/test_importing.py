@@ -8,6 +8,7 @@ import sys
 from contextlib import ExitStack, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from qshard.cluster.admin.backups import import_folders
 from qshard.cluster.coordinator.election import Lease
@@ -19,7 +20,7 @@ from qshard.storage.backends import open_ledger
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd import bulk_copy
 from qshard.storage.etcd.ledger import PART_BYTES
-from qshard.storage.etcd.old_ledger import OldLedger
+from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
 from qshard.storage.history import PAGE_ROWS
 from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError
 from qshard.storage.manifest import Activity
@@ -126,6 +127,42 @@ def test_a_member_that_lags_mends_the_newest(source, target, damage):
     assert all_values(target) == source.values
 
 
+@pytest.fixture(scope="module")
+def one_ahead(tmp_path_factory):
+    """Give the copies of three members with one run. The first's log is an entry longer."""
+    with PlainEtcd(tmp_path_factory.mktemp("ahead")) as etcd:
+        train(etcd.ledger, "r0", STEPS, plan=PLAN)
+        train(etcd.ledger, "r1", 1)
+        for term in range(5):
+            lease_of(etcd.ledger).store(Lease(term=term))
+        etcd.stop(0)
+        copy = open_copy(etcd.disks[0].data, etcd, etcd.file.timeouts)
+        term, index = copy.listing.position
+        yield copy._replace(listing=replace(copy.listing, position=(term, index + 1))), copy, copy
+
+
+def with_key_changed(copy, key, wrong):
+    keys = dict(copy.listing.keys)
+    keys[wrong] = keys.pop(key)
+    return LedgerCopy(
+        replace(copy.listing, keys=keys),
+        lambda wanted: copy.values([key if each == wrong else each for each in wanted]),
+    )
+
+
+def test_no_damaged_key_of_the_member_that_is_ahead_outvotes_two_sound_ones(one_ahead):
+    ahead, *sound = one_ahead
+    expected = values_of(OldLedger(sound, 3))
+    logs = {key for key in expected if b"/log/" in key}
+    for key in expected:
+        for place in range(len(key)):
+            wrong = key[:place] + bytes([key[place] ^ 1]) + key[place + 1 :]
+            found = values_of(OldLedger([with_key_changed(ahead, key, wrong), *sound], 3))
+            assert not [each for each in expected if found.get(each) != expected[each]], wrong
+            is_in_a_log = wrong[-12:].isdigit() and wrong[:-12] in {each[:-12] for each in logs}
+            assert wrong in expected or not (is_in_a_log and wrong in found)
+
+
 def values_of(old):
     return {key: old.get(key) for key in old.agreed.between(b"/qshard/", b"/qshard0")}
 
@@ -157,19 +194,20 @@ def test_a_run_that_the_newest_member_has_lost_comes_from_one_that_lags(source, 
     assert steps_by_name(target.ledger) == {"long": STEPS - 2}
 
 
-def test_a_copy_that_was_overtaken_writes_no_more(source, target, monkeypatch):
-    writes = iter(range(100))
+def test_a_second_copy_is_refused_and_takes_nothing_from_the_first(source, target, monkeypatch):
+    writes, refusals = iter(range(100)), []
 
     def overtake(_):
         if next(writes) == 2:
-            found_ledger(target.client, source.old())
+            with pytest.raises(UnavailableError, match="was interrupted") as refusal:
+                found_ledger(target.client, source.old(2))
+            refusals.append(refusal)
 
     monkeypatch.setattr(bulk_copy, "_WRITERS", 1)
     monkeypatch.setattr(bulk_copy, "fault_point", overtake)
-    with pytest.raises(UnavailableError, match="taken over"):
-        found_ledger(target.client, source.old(2))
-    assert not found_ledger(target.client, source.old()).notices
-    assert all_values(target) == source.values
+    for _ in range(2):
+        assert not found_ledger(target.client, source.old()).notices
+    assert refusals and all_values(target) == source.values
 
 
 def test_a_ledger_in_use_keeps_its_runs_and_gains_the_queue_and_the_term(source, target):

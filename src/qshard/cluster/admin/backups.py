@@ -20,7 +20,7 @@ def import_folders(cluster: ClusterFile, folders: Sequence[Path]) -> ImportRepor
     """Import all members' files that these folders hold, whatever was imported before."""
     require_reachable(cluster)
     disks = {disk.data: disk for folder in folders for disk in disks_under(folder)}
-    whole = ImportReport([], {})
+    whole = ImportReport([], {}, [])
     for group in in_histories(list(map(describe, disks.values()))):
         with ExitStack() as stack:
             history = open_history(group, stack, cluster.timeouts)
@@ -28,6 +28,7 @@ def import_folders(cluster: ClusterFile, folders: Sequence[Path]) -> ImportRepor
                 report = _import_history(cluster, history, history.ledger)
                 whole.runs.extend(report.runs)
                 whole.unread.update(report.unread)
+                whole.missed.extend(report.missed)
         whole.unread.update(history.errors)
     return whole
 

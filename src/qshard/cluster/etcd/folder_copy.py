@@ -19,7 +19,8 @@ from qshard.cluster.etcd.program import FULL_DISK, find_etcd
 from qshard.cluster.etcd.scratch import scratch_folder
 from qshard.storage.disk import disk_access
 from qshard.storage.etcd.access import own_client
-from qshard.storage.etcd.bulk_copy import COPIER_KEY
+from qshard.storage.etcd.gate import shows_service
+from qshard.storage.etcd.generation_record import COPIER_KEY
 from qshard.storage.etcd.old_ledger import Fingerprint, LedgerCopy, Listing, fingerprint_of
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.addresses import reserve_port
@@ -71,7 +72,8 @@ def _opened(
         if value is not None:
             offsets[key] = offset
             keys[key] = fingerprint_of(value)
-    if COPIER_KEY in keys:  # Half a copy of another ledger, which was never served.
+    # Half a copy holds nothing of its own, unless 0.4.0 went on to serve it.
+    if COPIER_KEY in keys and not any(map(shows_service, keys)):
         keys = {}
     descriptor = stack.enter_context(database.open("rb")).fileno()
 

@@ -95,8 +95,7 @@ class FolderImport:
             report = self._announce(import_ledger(self._ledger, history.ledger, is_covered=True))
         # A member answers a linearizable read only once it holds all that was committed before.
         member_record(self._client, self._index, _CATCH_UP_S)
-        has_deleted_run = any(run.outcome == "deleted" for run in report.runs)
-        return is_whole and not (report.unread or has_deleted_run)
+        return is_whole and report.is_whole
 
     def _open(self, group: Sequence[Folder], stack: ExitStack) -> StoredHistory:
         def open_folder(folder: Folder) -> LedgerCopy:
@@ -150,7 +149,7 @@ class FolderImport:
             return
         if history.has_served:
             self._say(f"imports {', '.join(map(self._name, group))}")
-            if self._announce(run(old)).unread:
+            if not self._announce(run(old)).is_whole:
                 self._record = self._record.lacking(history.generation)
             if self._is_first and 2 * sum(folder.is_original for folder in group) > len(group):
                 owner, has_mark = theirs.owner or self._record.owner, theirs.has_former_mark

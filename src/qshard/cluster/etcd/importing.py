@@ -5,6 +5,7 @@ A run is replaced only by one that contains it. Every function here may be kille
 
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,11 +18,13 @@ from qshard.procedures.kinds import procedure_of
 from qshard.storage.containment import RunCopy
 from qshard.storage.etcd.bulk_copy import copy_into_empty
 from qshard.storage.etcd.client import EtcdClient
-from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
+from qshard.storage.etcd.generation_record import UnfinishedImportError
+from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.etcd.old_ledger import OldLedger
+from qshard.storage.etcd.read_back import missing_runs
 from qshard.storage.ledger import DamagedError, FencedError, Ledger
-from qshard.storage.manifest import RunEntry, identity_of
-from qshard.storage.names import RunName
+from qshard.storage.manifest import RunEntry
+from qshard.storage.names import has_deleted
 from qshard.storage.register import Register
 from qshard.storage.run_import import ImportedRun, RunImport
 from qshard.storage.view import NoSuchRunError, RunView
@@ -35,10 +38,19 @@ class ImportReport(NamedTuple):
     runs: list[ImportedRun]
     unread: dict[str, str]
     """The runs and folders that could not be read, with the reason. Their files must be kept."""
+    missed: list[str]
+    """The runs that the ledger lacked when it was first read back."""
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether the old files are of no further use."""
+        has_deleted_run = any(run.outcome == "deleted" for run in self.runs)
+        return not (self.unread or self.missed or has_deleted_run)
 
     @property
     def notices(self) -> list[str]:
         changes = [str(run) for run in self.runs if run.is_change]
+        changes += [f"{name} was missing when the import was read back" for name in self.missed]
         return changes + [f"{name} was not imported: {why}" for name, why in self.unread.items()]
 
 
@@ -47,7 +59,7 @@ def found_ledger(client: EtcdClient, old: OldLedger) -> ImportReport:
     names = old.names()
     if copy_into_empty(client, old.agreed):
         names = [name for name in names if old.dissenters(name)]
-    return import_ledger(EtcdLedger(client, OWN_PREFIX), old, names)
+    return import_ledger(EtcdLedger.being_founded(client), old, names)
 
 
 def import_ledger(
@@ -56,13 +68,24 @@ def import_ledger(
     """Add an old ledger's runs to one that may be in use. No deletion of either is applied.
 
     If the old one `is_covered`, it is part of this ledger's own past, and deletions hold.
+    The ledger is then read back. Raises `UnfinishedImportError` if a run cannot be got into it.
     """
-    report, runs = ImportReport([], {}), RunImport(ledger, old.folder, is_covered)
+    report = ImportReport([], {}, [])
+    runs = RunImport(ledger, old.folder, is_covered, partial(_end_term, ledger))
     for name in old.names() if names is None else names:
         imported = [runs.add(name, run) for run in readable_copies(old, name)]
         report.runs.extend([run for run in imported if run.is_change] or imported[:1])
         if not imported and (damage := _damage_of(old, name)):
             report.unread[name] = damage
+    left_out = {run.name for run in report.runs if run.outcome == "deleted"}
+    if missed := [(name, run) for name, run in missing_runs(old, ledger) if name not in left_out]:
+        report.missed.extend(dict(missed))
+        report.runs.extend(runs.add(name, run) for name, run in missed)
+        left_out = {run.name for run in report.runs if run.outcome == "deleted"}
+        if dict(missing_runs(old, ledger)).keys() - left_out:
+            raise UnfinishedImportError(
+                f"the ledger lacks all or part of {', '.join(report.missed)} from {old.folder}"
+            )
     fault_point("import.queueing")
     _merge_lease(ledger, old, [run for run in report.runs if run.is_change or not is_covered])
     return report
@@ -73,13 +96,10 @@ def readable_copies(old: OldLedger, name: str) -> Iterator[RunCopy]:
 
     An outvoted copy passes its checksums, so its steps are real. It may lag behind a deletion.
     """
-    deleted: tuple[str, ...] = ()
-    with suppress(DamagedError, InputError):
-        deleted = RunName(old.agreed.run_log(name)).read().deleted
     for keys in old.agreed, *old.dissenters(name):
         with suppress(DamagedError, InputError):
             run = RunCopy(keys.run_log(name))
-            if keys is old.agreed or not {run.spec.identity, identity_of(run.spec)} & {*deleted}:
+            if keys is old.agreed or not has_deleted(old.agreed.run_log(name), run.spec):
                 yield run
 
 
@@ -97,6 +117,14 @@ def _was_waiting(entry: RunEntry, was_in_queue: bool) -> bool:
     if was_in_queue:
         return is_unfinished(entry) or entry.activity.state == "refused"
     return is_unfinished(entry) and not procedure_of(entry.spec.kind).needs_client
+
+
+def _end_term(ledger: Ledger) -> None:
+    """Take the lease from the leader, unless it is being renewed just now."""
+    register = Register(ledger.cluster_log("leader"), Lease)
+    if (lease := register.load()) and lease.leader != _NO_LEADER:
+        with suppress(FencedError):
+            register.store(replace(lease, leader=_NO_LEADER))
 
 
 def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> None:

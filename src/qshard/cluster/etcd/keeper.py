@@ -21,7 +21,7 @@ from qshard.cluster.etcd.member_status import Proposal, Statuses, folders_of
 from qshard.cluster.etcd.sealed import SealedFolders
 from qshard.cluster.etcd.sources import Folder
 from qshard.storage.etcd.access import peer_urls
-from qshard.storage.etcd.generation_record import GenerationRecord
+from qshard.storage.etcd.generation_record import GenerationRecord, UnfinishedImportError
 from qshard.wire.cluster_file import ClusterFile
 
 _POLL_S = 0.1
@@ -100,7 +100,10 @@ class FolderKeeper:
                 with closing(self._attempt(proposal.generation.token)) as attempt:
                     has_word = rejoin.has_word(statuses)
                     await asyncio.to_thread(attempt.found, _sealed_in(statuses), has_word)
-                return
+                return None
+            except UnfinishedImportError as error:
+                self._say(f"gives up the new generation, and another will be founded: {error}")
+                return self.withdraw()
             except ShortfallError as error:
                 self.waiting = self._say(advice.describe_shortfall(str(error), self._folder))
                 await self._await_change(statuses)
@@ -158,7 +161,7 @@ class FolderKeeper:
                 with closing(self._attempt(record.generation)) as attempt:
                     mine = replace(folder, holder=self._index)
                     is_kept |= not await asyncio.to_thread(attempt.mend_from, mine)
-            if kept := await asyncio.to_thread(self.sealed.give_up, folder, disk, is_kept):
+            if kept := await asyncio.to_thread(self.sealed.give_up, folder, disk, record, is_kept):
                 self._say(f"has moved its old files to {kept}")
 
     def _attempt(self, generation: str) -> FolderImport:

@@ -20,6 +20,8 @@ from qshard.storage.ledger import NOWHERE, Position
 IN_USE = "data"
 SEALED = "sealed."
 """The names of a member's files in its folder. A sealed one's ends at random."""
+IMPORTED = "imported."
+"""Begins the name of files that were sealed. The generation that has imported them follows."""
 
 CopyVerdict: TypeAlias = Literal["vouched", "rejected"]
 """The ledger goes on with an unchecked copy of a database, or another member disputes it."""

@@ -1,6 +1,7 @@
 """A node's sealed folders: files of other generations, kept until its own member has imported them.
 
-A folder is sealed by a rename, and no etcd runs on it again.
+A folder is sealed by a rename, and no etcd runs on it again. Once imported, it stays under another
+name for one more generation.
 """
 
 import os
@@ -14,12 +15,12 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd.database import lone_member, stored_values
 from qshard.cluster.etcd.labels import Seat
-from qshard.cluster.etcd.member_disk import IN_USE, SEALED, MemberDisk
+from qshard.cluster.etcd.member_disk import IMPORTED, IN_USE, SEALED, MemberDisk
 from qshard.cluster.etcd.sources import Folder
 from qshard.faults import fault_point
 from qshard.storage.disk import sync_folder
-from qshard.storage.etcd.gate import SERVING_PREFIX
-from qshard.storage.etcd.generation_record import FORMER_LEDGER, RECORD_KEY, GenerationRecord
+from qshard.storage.etcd.gate import SERVING_PREFIX, shows_service
+from qshard.storage.etcd.generation_record import FORMER_LEDGER, GenerationRecord
 from qshard.storage.ledger import UnavailableError
 
 
@@ -81,7 +82,7 @@ def _may_hold_record(disk: MemberDisk) -> bool:
         segments = disk.data.glob("member/wal/*.wal")
         is_in_log = any(SERVING_PREFIX in segment.read_bytes() for segment in segments)
         keys = (key for key, _, _ in stored_values(disk.database))
-        return is_in_log or any(key == RECORD_KEY or SERVING_PREFIX in key for key in keys)
+        return is_in_log or any(map(shows_service, keys))
     except (OSError, UnavailableError):
         return True
 
@@ -153,16 +154,28 @@ class SealedFolders:
         held = (old for old in self.listed() if old.is_held_by(record))
         return [old for old in held if old.generation != record.generation or old.position <= own]
 
-    def give_up(self, folder: Folder, disk: MemberDisk, is_kept: bool) -> Path | None:
-        """Remove a folder that `disk` covers, or supersede it and return its new place."""
+    def give_up(
+        self, folder: Folder, disk: MemberDisk, record: GenerationRecord, is_kept: bool
+    ) -> Path | None:
+        """Put away a folder that `disk` covers. If it `is_kept` for good, return its new place.
+
+        Those that were put away in a generation which `record` has imported whole are removed.
+        """
         for segment in disk.data.glob("member/wal/*.wal"):  # etcd may apply before it syncs.
             with segment.open("rb") as file:
                 os.fdatasync(file.fileno())
         sync_folder(disk.data / "member")
         fault_point("generation.dropping")
         with self._lock:
+            for earlier in [*self._folder.glob(f"{IMPORTED}*")]:
+                if earlier.name.split(".")[1] in record.imported.keys() - record.incomplete:
+                    MemberDisk(self._folder, earlier.name).set_aside(is_spare=True)
             self._described.pop(path := Path(folder.path), None)
-            return MemberDisk(self._folder, path.name).set_aside(is_spare=not is_kept)
+            files = MemberDisk(self._folder, path.name)
+            if is_kept:
+                return files.set_aside()
+            files.move_to(self._folder / f"{IMPORTED}{record.generation}.{secrets.token_hex(4)}")
+            return None
 
     def _describe(self, path: Path) -> Folder:
         if not (folder := self._described.get(path)):

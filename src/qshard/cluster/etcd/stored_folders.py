@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from qshard.cluster.etcd.folder_copy import open_copy
-from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.member_disk import IMPORTED, MemberDisk
 from qshard.cluster.etcd.sources import Folder
 from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.errors import InputError
@@ -20,15 +20,21 @@ def open_history(folders: Sequence[Folder], stack: ExitStack, timeouts: Timeouts
 
 
 def disks_under(folder: Path) -> list[MemberDisk]:
-    """Every member's files at any depth of `folder`. No etcd may be running on them."""
+    """Every member's files at any depth of `folder`. No etcd may be running on them.
+
+    Files that a later generation has imported count only if `folder` itself is theirs, since they
+    hold the runs that were deleted in that generation.
+    """
     if not folder.is_dir():
         raise InputError(f"{folder} is not a folder. If it is an archive, unpack it first")
     parts = (*folder.glob("**/member/snap"), *folder.glob("**/member/wal"))
-    found = sorted({part.parents[1].resolve() for part in parts})
+    held = {part.parents[1] for part in parts}
+    wanted = (data for data in held if data == folder or not data.match(f"{IMPORTED}*.*"))
+    found = sorted({data.resolve() for data in wanted})
     if not found:
         raise InputError(
             f"{folder} holds no files of etcd. Name a coordinator's node folder, a backup of one, "
-            "or a superseded folder in one"
+            "or a superseded or imported folder in one"
         )
     disks = [MemberDisk(data.parent, data.name) for data in found]
     for disk in filter(_is_in_use, disks):

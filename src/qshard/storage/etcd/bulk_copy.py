@@ -4,52 +4,61 @@ Entries keep their numbers, so the new ledger is the old one to whoever still ha
 """
 
 import secrets
+from base64 import b64decode
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from qshard.faults import fault_point
 from qshard.storage.etcd.client import EtcdClient
-from qshard.storage.etcd.generation_record import RECORD_KEY
+from qshard.storage.etcd.generation_record import (
+    COPIER_KEY,
+    RECORD_KEY,
+    UnfinishedImportError,
+    is_absent,
+)
 from qshard.storage.etcd.ledger import OWN_PREFIX, PART_BYTES, keys_under
 from qshard.storage.etcd.old_ledger import StoredKeys
-from qshard.storage.ledger import UnavailableError
 
-COPIER_KEY = b"/copying"
-"""Holds a random token of the copy that is under way. Only that copy's writes take effect."""
-
+_BEGUN_KEY = b"copied"
+"""Is never removed, so that a copy's first request changes nothing if it lands late or twice."""
 _KEYS_PER_WRITE = 128
 """etcd's default limit for a transaction."""
 _WRITERS = 4
 
 
 def copy_into_empty(client: EtcdClient, old: StoredKeys) -> bool:
-    """Copy all keys, in place of any unfinished copy. False if etcd holds a ledger already."""
+    """Copy all keys. False if etcd holds a ledger already, or has had its one copy.
+
+    Raises `UnfinishedImportError` if it holds half of another copy.
+    """
     token = secrets.token_hex(8).encode()
-    everything = keys_under(OWN_PREFIX)
-    is_unfinished = {"key": COPIER_KEY, "target": "VERSION", "result": "GREATER", "version": 0}
-    is_empty = {**everything, "target": "VERSION", "result": "EQUAL", "version": 0}
-    is_unserved = {"key": RECORD_KEY, "target": "VERSION", "result": "EQUAL", "version": 0}
     is_ours = {"key": COPIER_KEY, "target": "VALUE", "result": "EQUAL", "value": token}
 
-    def change_if(condition: dict[str, Any], changes: list[dict[str, Any]]) -> bool:
-        request = {"compare": [is_unserved, condition], "success": changes}
-        return "succeeded" in client.call("kv/txn", request)
-
-    def write(changes: list[dict[str, Any]]) -> None:
-        fault_point("import.copying")
-        if not change_if(is_ours, changes):
-            raise UnavailableError("another import has taken over the copying of the old ledger")
+    def change_if(conditions: list[dict[str, Any]], changes: list[dict[str, Any]]) -> bool:
+        """Make the changes, and tell whether this copy was under way."""
+        read = {"request_range": {"key": COPIER_KEY}}
+        request = {"compare": conditions, "success": changes, "failure": [read]}
+        if "succeeded" in (answer := client.call("kv/txn", request)):
+            return True
+        copiers = answer["responses"][0]["response_range"].get("kvs", ())
+        if any(b64decode(copier.get("value", "")) != token for copier in copiers):
+            raise UnfinishedImportError
+        return bool(copiers)
 
     def copy(keys: list[bytes]) -> None:
-        write([_put(key, old.value(key)) for key in keys])
+        puts = [_put(key, old.value(key)) for key in keys]
+        fault_point("import.copying")
+        if not change_if([is_ours], puts):
+            raise UnfinishedImportError
 
-    begin = [{"request_delete_range": everything}, _put(COPIER_KEY, token)]
-    if not (change_if(is_unfinished, begin) or change_if(is_empty, begin)):
+    spans = {"key": RECORD_KEY}, {"key": _BEGUN_KEY}, keys_under(OWN_PREFIX)
+    if not change_if([*map(is_absent, spans)], [_put(COPIER_KEY, token), _put(_BEGUN_KEY, token)]):
         return False
     with ThreadPoolExecutor(_WRITERS) as writers:
         list(writers.map(copy, _batches(old)))
-    write([{"request_delete_range": {"key": COPIER_KEY}}])
+    fault_point("import.copying")
+    change_if([is_ours], [{"request_delete_range": {"key": COPIER_KEY}}])
     return True
 
 

@@ -30,6 +30,11 @@ def serving_key(cluster: ClusterFile) -> bytes:
     return SERVING_PREFIX + members.encode()
 
 
+def shows_service(key: bytes) -> bool:
+    """Tell whether a key is one of the two with which a generation begins to serve."""
+    return key == RECORD_KEY or SERVING_PREFIX in key
+
+
 class GatedClient(EtcdClient):
     """Reads and writes the cluster's own etcd only while that has the key `gate`.
 

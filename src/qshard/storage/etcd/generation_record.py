@@ -9,7 +9,7 @@ from __future__ import annotations
 from base64 import b64decode
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 import xxhash
@@ -23,6 +23,8 @@ if TYPE_CHECKING:  # Most coordinators need no HTTP client.
 
 RECORD_KEY = b"/generation"
 """Written once the first import is complete. Until then the generation serves nobody."""
+COPIER_KEY = b"/copying"
+"""Holds a random token of the copy that is under way. Only that copy's writes take effect."""
 FORMER_LEDGER = "ledger "
 """With a ledger's identity, it names all its generations of release 0.3.0, which shared one log."""
 CLAIMED = "claimed "
@@ -30,6 +32,13 @@ CLAIMED = "claimed "
 
 _HEAD_BYTES = 20
 """As before the ledger's values: a hash, and the number of parts."""
+
+
+class UnfinishedImportError(UnavailableError):
+    """etcd holds only a part of an old ledger. A new generation in that state must never serve."""
+
+    def __init__(self, message: str = "the copying of the old ledger was interrupted") -> None:
+        super().__init__(message)
 
 
 class GenerationRecord(Struct, frozen=True):
@@ -99,7 +108,7 @@ def update_record(
 ) -> GenerationRecord:
     """Store what `change` makes of the record. It is called again if another writer was first.
 
-    The same transaction gives the key `gate` the generation's name.
+    The same transaction gives the key `gate` the generation's name. Half a copy gets no record.
     """
     while True:
         record, revision = client.in_turn(partial(_ask, client))
@@ -109,7 +118,17 @@ def update_record(
         values = {RECORD_KEY: _with_head(msgspec.json.encode(changed))}
         values[gate] = changed.generation.encode()
         puts = [{"request_put": {"key": key, "value": value}} for key, value in values.items()]
-        client.call("kv/txn", {"compare": [is_as_read], "success": puts})
+        copier = {"key": COPIER_KEY}
+        compare = [is_as_read] if record else [is_as_read, is_absent(copier)]
+        request = {"compare": compare, "success": puts, "failure": [{"request_range": copier}]}
+        outcome = client.call("kv/txn", request)["responses"][0]
+        if not record and "kvs" in outcome.get("response_range", ()):
+            raise UnfinishedImportError
+
+
+def is_absent(span: dict[str, bytes]) -> dict[str, Any]:
+    """Make a transaction's condition that etcd has no key in this span."""
+    return {**span, "target": "VERSION", "result": "EQUAL", "version": 0}
 
 
 def decode_record(value: bytes) -> GenerationRecord:

@@ -5,7 +5,7 @@ import struct
 from base64 import b64decode
 from collections.abc import Callable
 from functools import partial
-from typing import Any, Protocol, TypeAlias
+from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import xxhash
 
@@ -16,7 +16,7 @@ from qshard.storage.envelope import is_intact
 from qshard.storage.etcd.access import SiteClient
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.gate import GatedClient
-from qshard.storage.etcd.generation_record import RECORD_KEY
+from qshard.storage.etcd.generation_record import RECORD_KEY, is_absent
 from qshard.storage.etcd.majority import Majority
 from qshard.storage.etcd.voters import Voters
 from qshard.storage.ledger import (
@@ -42,7 +42,8 @@ _READ_TRIES = 10
 _MEMBER_S = 10.0
 _RUN_KEY = re.compile(rf"{OWN_PREFIX}/(?:next/)?runs/([^/]+)")
 _ITEM_KEY = re.compile(
-    rf"{OWN_PREFIX}/(?P<log>\w+/[^/]+(/{NESTED}\w+)?)(/parts)?(?P<item>/(log|objects)/[^/]+)"
+    rf"{OWN_PREFIX}/(?P<log>\w+/[^/]+(/{NESTED}\w+)?)(/parts)?"
+    "/(?P<kind>log|objects)/(?P<item>[^/]+)"
 )
 
 EtcdCall: TypeAlias = Callable[[str, dict[str, Any]], Any]
@@ -58,6 +59,24 @@ class Keys(Protocol):
     def call_member(
         self, member: int, method: str, request: dict[str, Any], timeout_s: float
     ) -> Any: ...
+
+
+class _AnyMember:
+    """The `Keys` of members that have all just been given the same values. None is awaited."""
+
+    endpoints: tuple[str, ...] = ()
+
+    def __init__(self, client: EtcdClient) -> None:
+        self.call, self.call_member = client.call, client.call_member
+
+
+class KeyPlace(NamedTuple):
+    """The entry or object that a key holds, or holds a part of."""
+
+    log: str
+    kind: str
+    """Either "log" or "objects"."""
+    item: str
 
 
 class EtcdLog:
@@ -84,6 +103,8 @@ class EtcdLog:
         self._root = f"{prefix}/{name}"
         self._has_entries = False
         """From then on a log that has gone was deleted, and no write leaves anything there."""
+        self._counter_before: dict[int, bytes | None] = {}
+        """What the counter was when the log was last read, by the number that was next then."""
 
     def append(self, number: int, data: bytes) -> bool:
         key = self.locate(number)
@@ -91,9 +112,10 @@ class EtcdLog:
             fault_point("ledger.writing", number=number)
             head = self._write_parts(key, data)
             fault_point("ledger.placing", number=number)
-            is_next: dict[str, Any] = {"target": "VALUE", "value": b"%d" % number}
-            if number == 0:
-                is_next = {"target": "VERSION", "version": 0}
+            counter = self._counter_before.get(number, b"%d" % number if number else None)
+            is_next = is_absent({"key": self._next_key})
+            if counter is not None:
+                is_next = {"key": self._next_key, "target": "VALUE", "value": counter}
             changes = [
                 {"request_put": {"key": self._next_key, "value": b"%d" % (number + 1)}},
                 {"request_put": {"key": key.encode(), "value": head}},
@@ -104,17 +126,29 @@ class EtcdLog:
                     {"request_delete_range": _span(first, kept)},
                     {"request_delete_range": _span(self._parts_of(first), self._parts_of(kept))},
                 ]
-            is_placed = self._place(key, head, {"result": "EQUAL", **is_next}, changes)
+            is_placed = self._place(key, head, is_next, changes)
             fault_point("ledger.written", number=number)
         self._has_entries |= is_placed
         return is_placed
 
     def entries(self) -> dict[int, bytes]:
-        pin: dict[str, bytes] = {}
-        found = self._read(partial(self._read_entries, pin), f"{self._root}/log")
-        self._pin = pin
-        self._has_entries |= bool(found)
-        return {int(key.rpartition("/")[2]): data for key, data in found.items()}
+        """Read the entries, so that the number after the last can always be appended.
+
+        The counter has no checksum. An intact entry beyond it counts, and any other is a damaged
+        key. An entry that only the counter shows is given as empty, and so as damaged.
+        """
+        found = self._read(self._read_entries, f"{self._root}/log")
+        counter = found.pop(self._next_key.decode(), None)
+        generation = found.pop(self._gate.decode(), None)
+        following = count_of(counter or b"")
+        numbered = ((int(key[-12:]), data) for key, data in found.items())
+        entries = {n: data for n, data in numbered if n < following or is_intact(n, data)}
+        if max(entries, default=-1) < following - 1:
+            entries[following - 1] = b""
+        self._pin = {"gate_value": generation} if generation else {}
+        self._counter_before = {max(entries, default=-1) + 1: counter}
+        self._has_entries |= bool(entries) and counter is not None
+        return entries
 
     def put(self, name: str, data: bytes, twice: bool = False) -> None:
         """Each member has a copy in any case."""
@@ -162,9 +196,9 @@ class EtcdLog:
 
     def _place(self, key: str, head: bytes, is_next: dict[str, Any], changes: list[Any]) -> bool:
         """Make the changes if the counter allows. True if `key` then has this head."""
-        compare, read = {"key": self._next_key, **is_next}, {"key": key.encode()}
+        read = {"key": key.encode()}
         try:
-            answer = self._write([compare], changes, failure=[{"request_range": read}])
+            answer = self._write([is_next], changes, failure=[{"request_range": read}])
         except FencedError:  # An earlier try may have been committed, and imported.
             return _values(self._client.call("kv/range", read)).get(key) == head
         if answer.get("succeeded"):
@@ -229,31 +263,36 @@ class EtcdLog:
         return found
 
     def _read_object(self, key: str, call: EtcdCall) -> tuple[dict[str, bytes], bool]:
-        return self._joined(_values(call("kv/range", {"key": key.encode()})), call)
+        def read(key: str) -> dict[str, bytes]:
+            return _values(call("kv/range", {"key": key.encode()}))
 
-    def _read_entries(self, pin: dict[str, bytes], call: EtcdCall) -> tuple[dict[str, bytes], bool]:
-        """Read the entries, and their generation into `pin`. The counter shows a missing one."""
-        spans = [{"key": self._next_key}, keys_under(f"{self._root}/log")]
+        return self._joined(read(key), lambda part: read(part).get(part))
+
+    def _read_entries(self, call: EtcdCall) -> tuple[dict[str, bytes], bool]:
+        """Read the entries, the counter and the gate at one instant, as each commit drops parts."""
+        log = f"{self._root}/log"
+        spans = [{"key": self._next_key}, keys_under(log), keys_under(self._parts_of(log))]
         spans += [{"key": self._gate}] if self._gate else []
         answer = call("kv/txn", {"success": [{"request_range": span} for span in spans]})
-        counter, heads, *gates = (_values(each["response_range"]) for each in answer["responses"])
-        pin.update(("gate_value", generation) for gate in gates for generation in gate.values())
-        text = counter.get(self._next_key.decode(), b"0")
-        following = int(text) if text.isdigit() else 0
+        ranges = (_values(each["response_range"]) for each in answer["responses"])
+        counter, heads, parts, *gates = ranges
+        following = count_of(counter.get(self._next_key.decode(), b""))
         kept = set(map(self.locate, range(max(0, following - KEPT_ENTRIES), following)))
-        found, is_whole = self._joined({k: v for k, v in heads.items() if k[-12:].isdigit()}, call)
+        numbered = {key: head for key, head in heads.items() if key[-12:].isdecimal()}
+        found, is_whole = self._joined(numbered, parts.get)
+        for key, values in zip((self._next_key, self._gate), (counter, *gates), strict=False):
+            found.update((key.decode(), value) for value in values.values())
         return found, is_whole and heads.keys() == kept
 
-    def _joined(self, heads: dict[str, bytes], call: EtcdCall) -> tuple[dict[str, bytes], bool]:
+    def _joined(
+        self, heads: dict[str, bytes], read_part: Callable[[str], bytes | None]
+    ) -> tuple[dict[str, bytes], bool]:
         found = {}
         for key, head in heads.items():
             data_hash, count = _HEAD.unpack_from(head.ljust(_HEAD.size))
             parts = [head[_HEAD.size :]]
             while len(parts) < count and parts[-1]:
-                part_key = self._part_key(key, data_hash, len(parts))
-                parts.append(
-                    _values(call("kv/range", {"key": part_key.encode()})).get(part_key, b"")
-                )
+                parts.append(read_part(self._part_key(key, data_hash, len(parts))) or b"")
             found[key] = b"".join(parts)
         return found, all(
             heads[key].startswith(xxhash.xxh3_128_digest(found[key])) for key in heads
@@ -274,8 +313,16 @@ class EtcdLedger:
     ) -> None:
         self._client, self._voters = client, voters
         self._gate = client.gate if isinstance(client, GatedClient) else b""
-        self._keys = Majority(client, voters) if voters and len(client.endpoints) > 1 else client
+        is_voted = len(client.endpoints) > 1
+        self._keys: Keys = Majority(client, voters) if voters and is_voted else client
         self._prefix = prefix.rstrip("/")
+
+    @classmethod
+    def being_founded(cls, client: EtcdClient) -> "EtcdLedger":
+        """Open a new generation. A missing member cannot hold a better copy of a damaged value."""
+        ledger = cls(client, OWN_PREFIX)
+        ledger._keys = _AnyMember(client)
+        return ledger
 
     def run_log(self, name: str) -> EtcdLog:
         name = f"runs/{checked_name(name)}"
@@ -335,16 +382,26 @@ def run_name_in(key: bytes) -> str:
     return found[1] if found and is_name(found[1]) else ""
 
 
+def place_of(key: bytes) -> KeyPlace | None:
+    """Take apart a key of the cluster's own etcd. None if it is no entry's or object's."""
+    found = _ITEM_KEY.match(key.decode(errors="replace"))
+    return KeyPlace(**found.groupdict()) if found else None
+
+
+def count_of(counter: bytes) -> int:
+    """Read a log's counter, which is its next number. One that is no number gives 0."""
+    return int(counter) if counter.isdigit() else 0
+
+
 def is_intact_key(keys: Keys, key: bytes) -> bool:
     """Whether the value that has this key, or that has a part with it, matches its hash."""
     text = key.decode(errors="replace")
-    if not (found := _ITEM_KEY.match(text)):
+    if not (place := place_of(key)):
         value = _values(keys.call("kv/range", {"key": key})).get(text, b"")
         return key == RECORD_KEY and value.startswith(xxhash.xxh3_128_digest(value[_HEAD.size :]))
-    log = EtcdLog(keys, OWN_PREFIX, found["log"])
-    heads, is_whole = log._read_object(log._root + found["item"], keys.call)
-    kind, _, name = found["item"].rpartition("/")
-    item = int(name) if kind == "/log" and name.isdecimal() else name
+    log = EtcdLog(keys, OWN_PREFIX, place.log)
+    heads, is_whole = log._read_object(f"{log._root}/{place.kind}/{place.item}", keys.call)
+    item = int(place.item) if place.kind == "log" and place.item.isdecimal() else place.item
     return is_whole and any(is_intact(item, data) for data in heads.values())
 
 

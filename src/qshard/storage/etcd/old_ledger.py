@@ -13,7 +13,15 @@ from typing import Any, NamedTuple
 import xxhash
 from msgspec import Struct
 
-from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLog, is_intact_key, keys_under, run_name_in
+from qshard.storage.etcd.ledger import (
+    OWN_PREFIX,
+    EtcdLog,
+    count_of,
+    is_intact_key,
+    keys_under,
+    place_of,
+    run_name_in,
+)
 from qshard.storage.ledger import KEPT_ENTRIES, NOWHERE, Position, UnavailableError
 
 _COUNTERS = f"{OWN_PREFIX}/next/".encode()
@@ -78,6 +86,10 @@ class StoredKeys:
     def value(self, key: bytes) -> bytes:
         return self._holders[key].values([key])[0]
 
+    def lists(self, name: str) -> bool:
+        """Tell whether it has the counter by which a ledger lists this name."""
+        return _COUNTERS + f"runs/{name}".encode() in self._holders
+
     def run_log(self, name: str) -> EtcdLog:
         return EtcdLog(self, OWN_PREFIX, f"runs/{name}")
 
@@ -126,6 +138,7 @@ class OldLedger:
         self.unmended: list[bytes] = []
         """The runs' keys that some copy lacks or has otherwise, and that no copy has intact."""
         self._alone = [StoredKeys(dict.fromkeys(copy.listing.keys, copy)) for copy in self._ranked]
+        self._given = [self._alone[self._ranked.index(copy)] for copy in copies]
         self._keys_of_name: defaultdict[str, list[bytes]] = defaultdict(list)
         holders, open_counters = {}, []
         for key in {key for copy in copies for key in copy.listing.keys}:
@@ -156,6 +169,13 @@ class OldLedger:
         """The copies that hold something else under this name than was agreed, newest first."""
         return [copy for copy in self._knowing(name) if not self._agrees(copy, name)]
 
+    def distinct_copies(self, name: str) -> list[StoredKeys]:
+        """List the copies, but only the first of those that hold the same under this name."""
+        distinct: dict[tuple[Fingerprint | None, ...], StoredKeys] = {}
+        for copy in self._given:
+            distinct.setdefault(tuple(map(copy.fingerprint, self._keys_of_name[name])), copy)
+        return [*distinct.values()]
+
     def has_majority(self, name: str) -> bool:
         """Whether a majority of the members hold each of this name's keys as it was agreed."""
         keys = self._keys_of_name.get(name, ())
@@ -163,8 +183,8 @@ class OldLedger:
 
     def _knowing(self, name: str) -> list[StoredKeys]:
         """The copies that have a name's counter and entries. A damaged key gives only one."""
-        counter, log = _COUNTERS + f"runs/{name}".encode(), f"{OWN_PREFIX}/runs/{name}/log"
-        listing = (copy for copy in self._alone if copy.fingerprint(counter))
+        log = f"{OWN_PREFIX}/runs/{name}/log"
+        listing = (copy for copy in self._alone if copy.lists(name))
         return [copy for copy in listing if copy.between(*keys_under(log).values())]
 
     def _agrees(self, copy: StoredKeys, name: str) -> bool:
@@ -184,17 +204,20 @@ class OldLedger:
         return len({copy.fingerprint(key) for copy in self._alone}) == 1
 
     def _choose(self, key: bytes) -> Fingerprint | None:
-        """The majority's value if it is intact, and otherwise the newest that is.
+        """Choose the majority's value if it is intact, and otherwise any that is.
 
-        Only the newest copies vote on whether the key exists, since the others may not know it yet.
+        A key that the newest copies lack may have been deleted, or be hidden by damage. It counts
+        as deleted if they are a majority, or if all that lay beside it has gone too.
         """
         found = [copy.fingerprint(key) for copy in self._alone]
         newest = [value for place, value in enumerate(found) if self._is_newest(place)]
         is_outvoted = 2 * newest.count(None) > self._members and self._is_majority(key, None)
-        if is_outvoted or not any(newest):
+        if is_outvoted or not (any(newest) or self._has_neighbours(key)):
             return None
         majority = [value for value in found if value and self._is_majority(key, value)]
         candidates = [value for value in dict.fromkeys([*majority, *found]) if value]
+        if key.startswith(OWN_PREFIX.encode()):  # No entry or object ever gets a second value.
+            candidates.sort(key=found.count, reverse=True)
         for value in candidates:
             if is_intact_key(self._alone[found.index(value)], key):
                 return value
@@ -205,6 +228,14 @@ class OldLedger:
         if not majority and len(candidates) > 1:
             self.disputed.append(key)
         return candidates[0]
+
+    def _has_neighbours(self, key: bytes) -> bool:
+        """Tell whether a newest copy has any entry of this entry's log, or likewise any object."""
+        if not (place := place_of(key)):
+            return False
+        span = keys_under(f"{OWN_PREFIX}/{place.log}/{place.kind}").values()
+        newest = (copy for rank, copy in enumerate(self._alone) if self._is_newest(rank))
+        return any(copy.between(*span) for copy in newest)
 
     def _is_majority(self, key: bytes, value: Fingerprint | None) -> bool:
         """Whether most members hold this value, a newest among them.
@@ -223,7 +254,7 @@ class OldLedger:
 def _as_whole_logs(
     holders: dict[bytes, LedgerCopy], open_counters: list[bytes]
 ) -> dict[bytes, LedgerCopy]:
-    """Trim each log to its last entries, and give it a counter that fits them if it has none.
+    """Trim each log to its last entries, and give it a counter that is beyond them.
 
     Its entries may come from several copies, and a counter has no hash to be judged by.
     """
@@ -231,12 +262,25 @@ def _as_whole_logs(
     for counter in *open_counters, *(key for key in holders if key.startswith(_COUNTERS)):
         log = counter.replace(b"/next/", b"/", 1) + b"/log"
         entries = [key for key in chosen.between(log + b"/", log + b"0") if key[-12:].isdigit()]
-        for dropped in entries[:-KEPT_ENTRIES]:
+        strays = [key for key in entries if _is_stray(key, counter, holders[key], chosen)]
+        entries = [key for key in entries if key not in strays]
+        for dropped in *strays, *entries[:-KEPT_ENTRIES]:
             del kept[dropped]
-        if entries and counter not in holders:
-            values[counter] = b"%d" % (int(entries[-1][-12:]) + 1)
+        kept.pop(counter, None)
+        if entries:
+            agreed = _count_in(holders[counter], counter) if counter in holders else 0
+            values[counter] = b"%d" % max(agreed, int(entries[-1][-12:]) + 1)
     keys = {key: fingerprint_of(value) for key, value in values.items()}
     copy = LedgerCopy(
         Listing("", NOWHERE, 0, False, keys), lambda keys: [*map(values.__getitem__, keys)]
     )
     return kept | dict.fromkeys(keys, copy)
+
+
+def _is_stray(key: bytes, counter: bytes, holder: LedgerCopy, chosen: StoredKeys) -> bool:
+    """Tell whether an entry's number is damaged: no counter and no checksum bears it out."""
+    return int(key[-12:]) >= _count_in(holder, counter) and not is_intact_key(chosen, key)
+
+
+def _count_in(copy: LedgerCopy, counter: bytes) -> int:
+    return count_of(copy.values([counter])[0]) if counter in copy.listing.keys else 0
