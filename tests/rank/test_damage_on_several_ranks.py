@@ -194,6 +194,26 @@ def test_a_sign_that_flips_in_the_copy_of_a_partner_is_detected(kind, monkeypatc
         outcome_of(plan, RANKS, Evaluate(params))
 
 
+@pytest.mark.parametrize("vector", [0, 1], ids=["psi", "lam"])
+@pytest.mark.parametrize("kind", [StreamPass, SectorDirectPass])
+def test_damage_to_the_adjoint_s_copy_is_detected_at_an_angle_of_0(kind, vector, monkeypatch):
+    plan, params = with_copied_partners(kind)
+    request = Evaluate(np.append(params[:-1], 0.0) if kind is StreamPass else 0 * params, True)
+    outcome_of(plan, RANKS, request)
+    changes = [0.25]
+
+    def run_after_damage(team, kernel, *arguments, run=Team.run, **options):
+        if kernel is stream_rotation and arguments[7] == 2 and changes:
+            arguments[4 + 2 * vector][0] += changes.pop()
+        if kernel is rotate_half and len(arguments[7]) == 2 and changes:
+            arguments[7][vector, 0] += changes.pop()
+        run(team, kernel, *arguments, **options)
+
+    monkeypatch.setattr(Team, "run", run_after_damage)
+    with pytest.raises(CorruptionError, match="a copy of it"):
+        outcome_of(plan, RANKS, request)
+
+
 @pytest.mark.parametrize("kind", ["molecule", "complex sector", "sector", "rotated"])
 def test_every_cache_of_tables_that_a_rank_fills_is_sealed(kind, tmp_path):
     if kind in ("sector", "rotated"):

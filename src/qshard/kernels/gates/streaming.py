@@ -2,7 +2,7 @@
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import parity
-from qshard.kernels.checksum import change_by_copy
+from qshard.kernels.checksum import change_by_copy, word_of
 from qshard.kernels.gates.passes import publish
 from qshard.kernels.gates.tables import ANGLE, MASK, VALUE, X, Z
 from qshard.kernels.team import fetch_add, finish, take
@@ -33,7 +33,10 @@ def stream_rotation(
     angle_sums: Ints,
     checksum: Ints,
 ) -> None:
-    """Masks are of physical bits. The partners differ already in the flips outside the `tile`."""
+    """Masks are of physical bits. The partners differ already in the flips outside the `tile`.
+
+    With two `vectors`, the `checksum` is that of the copies, and not psi's.
+    """
     total = all_sums[thread, :LIMBS]
     for limb in range(LIMBS):
         total[limb] = 0
@@ -52,10 +55,13 @@ def stream_rotation(
                 own, other = psi[place], psi_partners[place ^ flip]
                 partner = sign * other
                 psi[place] = new = cos * own + sin * partner
-                change += change_by_copy(own, other, new)
-                if vectors == 2:
-                    gradient += lam[place] * partner
-                    lam[place] = cos * lam[place] + sin * sign * lam_partners[place ^ flip]
+                if vectors == 1:
+                    change += change_by_copy(own, other, new)
+                else:
+                    image, copy = lam[place], lam_partners[place ^ flip]
+                    gradient += image * partner
+                    lam[place] = cos * image + sin * sign * copy
+                    change += word_of(own) - word_of(other) + word_of(image) - word_of(copy)
             accumulate(total, gradient * factors[2])
         finish(tickets)
         first = take(tickets) * _TICKET

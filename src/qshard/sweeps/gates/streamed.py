@@ -54,7 +54,7 @@ class StreamedSweep:
                 1 << self._tile_bits,
                 work.team.scratch(LIMBS).view(np.int64),
                 work.angle_sums,
-                work.checksum,
+                work.checksum if len(vectors) == 1 else work.copies,
             )
 
         with unchanged("sines and cosines", factors):

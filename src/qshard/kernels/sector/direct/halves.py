@@ -7,7 +7,7 @@ prefetches its place in the next row.
 """
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.checksum import change_by_copy
+from qshard.kernels.checksum import change_by_copy, word_of
 from qshard.kernels.sector.direct.exact_batches import BATCH_TERMS, accumulate_batch
 from qshard.kernels.team import fetch_add, finish, take
 from qshard.kernels.vector import LANES, prefetch
@@ -58,8 +58,9 @@ def _rotate_line(
     sin: float,
     partners: Floats,
     before: Floats,
+    is_adjoint: bool,
 ) -> int:
-    """Returns the change of the checksum.
+    """Returns the change of psi's checksum, or in the adjoint sweep that of the copies'.
 
     Adding zero clears a zero's sign, so that the exchange can leave it out.
     """
@@ -69,7 +70,10 @@ def _rotate_line(
         before[column] = value = line[place]
         partner = partners[column]
         line[place] = new = cos * value + sin * signs[column] * partner + 0.0
-        change += change_by_copy(value, partner, new)
+        if is_adjoint:
+            change += word_of(value) - word_of(partner)
+        else:
+            change += change_by_copy(value, partner, new)
         prefetch(later, place)
     return change
 
@@ -93,7 +97,10 @@ def rotate_half(
     sums: Ints,
     checksum: Ints,
 ) -> None:
-    """With two rows of `partners` lam is rotated too, and `sums[thread]` gets each term."""
+    """With two rows of `partners` lam is rotated too, and `sums[thread]` gets each term.
+
+    `checksum` is then that of the copies. psi comes last, so that its copy is summed after its use.
+    """
     (first, stop), terms, change = _next_rows(tickets, rows), scratches[thread], 0
     while first < stop:
         for row in range(first, stop):
@@ -104,14 +111,14 @@ def rotate_half(
                 at = packed + start - rows[row, FIRST_COLUMN]
                 cos, lines, theirs = factors[COS], _lines(psi, rows, row), partners[0, at:]
                 if len(partners) == 1:
-                    change += _rotate_line(lines, own, signs, cos, sin, theirs, terms)
+                    change += _rotate_line(lines, own, signs, cos, sin, theirs, terms, False)
                 else:
-                    _rotate_line(lines, own, signs, cos, sin, theirs, terms)
-                    lines = _lines(lam, rows, row)
-                    _rotate_line(lines, own, signs, cos, sin, partners[1, at:], terms)
+                    of_lam, copy = _lines(lam, rows, row), partners[1, at:]
+                    change += _rotate_line(of_lam, own, signs, cos, sin, copy, terms, True)
                     for column in range(len(own)):
                         terms[column] = weight * signs[column] * (terms[column] * theirs[column])
                     accumulate_batch(sums[thread], terms, len(own))
+                    change += _rotate_line(lines, own, signs, cos, sin, theirs, terms, True)
         finish(tickets)
         first, stop = _next_rows(tickets, rows)
     fetch_add(checksum, 0, change)

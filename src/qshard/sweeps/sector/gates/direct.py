@@ -96,6 +96,7 @@ class DirectSweep:
         ]
         transfers = list(map(self._transfer, rounds))
         vectors = work.psi, work.psi if work.lam is None else work.lam
+        checksum = work.copies if self._binding.is_adjoint else work.checksum
         sums = zero_sums(work.team.size, 2).reshape(-1, 2 * LIMBS)  # a cache line apart
 
         def packed(
@@ -116,7 +117,7 @@ class DirectSweep:
         def rotate(memory: RoundMemory) -> None:
             for half, partners in packed(memory, lambda half: half.partner):
                 arguments = *vectors, *half[3:], factors, partners, memory.scratches, sums
-                work.team.run(rotate_half, *arguments, work.checksum, threads=half.threads)
+                work.team.run(rotate_half, *arguments, checksum, threads=half.threads)
             carry(sums[:, :LIMBS])
             if memory.number == count - 1:
                 seal.check()
