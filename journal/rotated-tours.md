@@ -84,7 +84,7 @@ Two other things read what had changed:
 - Passes carry the parities outside which psi is zero, and shuffles skip such rows. Noise left there would land in places that depend on the ranks. So an operator with such parities is not rotated, and observables after a rotated one carry none.
 - The optimizer's scale was the sum of the sizes of all numbers in H's passes, and fitted weights are several times larger. Rotated terms store the integrals' own sum.
 
-Two side effects remain, and the manual names both:
+Two side effects were first named as limits, and later treated as bugs:
 
 - A stop takes its energy from lam itself, so the overlap after the adjoint need not show two values of lam that change places within it. One such swap at a random moment, on a full vector, moved a result by 1e-4 unnoticed.
 - Derivatives that symmetry makes zero are now noise. On a symmetric chain of 12 hydrogens, 60 steps of Adam took the forbidden angles to 5e-4, where release 0.3.0 kept them at 0. L-BFGS left them at 0.

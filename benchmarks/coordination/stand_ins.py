@@ -19,7 +19,7 @@ from qshard.cluster.protocol.gauge import Gauge, Totals
 from qshard.cluster.protocol.peer_figures import MOST_PEERS, pack_figures
 from qshard.lifeline import die_with
 from qshard.numerics.seals import hash_of
-from qshard.optimizers.state import OptimizerState, arrays_of
+from qshard.optimizers.state import OptimizerState
 from qshard.rank.requests import Outcome, Report, Step
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
@@ -47,7 +47,7 @@ def report_of(rank, ranks):
     block = OptimizerState(np.zeros(width), np.zeros((2, width)), (0.0, 0.0))
     outcome = None if rank else Outcome(layout=tuple(range(SHAPE.axes)), energy=-1.0)
     points = (hash_of([np.zeros(ANGLES)]),)  # The runs start there, and no step moves them.
-    return Report(rank, 0, PHASES, shards, block, outcome, points, hash_of(arrays_of(block)))
+    return Report(rank, 0, PHASES, shards, block, outcome, points).with_checksum()
 
 
 class Fleet:

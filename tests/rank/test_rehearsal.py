@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from qshard import codec
 from qshard.exchange import remap
 from qshard.placement import overlap
 from qshard.placement.placement import place
@@ -27,7 +28,8 @@ def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(
     def rehearse(mesh):
         fresh, used = (Worker(program, mesh, threads, tmp_path) for threads in (1, 2))
         first = fresh.rehearse(params)
-        assert used.handle(step).optimizer_hash == fresh.handle(step).optimizer_hash
+        found, wanted = (codec.encode(each.handle(step).optimizer) for each in (used, fresh))
+        assert found == wanted
         return first, used.rehearse(params)
 
     fresh, used = zip(*run_on_mesh(rehearse, machines, threads=2), strict=True)

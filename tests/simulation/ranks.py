@@ -18,7 +18,7 @@ from qshard.cluster.node.job_server_monitor import JobServerMonitor
 from qshard.cluster.protocol import orders
 from qshard.forecast.measured import RankProbe
 from qshard.numerics.seals import hash_of
-from qshard.optimizers.state import OptimizerState, arrays_of
+from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Values
 from qshard.rank.requests import Grow, Grown, Outcome, PositionReply, Prepare, Probe, Report, Step
 from qshard.state.layout import Shape
@@ -310,7 +310,7 @@ class StandInJobServer(JobServerMonitor):
             self._report(rank, outcome, save_as, point)
             for rank in range(first, first + self._count)
         )
-        self._hear(orders.Worked(work.ticket, tuple(reports)))
+        self._hear(orders.Worked(work.ticket, tuple(map(Report.with_checksum, reports))))
         self._mesh.try_to_begin()
 
     def _answer_probe(self, ticket):
@@ -320,7 +320,7 @@ class StandInJobServer(JobServerMonitor):
         ranks = range(self.launch.first_rank, self.launch.first_rank + self._count)
         outcome = Outcome(answers=(Values(rows),))
         reports = (Report(rank, 0, {}, outcome=None if rank else outcome) for rank in ranks)
-        self._hear(orders.Worked(ticket, tuple(reports)))
+        self._hear(orders.Worked(ticket, tuple(map(Report.with_checksum, reports))))
         self._mesh.try_to_begin()
 
     def _report(self, rank, outcome, save_as, point):
@@ -335,9 +335,9 @@ class StandInJobServer(JobServerMonitor):
                 for each in shards
             )
         block = _state(self._point[:0] if rank else self._point)
-        hashes = (hash_of([point]),), hash_of(arrays_of(block))
+        points = (hash_of([point]),)
         seconds = {"forward": 0.1, "exchange": self.node.cluster.exchange_s}
-        return Report(rank, 0, seconds, shards, block, None if rank else outcome, *hashes)
+        return Report(rank, 0, seconds, shards, block, None if rank else outcome, points)
 
 
 class StandInForkServer(ForkServerMonitor):

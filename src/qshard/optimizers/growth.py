@@ -52,4 +52,4 @@ def grown(settings: OptimizerSettings, state: OptimizerState, new: NewParameters
     scalars = state.scalars[0], 0.0, *wider.scalars
     if new.is_estimated and settings.name == "lbfgs":
         wider = replace(wider, trials_on_estimates=_TRIALS_ON_ESTIMATES)
-    return replace(wider, scalars=scalars, energy_factor=state.energy_factor, stalled=False)
+    return replace(wider, scalars=scalars, stalled=False).with_rules_of(state)

@@ -1,11 +1,11 @@
 """What an optimizer carries from one step to the next."""
 
 from collections.abc import Sequence
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from msgspec import Struct, field
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats
@@ -45,6 +45,12 @@ class OptimizerState(Struct, frozen=True, eq=False, omit_defaults=True):
     trials_on_estimates: int = field(name="trials_on_estimates", default=0)
     """While the iterate's gradient is an estimate, how many more trials may fail before L-BFGS
     evaluates the iterate itself."""
+    drops_noise: bool = field(name="drops_noise", default=False)
+    """Whether a derivative within its rounding counts as 0. Not in runs of 0.4.0 or earlier."""
+
+    def with_rules_of(self, earlier: "OptimizerState") -> "OptimizerState":
+        """Take over what a run's first step has fixed for all later ones."""
+        return replace(self, energy_factor=earlier.energy_factor, drops_noise=earlier.drops_noise)
 
 
 def block_of(state: OptimizerState, start: int, stop: int) -> OptimizerState:
@@ -54,13 +60,6 @@ def block_of(state: OptimizerState, start: int, stop: int) -> OptimizerState:
         vectors=state.vectors[:, start:stop].copy(),
         basis=None if state.basis is None else state.basis[:, start:stop].copy(),
     )
-
-
-def arrays_of(state: OptimizerState) -> list[NDArray[Any]]:
-    """Its own arrays, and a copy of its scalars."""
-    arrays: list[NDArray[Any]] = [state.point, state.vectors, np.array(state.scalars)]
-    arrays += [] if state.basis is None else [state.basis]
-    return [*arrays, *astuple(state.hessian)] if state.hessian else arrays
 
 
 def as_reported(block: OptimizerState, rank: int) -> OptimizerState:

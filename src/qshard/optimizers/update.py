@@ -8,6 +8,7 @@ from qshard.errors import InputError
 from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
 from qshard.optimizers.lbfgs import move_lbfgs, retreat_lbfgs, start_lbfgs
 from qshard.optimizers.method import Move, Observation, Total
+from qshard.optimizers.noise import without_noise
 from qshard.optimizers.reduced_bfgs import (
     move_reduced,
     restart_reduced,
@@ -50,14 +51,19 @@ def update(
     first_parameter: int,
     total: Total,
     weight: float = 1.0,
+    slopes: Floats | float = 1.0,
 ) -> Move:
     """The state after step `step` (from 1) found `energy` and `gradient` at `state.point`.
 
     The number of `vectors` and `scalars` may change between steps, but is the same on every rank.
-    `weight` is the sum of the sizes of the Hamiltonian's terms.
+    `weight` is the sum of the sizes of the Hamiltonian's terms. See `without_noise` for `slopes`.
     """
     last_energy, streak, *own = state.scalars
     gradient = np.empty(0) if gradient is None else gradient
+    if step == 1:
+        state = replace(state, drops_noise=True)
+    if state.drops_noise:
+        gradient = without_noise(gradient, weight, slopes)
     if step == 1 and settings.name == "lbfgs":
         state = _scaled_start(state, gradient, energy_factor(weight))
     factor = state.energy_factor or 1.0
@@ -83,7 +89,7 @@ def update(
     if state.trials_on_estimates and not accepted:
         moved = _after_failed_estimate(settings, moved, state.trials_on_estimates - 1)
     scalars = last_energy, streak, *moved.scalars
-    moved = replace(moved, scalars=scalars, energy_factor=state.energy_factor, stalled=stalled)
+    moved = replace(moved, scalars=scalars, stalled=stalled).with_rules_of(state)
     return Move(moved, accepted, converged, stalled)
 
 
@@ -108,7 +114,7 @@ def retreated(
         return None
     scalars = *state.scalars[:2], *nearer.scalars
     nearer = replace(nearer, trials_on_estimates=state.trials_on_estimates)
-    return replace(nearer, scalars=scalars, energy_factor=state.energy_factor)
+    return replace(nearer, scalars=scalars).with_rules_of(state)
 
 
 def _after_failed_estimate(

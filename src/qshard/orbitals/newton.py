@@ -72,6 +72,8 @@ def relaxed(
         if gain < move.gain / 4:
             radius = math.sqrt(dot(move.angles, move.angles)) / 2
         if gain > 0:
+            for seal in at.seals:
+                seal.check()
             at, energy, slopes = trial, trial_energy, Slopes(source, trial, densities)
             if move.gain < last_gain and not move.is_cut_short:
                 break

@@ -12,7 +12,7 @@ from qshard.errors import CorruptionError
 from qshard.faults import memory_fault_point
 from qshard.kernels.team import Team
 from qshard.model.relaxation import OrbitalPairs, PackedIntegrals, Relaxation
-from qshard.numerics.seals import Seal, made_twice
+from qshard.numerics.seals import Seal, arrays_in, made_twice
 from qshard.orbitals.algebra import contracted, total, weighted
 
 _MOST_COPIED_DOUBLES = 1 << 21
@@ -41,7 +41,7 @@ class Transformed(NamedTuple):
     three_quarters: Floats
     """(kl|jc) at [l, j, k, c]."""
     active: ActiveIntegrals
-    seal: Seal
+    seals: tuple[Seal, ...]
 
 
 class Transformation:
@@ -53,7 +53,7 @@ class Transformation:
         self._blocks, blocks_seal = made_twice(
             "stored integrals", lambda: self._pairs.unpacked(stored.two_body)
         )
-        self.seals = blocks_seal, Seal("stored integrals", [*stored.arrays, self._pairs.numbers])
+        self.seals = blocks_seal, Seal("stored integrals", arrays_in(self._pairs, self._irreps))
 
     def at(self, rotation: Floats) -> Transformed:
         """Transform to the orbitals that are the columns of `rotation`."""
@@ -70,11 +70,13 @@ class Transformation:
                 exchange[:, orbital] = contracted(team, rows, quarter.T.copy().take(numbers, 0))
                 three_quarters[orbital] = contracted(team, rows, half.swapaxes(0, 1))
         memory_fault_point("memory.orbitals", three_quarters.reshape(-1))
+        seal = Seal("transformed integrals", [rotation, coulomb, exchange, three_quarters])
         occupied = contracted(team, rows, np.moveaxis(three_quarters, 3, 0)).swapaxes(1, 2)
-        active, _ = made_twice("active integrals", lambda: self._in_core_field(rows, occupied))
-        seal = Seal("transformed integrals", [rotation, *active])
+        active, of_active = made_twice(
+            "active integrals", lambda: self._in_core_field(rows, occupied)
+        )
         self._check(rows, occupied)
-        return Transformed(rotation, coulomb, exchange, three_quarters, active, seal)
+        return Transformed(rotation, coulomb, exchange, three_quarters, active, (seal, of_active))
 
     def _first_quarter(self, rows: Floats, irrep: int) -> Floats:
         """Return (la|cd) at [l, a, number of the pair cd], for rotated orbitals of one irrep."""

@@ -55,7 +55,7 @@ _FOUND_AT_ONCE = 1 << 16
 def answer_all(state: LocalState, norm: float, queries: tuple[Query, ...]) -> tuple[Answer, ...]:
     """Observables come last, since they move psi. The caller checks it for damage afterwards."""
     answers = {
-        number: _read(state, norm, query)
+        number: state.keep("results", _read(state, norm, query))
         for number, query in enumerate(queries)
         if not isinstance(query, Expectations | DensityMatrices)
     }
@@ -98,14 +98,15 @@ def _measure(state: LocalState, norm: float, by_spin: bool) -> dict[type, Answer
     answers: dict[type, Answer] = {}
     for name in plan.analysis:
         if plan.phases[name].kind == "density":
-            answers[DensityMatrices] = _density_matrices(state, name, norm, by_spin)
+            matrices = _density_matrices(state, name, norm, by_spin)
+            answers[DensityMatrices] = state.keep("density matrices", matrices)
             continue
         state.work.energy_sum[:] = 0
         state.run(name, "hamiltonian")
         if plan.phases[name].kind == "operator":
             expectation = to_float(total(state, state.work.energy_sum))
-            values.append(state.program.mean_of(name, expectation, norm))
-    return answers | {Expectations: Values(np.array(values))}
+            values.append(state.keep("results", state.program.mean_of(name, expectation, norm)))
+    return answers | {Expectations: state.keep("results", Values(np.array(values)))}
 
 
 def _density_matrices(state: LocalState, phase: str, norm: float, by_spin: bool) -> Matrices:

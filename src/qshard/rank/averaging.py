@@ -45,6 +45,4 @@ def mean_evaluation(state: LocalState, parts: Sequence[CheckedEvaluation]) -> Ch
         gradient[: max(state.program.starts.shape[1] - first, 0)] = 0.0
     energy = mean_over_starts([part.energy for part in parts])
     mean = CheckedEvaluation(energy, mean_over_starts(variances) if variances else None, gradient)
-    for part in parts:
-        part.seal.check()
-    return mean
+    return state.keep("energy and derivatives", mean)

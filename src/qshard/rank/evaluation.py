@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import TypeAlias
 
 import numpy as np
@@ -20,7 +20,6 @@ from qshard.numerics.exact import (
     to_floats,
     zero_sums,
 )
-from qshard.numerics.seals import Seal
 from qshard.optimizers.scale import energy_factor
 from qshard.placement.moves import PassRange
 from qshard.rank.health import Discrepancy, expect
@@ -46,10 +45,6 @@ class CheckedEvaluation:
     gradient: Floats | None = None
     """For this rank's block of parameters."""
     discrepancies: tuple[Discrepancy, ...] = ()
-    seal: Seal = field(init=False)
-
-    def __post_init__(self) -> None:
-        self.seal = Seal("derivatives", [] if self.gradient is None else [self.gradient])
 
 
 def total(state: LocalState, rows: Ints) -> Ints:
@@ -73,7 +68,8 @@ def evaluate_energy(
     with measuring(state, digest, ["hamiltonian"]):
         state.run("hamiltonian")
     expectation = to_float(total(state, state.work.energy_sum))
-    return CheckedEvaluation(state.program.mean_of("hamiltonian", expectation, prepared.norm))
+    energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
+    return state.keep("results", CheckedEvaluation(energy))
 
 
 def _change_basis(state: LocalState, prepared: Digest) -> Digest:
@@ -156,12 +152,13 @@ def evaluate_gradient(
     )
 
     mean = expectation / norm
-    return CheckedEvaluation(
+    found = CheckedEvaluation(
         energy=state.program.mean_of("hamiltonian", expectation, norm),
         variance=max(0.0, whole / norm - mean * mean) if variance else None,
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,
     )
+    return state.keep("energy and derivatives", found)
 
 
 def _run_through_late_terms(state: LocalState) -> slice:
@@ -180,6 +177,7 @@ def _whole_square(state: LocalState, outside: Ints, factor: float) -> float:
     if factor > 1:  # Squares in a tiny unit would fall below the exact sums. This is exact.
         work.lam *= factor
     whole = to_float(total(state, outside + exact_square(state, work.lam))) / factor**2
+    state.keep("results", whole)
     if factor > 1:
         work.lam /= factor
     return whole
@@ -203,7 +201,15 @@ def _variance_factor(state: LocalState) -> float:
     leaving = state.program.plan.phases["hamiltonian"].leaving
     outside = math.fsum(np.abs(leaving.coefficients).tolist()) if leaving else 0.0
     weight = state.program.checks.weight + outside
-    return energy_factor(weight) if weight < _SMALL_WEIGHT else 1.0
+    return state.keep("units", energy_factor(weight)) if weight < _SMALL_WEIGHT else 1.0
+
+
+def own_slopes(state: LocalState, params: Floats) -> Floats:
+    """Add up the sizes of the angles' derivatives, for each parameter of this rank's block."""
+    tape, mesh = state.program.tape, state.mesh
+    first, stop = even_bounds(len(params), mesh.ranks)[mesh.rank : mesh.rank + 2]
+    sizes = np.bincount(tape.parameter_of_entry, np.abs(tape.derivatives(params)), len(params))
+    return state.keep("angles' slopes", sizes[first:stop].astype(float))
 
 
 def _own_gradient(state: LocalState, params: Floats) -> Floats:

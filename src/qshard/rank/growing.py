@@ -16,6 +16,7 @@ from qshard.chemistry.relaxed_problem import in_orbitals
 from qshard.compiler.planner import grown_plan
 from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts
+from qshard.numerics.custody import Custody
 from qshard.optimizers.growth import NewParameters, grown
 from qshard.rank.idle_orbitals import for_idle_orbitals
 from qshard.rank.insertion import appended, inserted
@@ -29,9 +30,11 @@ _LEAST_GAIN_SHARE = 0.1
 """If a round has gained less than this share of what the next promises, the next is appended."""
 
 
-def grow(request: Grow, plan: Plan, measured: Sequence[tuple[Screened, States]]) -> Grown:
+def grow(
+    request: Grow, plan: Plan, measured: Sequence[tuple[Screened, States]], custody: Custody
+) -> Grown:
     """Work out the next round from each start's screening and largest amplitudes."""
-    problem = codec.decode(request.problem, Problem)
+    problem = custody.keep("problem's numbers", codec.decode(request.problem, Problem))
     assert problem.adaptation
     screenings, largest = zip(*measured, strict=True)
     gates, energies = problem.adaptation.pool.gates, [found.energy for found in screenings]
@@ -40,6 +43,7 @@ def grow(request: Grow, plan: Plan, measured: Sequence[tuple[Screened, States]])
     energy, is_estimated = mean_over_starts(energies), screenings[0].is_estimated
     present = replace(problem, hamiltonian=in_orbitals(problem, request.orbitals).hamiltonian)
     answer = next_round(request, present, model, energy, slopes, is_estimated)
+    custody.keep("results", answer)
     if answer.optimizer is None:
         return answer
     generators = [*request.chosen.tolist(), *answer.generators.tolist()]

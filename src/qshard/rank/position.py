@@ -43,3 +43,4 @@ class RankPosition(Struct, frozen=True):
     bytes_sent: int
     phase_ages: list[tuple[str, Usage]]
     """What has been spent since each phase began, for the estimate of the time left."""
+    checksum: int = 0

@@ -15,8 +15,9 @@ from qshard import codec
 from qshard.errors import AttemptError, CorruptionError
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_point, memory_fault_point
+from qshard.numerics.custody import hash_on_arrival
 from qshard.rank.position import RankPosition
-from qshard.rank.requests import PositionReply, Request
+from qshard.rank.requests import PositionReply, Request, without_saves
 from qshard.rank.worker import Worker
 from qshard.storage.position_files import (
     PIECE_BYTES,
@@ -34,6 +35,7 @@ class _Header(Struct, frozen=True):
     fingerprint: bytes
     request: Request | None
     """Rank 0 keeps it. The record fits no other way of asking for the same work."""
+    request_checksum: int
 
 
 class _Copy(NamedTuple):
@@ -59,8 +61,10 @@ class PositionStore:
             self._mesh.all_gather(b"")
             return PositionReply(str(error))
         memory_fault_point("position.saving", worker.vectors[0])
-        fingerprint = worker.fingerprint(position.vectors)
-        header = codec.encode(_Header(position, fingerprint, None if self._rank else request))
+        kept, checksum = None if self._rank else request, _checksum_of(request)
+        header = codec.encode(
+            _Header(position, worker.fingerprint(position.vectors), kept, checksum)
+        )
         vectors = worker.vectors[: position.vectors]
         own = write_position(self._path_of(self._rank), header, vectors, worker.note_file_progress)
         written = self._mesh.all_gather(b"" if own.problem else codec.encode(own.so_far))
@@ -90,7 +94,9 @@ class PositionStore:
                 memory_fault_point("position.loaded", worker.vectors[0])
                 if reader.problem:
                     raise AttemptError(reader.problem)
-                if worker.fingerprint(header.position.vectors) != header.fingerprint:
+                if worker.fingerprint(header.position.vectors) != header.fingerprint or (
+                    header.request and _checksum_of(worker.request) != header.request_checksum
+                ):
                     raise CorruptionError("it holds other values than were saved", (self._rank,))
 
         worker.stand_by()
@@ -168,6 +174,11 @@ class PositionStore:
 
     def _first_of_all(self, problem: str) -> str:
         return next(filter(None, self._gather_text(problem)), "")
+
+
+def _checksum_of(request: Request) -> int:
+    """Hash a request without its attempts' names, which the leader gives anew."""
+    return hash_on_arrival(without_saves(request))
 
 
 def _second_copies(

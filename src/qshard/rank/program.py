@@ -13,7 +13,7 @@ from qshard.arithmetic.drift import DriftCheck
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
-from qshard.numerics.seals import Seal, arrays_in
+from qshard.numerics.custody import ValueSeal, numbers_in
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.walk import PlacedPhase
@@ -60,16 +60,13 @@ class Program:
             else:
                 self.sweeps[name] = self.sweep_of(phase, placed)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
-        start = plan.start and (plan.start.states, plan.start.amplitudes)
-        tables = self.tape, self.combinations, self.global_phase, self.constants, self.sweeps, start
         self.whole: Program | None = None
         """With half storage, the program that makes the whole circuit's state."""
         if plan.whole:
             placed_whole = place_whole(plan.whole, placement.ownership)
             self.whole = Program(plan.whole, replace(placed_whole, costs=placement.costs))
-        singles = plan.last_singles and (plan.last_singles.gates, plan.last_singles.integrals)
-        known = plan.search and [(state.states, state.amplitudes) for state in plan.search.known]
-        self.seal: Seal = Seal("plan's tables", arrays_in(*tables, self.starts, known, singles))
+        own = [value for name, value in vars(self).items() if name != "whole"]
+        self.seal: ValueSeal = ValueSeal("plan's tables", (plan, numbers_in(*own)))
 
     @property
     def scratch_doubles(self) -> int:

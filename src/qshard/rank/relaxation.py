@@ -65,7 +65,8 @@ class OrbitalKeeper:
         def measure(point: Floats, _: bool) -> list[Floats]:
             norm = prepare(point)
             state.run("basis", "hamiltonian")
-            return [matrices / norm for matrices in step_densities(state, share)]
+            found = [matrices / norm for matrices in step_densities(state, share)]
+            return state.keep("density matrices", found)
 
         ones, twos = zip(*for_each_start(state, params, measure), strict=True)
         mean = SpinDensities(mean_over_starts(ones), mean_over_starts(twos))
@@ -79,7 +80,7 @@ class OrbitalKeeper:
         own = self.start.kept.gain if self.start and self.start.kept else math.inf
         gain = codec.decode(self._state.mesh.all_gather(codec.encode(own))[0], float)
         share = min(_NEGLECTED_BY_ROOT_OF_GAIN * math.sqrt(gain), _MOST_NEGLECTED)
-        return share if share > _LEAST_NEGLECTED else 0.0
+        return self._state.keep("shares", share) if share > _LEAST_NEGLECTED else 0.0
 
     def _relax(self, measured: SpinDensities, norm: float, is_exact: bool) -> float | None:
         """Move the orbitals to suit these matrices, and let H psi use them in this request."""
@@ -89,7 +90,7 @@ class OrbitalKeeper:
         if state.mesh.rank == 0:
             encoded = state.replay.result_of(bytes, self._move, densities)
         self._trial = trial = codec.decode(state.mesh.all_gather(encoded)[0], RelaxedOrbitals)
-        take_orbitals(state, trial)
+        take_orbitals(state, state.keep("orbitals", trial))
         expectation = energy_from(_by_spin(state, trial), *measured, norm) if is_exact else None
         seal.check()
         return expectation
@@ -106,6 +107,8 @@ class OrbitalKeeper:
         start, space = self.start, self._state.program.plan.relaxation
         assert start and space
         self._source = self._source or Transformation(start.integrals, space, self._state.team)
+        for seal in self._source.seals:
+            self._state.custody.add(seal)
         rotation = _intact(start.kept).rotation if start.kept else np.eye(len(space.irreps))
         self._at_kept = self._at_kept or self._source.at(rotation)
         last_gain = min(
@@ -118,7 +121,7 @@ class OrbitalKeeper:
         integrals = PackedIntegrals(irreps, float(constant), one_body, packed)
         orbitals = RelaxedOrbitals(at.rotation, space.core, integrals, gradient_norm, gain)
         encoded = codec.encode(orbitals.with_checksum())
-        for seal in at.seal, self._at_kept.seal, *self._source.seals:
+        for seal in at.seals:
             seal.check()
         self._at_trial = at
         return encoded

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from qshard.arrays import Floats, Ints
 from qshard.model.adaptation import Layers
 from qshard.model.relaxation import OrbitalStart, RelaxedOrbitals
+from qshard.numerics.custody import hash_of_value, hash_on_arrival
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Answer, Query
@@ -209,12 +210,23 @@ class Report(Struct, frozen=True):
     outcome: Outcome | None = None
     points: tuple[int, ...] = ()
     """The hash of each point that it computed from, taken afterwards. See `points_of`."""
-    optimizer_hash: int = 0
-    """Of `optimizer`, taken as soon as it was computed."""
     vectors: dict[str, tuple[ShardRecord, ...]] = {}
     """In place of `shards`, those of each vector that an `Operate` named. See also `WHOLE`."""
     writer: str = ""
     """The node that wrote the files. The rank may have moved since."""
+    checksum: int = 0
+    """Of all but the costs, taken before the rank's last checks. The leader compares it."""
+
+    def with_checksum(self) -> "Report":
+        return replace(self, checksum=hash_on_arrival(self._results))
+
+    @property
+    def is_intact(self) -> bool:
+        return hash_of_value(self._results) == self.checksum
+
+    @property
+    def _results(self) -> "Report":
+        return replace(self, bytes_sent=0, seconds={}, checksum=0)
 
 
 class PositionReply(Struct, frozen=True):

@@ -83,7 +83,7 @@ def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) ->
         *earlier, last = plan.screening.phases
         for name in earlier:
             state.run(name, "hamiltonian")
-        measured = _measure(state, last, neglected_share)
+        measured = state.keep("pool's derivatives", _measure(state, last, neglected_share))
     rows = np.stack([work.energy_sum, work.lam_sum, *lam_before, state.moments(work.lam)[1]])
     expectation, added, held, square, square_after = map(to_float, total(state, rows))
     checks = state.program.checks
@@ -92,6 +92,7 @@ def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) ->
         *checks.sum(held, added, math.sqrt(square)),
     )
     energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
+    state.keep("results", energy)
     return Screened(energy, measured, discrepancies, neglected_share > _ONLY_EMPTY_CORES)
 
 

@@ -61,6 +61,7 @@ def measure_densities(
         np.zeros(1, np.int64),
         [heavy_cores(*side, neglected_share) for side in squares[-1]] if neglected_share else None,
     )
+    state.keep("scales of a density matrix", (totals.bounds, totals.scales, totals.cores))
     state.run(phase, "hamiltonian")
     work.densities = None
     one = _with_adjoints(state.mesh.all_reduce(totals.one), (1, 0), bounds[0])

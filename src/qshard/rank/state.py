@@ -28,6 +28,7 @@ from qshard.kernels.state.digest import (
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
+from qshard.numerics.custody import Custody
 from qshard.numerics.exact import zero_sums
 from qshard.numerics.seals import Seal, arrays_in, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
@@ -65,8 +66,9 @@ class Digest(NamedTuple):
     """For each of this rank's."""
     norm: float
     """Of the whole state."""
-    exact_norm: int
-    """In units of 2^-FINE_BITS. No order or sign of the amplitudes changes it."""
+    exact_norm: str
+    """In units of 2^-FINE_BITS, as text, since it is too long to encode. No order or sign of the
+    amplitudes changes it."""
     unexplained: int = 0
     """The whole state's checksum, less that which the gate passes have kept up."""
 
@@ -76,6 +78,8 @@ class LocalState:
 
     def __init__(self, program: Program, mesh: Mesh, threads: int | Team) -> None:
         self.mesh = mesh
+        self.custody = Custody()
+        self.keep = self.custody.keep
         self._phase = np.zeros(1)
         self._seals: list[Seal] = []
         self._integral_seals: list[Seal] = []
@@ -174,6 +178,8 @@ class LocalState:
 
     @point.setter
     def point(self, point: tuple[Floats, Floats, bool]) -> None:
+        for seal in self._seals:
+            seal.check()
         self.work.angles, self._phase, with_lam = point
         self._seals = [Seal("angles", (self.work.angles, self._phase))]
         self.work.lam = self._vectors[1] if with_lam else None
@@ -251,7 +257,7 @@ class LocalState:
         self.timeline.enter(phase)
         if self.mesh.exchanger.tcp:
             self.replay.result_of(None, self._compare_pieces_once)
-        with self.stopwatch.timing(label or phase):
+        with self.stopwatch.timing(label or phase), self.custody.resting():
             instructions = self.instructions(phase, part.start, part.stop)
             self.execute(self._overlapping_if_it_pays(instructions), phase)
 
@@ -513,9 +519,8 @@ class LocalState:
         own[-1:] -= self.work.checksum
         coarse, upper, lower, unexplained = self.mesh.all_reduce(own).tolist()
         fine = (coarse << (FINE_BITS - COARSE_BITS)) + (upper << 32) + lower
-        return Digest(
-            sums[:, 0].view(np.uint64).tolist(), fine / (1 << FINE_BITS), fine, unexplained
-        )
+        shards, norm = sums[:, 0].view(np.uint64).tolist(), fine / (1 << FINE_BITS)
+        return self.keep("state's digests and norm", Digest(shards, norm, hex(fine), unexplained))
 
     def digest_sums(self, by_place: bool = True) -> Ints:
         """Return the sums of `digest_grid` for each of this rank's shards."""

@@ -50,13 +50,13 @@ def _hold_both(
     state: LocalState, prepare: Callable[[bool], Digest]
 ) -> tuple[Digest, Digest, float]:
     """Fill both vectors. Return their digests, and the phase that they leave out of an element."""
-    bra, bra_phase = prepare(True), state.phase
+    bra, bra_phase = prepare(True), state.keep("phases", state.phase)
     _in_pieces(state, lambda psi, lam: np.copyto(lam, psi))
     state.check_seals()
     ket = prepare(False)
     with state.as_psi(1):
         state.check_unchanged(bra, "kept beside another")
-    return bra, ket, state.phase - bra_phase
+    return bra, ket, state.keep("phases", state.phase - bra_phase)
 
 
 def _sector_matrices(
@@ -64,7 +64,7 @@ def _sector_matrices(
 ) -> list[NDArray[Any]]:
     state.work.lam = state.vectors[1]
     with measuring(state, ket, ["density"]):
-        found = measure_densities(state, "density", 1.0)
+        found = state.keep("density matrices", measure_densities(state, "density", 1.0))
     with state.as_psi(1):
         state.check_unchanged(bra, "measured")
     return [*(found if by_spin else found.summed())]
@@ -83,12 +83,13 @@ def _hermitian_parts(state: LocalState, query: Query) -> list[NDArray[Any]]:
     with state.as_psi(1):
         subtracted = state.digest()
     expect(state.program.plan, "the norm of two mixtures", added.norm + subtracted.norm, 1.0)
-    of_sum = _means(state, added, query)
+    of_sum = state.keep("results", _means(state, added, query))
     _in_pieces(state, np.copyto)
     state.layout = layout
     state.check_unchanged(subtracted, "kept beside another")
     of_difference = _means(state, state.adopt(), query)
-    return [one - other for one, other in zip(of_sum, of_difference, strict=True)]
+    pairs = zip(of_sum, of_difference, strict=True)
+    return state.keep("results", [one - other for one, other in pairs])
 
 
 def _means(state: LocalState, digest: Digest, query: Query) -> list[NDArray[Any]]:

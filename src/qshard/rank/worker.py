@@ -16,15 +16,22 @@ from qshard.faults import fault_context
 from qshard.kernels.state.sums import clear
 from qshard.kernels.team import Team
 from qshard.model.starts import mean_over_starts, start_points
-from qshard.numerics.seals import Seal, check_used_tables, hash_of
+from qshard.numerics.custody import ValueSeal, hash_of_value, hash_on_arrival
+from qshard.numerics.seals import check_used_tables, hash_of
 from qshard.optimizers.method import Move, length_of
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
-from qshard.optimizers.state import OptimizerState, arrays_of, as_reported, block_of
-from qshard.optimizers.update import retreated, steepest_for, update
+from qshard.optimizers.state import OptimizerState, as_reported, block_of
+from qshard.optimizers.update import initial_state, retreated, steepest_for, update
 from qshard.rank.answers import answer_all
 from qshard.rank.averaging import for_each_start, mean_evaluation
 from qshard.rank.eigen import search  # noqa: F401  It must be loaded before ranks are forked.
-from qshard.rank.evaluation import CheckedEvaluation, evaluate_energy, evaluate_gradient, total
+from qshard.rank.evaluation import (
+    CheckedEvaluation,
+    evaluate_energy,
+    evaluate_gradient,
+    own_slopes,
+    total,
+)
 from qshard.rank.growing import grow
 from qshard.rank.health import confirmed, expect
 from qshard.rank.measuring import measuring
@@ -66,6 +73,8 @@ from qshard.state.ownership import even_bounds
 from qshard.storage.manifest import CIRCUIT_END, PSI
 from qshard.storage.state import ShardRecord
 
+_LASTING = "parameters, optimizer's moments or stored integrals"
+
 
 class Worker:
     """Answers the coordinator's requests on one rank, and keeps its block of the optimizer.
@@ -100,10 +109,7 @@ class Worker:
         self._point = np.zeros(0)
         self._optimizer: OptimizerState | None = None
         self._shards: tuple[ShardRecord, ...] = ()
-        self._optimizer_hash = 0
-        self._seals: list[Seal] = []
-        """Of the point and the optimizer, which last from one step to the next."""
-        self._prepared = Digest([], 1.0, 0)
+        self._prepared = Digest([], 1.0, "")
         """Of psi, when it was last recorded."""
         self._held: Floats | None = None
         """The parameters of the state in memory, if the last request only read amplitudes."""
@@ -117,41 +123,21 @@ class Worker:
     def progress(self) -> int:
         return self._state.progress
 
-    def handle(self, request: Request, is_recorded: bool = True) -> Report:
-        self._state.stopwatch.lap()
+    def handle(
+        self, request: Request, is_recorded: bool = True, checksum: int | None = None
+    ) -> Report:
+        """Answer a request. The `checksum` is its sender's, if it came from another process."""
+        state, self.request = self._state, request
+        state.custody.add(ValueSeal("request's values", request, checksum))
+        state.stopwatch.lap()
         self._sent_before = self._mesh.bytes_sent
-        if isinstance(request, Step) and request.start is not None:
-            self._keep(block_of(request.start, self._first_parameter, self._stop_parameter))
-            self._keep_point(request.start.point)
-            self._orbitals.go_on_from(request.orbitals)
-        self._state.drop_integrals()
-        points = [self._point] if isinstance(request, Step) else points_of(request)
-        seals = [*self._seals, self._state.program.seal]
-        self._replay.end()
-        if is_recorded and self._replay.at_pause_point:
-            self._points, self._carried = points, self._carried_over()
-            self._first_seals = [*seals, *self._state.seals]
-            self._is_operating = isinstance(request, Operate)
-            self._replay.begin()
         try:
-            outcome = self._answer(request)
+            self._begin_request(request, is_recorded)
+            return self._report(request, self._answer(request))
         finally:  # Damage can also look like bad input, which would end the run.
-            for seal in seals:
-                seal.check()
+            state.program.seal.check()
             check_used_tables()
-        own = self._optimizer if isinstance(request, Step) else None
-        return Report(
-            rank=self._mesh.rank,
-            bytes_sent=self._mesh.bytes_sent - self._sent_before,
-            seconds=self._state.stopwatch.lap(),
-            shards=() if isinstance(request, RequestSeries) else self._shards,
-            optimizer=as_reported(own, self._mesh.rank) if own else None,
-            outcome=outcome if self._mesh.rank == 0 else None,
-            points=tuple(hash_of([each]) for each in points),
-            optimizer_hash=self._optimizer_hash,
-            vectors=self._vectors,
-            writer=self._writer,
-        )
+            state.custody.pass_on(_LASTING, (self._carried_over(), self._held))
 
     @property
     def vectors(self) -> list[Floats]:
@@ -184,25 +170,25 @@ class Worker:
         """Describe the pause point at which the rank stands."""
         state, now = self._state, self.timeline.now()
         needs_lam = state.work.lam is not None and self._replay.phase != "forward"
-        return RankPosition(
+        position = RankPosition(
             carried=self._carried,
             effects=self._replay.effects,
             sums=state.sums,
-            vectors=len(self.vectors) if needs_lam or self._is_operating else 1,
+            vectors=len(self.vectors) if needs_lam or isinstance(self.request, Operate) else 1,
             choices=self._mesh.exchanger.choices,
             seconds=state.stopwatch.lap_so_far(),
             bytes_sent=self._mesh.bytes_sent - self._sent_before,
             phase_ages=[(phase, now.since(began)) for phase, began in self.timeline.entered],
         )
+        return replace(position, checksum=hash_on_arrival(position))
 
     def fingerprint(self, vectors: int) -> bytes:
         """Hash what the rank goes on from, and check all that it has computed from so far."""
-        state, block = self._state, arrays_of(self._optimizer) if self._optimizer else []
-        arrays = [*self.vectors[:vectors], *state.sums, *block, *self._points]
-        arrays += [state.integrals.one_body, state.integrals.two_body] if state.integrals else []
-        found = codec.encode((hash_of(arrays), self._replay.digest, state.layout, state.phase))
-        for seal in *self._first_seals, *state.seals:
-            seal.check()
+        state, block = self._state, self._optimizer and hash_on_arrival(self._optimizer)
+        held = self.vectors[:vectors], state.sums, block, self._points, state.integrals
+        found = codec.encode((hash_of_value(held), self._replay.digest, state.layout, state.phase))
+        self._check_seals()
+        state.check_seals()
         check_used_tables()
         return found
 
@@ -223,6 +209,8 @@ class Worker:
     def take_over(self, position: RankPosition, on_arrival: Callable[[], None]) -> None:
         """Make the next request skip to this position. There `on_arrival` must fill the vectors."""
         state, carried = self._state, position.carried
+        given = replace(position, checksum=0)
+        state.custody.add(ValueSeal("values that were taken over", given, position.checksum))
         if carried.optimizer:
             self._keep(carried.optimizer)
             self._keep_point(carried.point)
@@ -247,19 +235,47 @@ class Worker:
         self._replay.play(position.effects, arrive)
 
     def _carried_over(self) -> CarriedOver:
-        # An exact norm is too long to encode, and no later request compares it.
-        digests = self._prepared, *self._operands
-        prepared, *operands = (digest._replace(exact_norm=0) for digest in digests)
         state = self._state
         return CarriedOver(
             self._optimizer,
             self._point,
-            prepared,
-            operands,
+            self._prepared,
+            self._operands,
             state.layout,
             *state.point,
             self._orbitals.start,
         )
+
+    def _begin_request(self, request: Request, is_recorded: bool) -> None:
+        if isinstance(request, Step):
+            start = request.start
+            if request.initial is not None:
+                start = initial_state(request.optimizer, request.initial, request.curvatures)
+            if start is not None:
+                self._keep(block_of(start, self._first_parameter, self._stop_parameter))
+                self._keep_point(start.point)
+                self._orbitals.go_on_from(request.orbitals)
+        self._state.drop_integrals()
+        self._points = [self._point] if isinstance(request, Step) else points_of(request)
+        self._replay.end()
+        if is_recorded and self._replay.at_pause_point:
+            self._carried = self._carried_over()
+            self._replay.begin()
+
+    def _report(self, request: Request, outcome: Outcome) -> Report:
+        own = self._optimizer if isinstance(request, Step) else None
+        report = Report(
+            rank=self._mesh.rank,
+            bytes_sent=self._mesh.bytes_sent - self._sent_before,
+            seconds=self._state.stopwatch.lap(),
+            shards=() if isinstance(request, RequestSeries) else self._shards,
+            optimizer=as_reported(own, self._mesh.rank) if own else None,
+            outcome=outcome if self._mesh.rank == 0 else None,
+            points=tuple(hash_of([each]) for each in self._points),
+            vectors=self._vectors,
+            writer=self._writer,
+        )
+        return report.with_checksum()
 
     def _answer(self, request: Request) -> Outcome:
         if isinstance(request, RequestSeries):
@@ -292,17 +308,16 @@ class Worker:
                 angles = np.ones(len(self._plan.angles))  # The circuit's own may not be finite.
                 self._state.take_angles(angles, np.zeros(1), self._plan.vectors > 1)
                 outcome = Outcome(answers=(Values(probe(self._state, request)),))
+        self._state.keep("results", outcome)
         self._state.check_seals()
         self._state.check_copies()
         return outcome
 
     def _keep(self, block: OptimizerState) -> None:
-        self._optimizer, self._seals = block, [Seal("optimizer's moments", arrays_of(block))]
-        self._optimizer_hash = hash_of(arrays_of(as_reported(block, self._mesh.rank)))
+        self._optimizer = self._state.keep("optimizer's moments", block)
 
     def _keep_point(self, point: Floats) -> None:
-        self._point = point
-        self._seals.append(Seal("parameters", [point]))
+        self._point = self._state.keep("parameters", point)
 
     def _step(self, request: Step) -> Outcome:
         self._mesh.step = request.step
@@ -318,10 +333,10 @@ class Worker:
             move = Move(nearer, accepted=False)
         else:
             seen = request.step, found.energy, found.gradient, self._first_parameter
-            move = update(settings, block, *seen, summed, self._state.program.checks.weight)
+            slopes = 1.0 if found.gradient is None else own_slopes(self._state, point)
+            move = update(settings, block, *seen, summed, self._state.program.checks.weight, slopes)
         self._keep(move.state)
-        found.seal.check()
-        self._keep_point(self._gather(move.state.point))
+        self._point = self._gather(move.state.point)
         return replace(outcome.after(move), orbitals=self._orbitals.conclude(move.accepted))
 
     def _within_domain(
@@ -339,7 +354,8 @@ class Worker:
                 self._check_seals()  # Other ranks would not follow one whose memory is damaged.
                 if not (nearer := retreated(settings, block, partial(total, self._state))):
                     raise
-                block, point = nearer, self._gather(nearer.point)
+                block = self._state.keep("optimizer's moments", nearer)
+                point = self._gather(nearer.point)
             else:
                 return block, point
 
@@ -353,14 +369,13 @@ class Worker:
         return bool(np.abs(self._gather(found.gradient)).max() > steepest)
 
     def _check_seals(self) -> None:
-        for seal in *self._seals, self._state.program.seal:
-            seal.check()
+        self._state.custody.check()
+        self._state.program.seal.check()
 
     def _evaluate(self, request: Evaluate) -> Outcome:
         outcome, found = self._measure(request.params, request.gradient, None, request.variance)
         if found.gradient is not None:
             outcome = replace(outcome, gradient=self._gather(found.gradient))
-        found.seal.check()
         return replace(outcome, variance=found.variance)
 
     def _prepare(self, request: Prepare, held: Floats | None) -> Outcome:
@@ -369,7 +384,7 @@ class Worker:
         if is_held and request.stored:
             is_held = state.whole_digest(self._prepared) == request.stored.state.digest
         if is_held:
-            outcome = Outcome(layout=state.layout, phase=state.phase, norm=self._prepared.norm)
+            outcome = self._describe_psi()
         elif stored := request.stored:
             self._begin(request.params)
             state.point = state.work.angles, np.array([stored.state.phase]), False
@@ -420,12 +435,11 @@ class Worker:
         )
 
     def _grow(self, request: Grow) -> Outcome:
-        state, given = self._state, Seal("optimizer's moments", arrays_of(request.state))
+        state = self._state
         take_orbitals(state, request.orbitals)
         parts = for_each_start(state, request.params, lambda at, _: self._screen(request, at))
         measured = [part[1:] for part in parts]
-        grown = grow(request, self._plan, measured) if self._mesh.rank == 0 else None
-        given.check()
+        grown = grow(request, self._plan, measured, state.custody) if self._mesh.rank == 0 else None
         energy = mean_over_starts([screened.energy for screened, _ in measured])
         return replace(parts[0][0], energy=energy, grown=grown)
 
@@ -452,7 +466,7 @@ class Worker:
                 elif index < len(operands):
                     state.check_unchanged(operands[index], "kept between two requests")
         self._replay.pause_point("operation")
-        outcome = self._operations[request.kind](state, request.data)
+        outcome = state.keep("results", self._operations[request.kind](state, request.data))
         for index, name in enumerate(request.vectors):
             with state.as_psi(index):
                 self._operands.append(digest := state.digest())
@@ -492,7 +506,8 @@ class Worker:
         if by_densities is not None:
             checks.densities(by_densities, found.energy, 1.0)
         length = None if found.gradient is None else length_of(found.gradient, summed)
-        return replace(outcomes[0], energy=found.energy, gradient_norm=length), found
+        outcome = replace(outcomes[0], energy=found.energy, gradient_norm=length)
+        return self._state.keep("results", outcome), found
 
     def _measure_start(
         self, params: Floats, gradient: bool, save_as: str | None, variance: bool
@@ -522,16 +537,22 @@ class Worker:
         self._prepared = digest = self._state.digest_after_gates()
         expect(self._plan, "its norm", digest.norm, 1.0)
         self._shards = self._shard_records(digest, save_as)
-        return Outcome(layout=self._state.layout, phase=self._state.phase, norm=digest.norm)
+        return self._describe_psi()
+
+    def _describe_psi(self) -> Outcome:
+        state = self._state
+        return state.keep("results", Outcome(state.layout, state.phase, norm=self._prepared.norm))
 
     def _shard_records(self, digest: Digest, save_as: str | None) -> tuple[ShardRecord, ...]:
         if save_as:
             self._before_saving()
             self._writer = self._replay.result_of(str, str, self._node)
         records = shard_records(self._state, digest.shards, self._folder, save_as)
+        self._state.keep("shards' records", records)
         if save_as:
             self._state.check_unchanged(digest, "saved")
         return records
 
     def _gather(self, block: Floats) -> Floats:
-        return np.frombuffer(b"".join(self._mesh.all_gather(block.tobytes()))).copy()
+        whole = np.frombuffer(b"".join(self._mesh.all_gather(block.tobytes()))).copy()
+        return self._state.keep("parameters or derivatives", whole)

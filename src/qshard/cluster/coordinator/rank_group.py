@@ -22,8 +22,8 @@ from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import JobOptions
 from qshard.forecast.machines import Share
+from qshard.numerics.custody import hash_on_arrival
 from qshard.numerics.seals import hash_of
-from qshard.optimizers.state import arrays_of
 from qshard.procedures.procedure import Ask, JointAnswer
 from qshard.progress import Progress
 from qshard.rank.requests import WHOLE, Outcome, Report, Request, StateOutline, Step, points_of
@@ -300,7 +300,7 @@ class RankGroup:
             round_.began_at -= begun.work_s
         self._unfinished = {old: work for old, work in self._unfinished.items() if old.awaited}
         self._unfinished[round_] = work = orders.Work(
-            round_.ticket, request, is_recorded, job=self.job
+            round_.ticket, request, is_recorded, hash_on_arrival(request), job=self.job
         )
         self._broadcast(work)
         return round_
@@ -373,8 +373,9 @@ class RankGroup:
         for each in reports.by_rank:
             if each.points != hashes:
                 fault = "computed from other parameters than the leader holds"
-            elif each.optimizer and hash_of(arrays_of(each.optimizer)) != each.optimizer_hash:
-                fault = "reported an optimizer state that was damaged since"
+            elif not each.is_intact:
+                what = "an optimizer state or a result" if each.optimizer else "a result"
+                fault = f"reported {what} that was damaged since"
             elif each.outcome and each.outcome.orbitals and not each.outcome.orbitals.is_intact:
                 fault = "reported orbitals that were damaged since"
             else:

@@ -12,7 +12,6 @@ from functools import partial
 from typing import TypeAlias
 
 import numpy as np
-from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.plan import Plan
@@ -30,7 +29,6 @@ from qshard.exchange.mesh import Mesh
 from qshard.exchange.metered_links import MeteredLinks
 from qshard.faults import clear_fault_context, fault_context, fault_point
 from qshard.kernels.team import Team
-from qshard.optimizers.update import initial_state
 from qshard.placement.placement import Placement
 from qshard.procedures.kinds import KINDS
 from qshard.rank.due_work import DueWork
@@ -249,14 +247,11 @@ class Rank:
     def _work(self, work: orders.Work) -> orders.Worked:
         self._ticket, request, mesh = work.ticket, work.request, self._mesh
         self._request = request
-        if isinstance(request, Step) and request.initial is not None:
-            start = initial_state(request.optimizer, request.initial, request.curvatures)
-            request = replace(request, start=start)
         mesh.step = request.step if isinstance(request, Step | Operate) else 0
         fault_context(step=mesh.step, request=type(request).__name__.lower())
         fault_point("rank.request")
         self._estimator.begin(request)
-        report = self._worker.handle(request, work.is_recorded)
+        report = self._worker.handle(request, work.is_recorded, work.checksum)
         self._estimator.end()
         if self._gauge_writer:
             self._gauge_writer.write_if_due()

@@ -175,6 +175,8 @@ class Work(_JobMessage, frozen=True):
     request: Request
     is_recorded: bool = True
     """Whether it has pause points, at which spares can take it over."""
+    checksum: int = 0
+    """The leader's hash of the request. Each rank compares it after its last use."""
 
 
 class _HandoverMessage(_JobMessage, frozen=True):

@@ -65,7 +65,7 @@ class Davidson:
         subspace.matrix = np.pad(subspace.matrix, (0, 1))
         subspace.matrix[-1] = subspace.matrix[:, -1] = column
         subspace.couplings = np.vstack([subspace.couplings, couplings])
-        values, vectors = eigh(subspace.matrix)
+        values, vectors = self._operators.state.keep("eigenvectors", eigh(subspace.matrix))
         residual = self._next_direction(subspace, values, vectors.real.T)
         return Eigenvalue(float(values[0]) + self._operators.constant, residual)
 

@@ -61,6 +61,7 @@ def _add_next_vector(operators: Operators, cycle: Tridiagonal, position: int) ->
     beta, ratio = cycle.betas[position], state[position + 1] / state[position]
     squares = [value * value for value in state[: position + 2]]
     shrinking = math.sqrt(math.fsum(squares[:-1]) / math.fsum(squares))
+    operators.state.keep("eigensolver's factors", (energy, ratio, shrinking))
     trip = operators.trip()
     psi, last = trip.read(PSI), trip.read(LAM if position else PSI)
     staged = operators.stage(trip, psi, trip.combine([(beta * ratio, last)], operators.bound))

@@ -44,6 +44,7 @@ class Operators:
         if penalty_weight:
             self.bound += penalty_weight * self._sizes["penalty"]
             self.constant += penalty_weight * float(program.constants["penalty"][0])
+        state.keep("operator's bound and constant", (self.bound, self.constant))
 
     def trip(self) -> VectorTrip:
         return VectorTrip(self.state, self.digests)

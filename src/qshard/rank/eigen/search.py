@@ -43,12 +43,13 @@ _MOST_APPLICATIONS = 5000
 
 def take_step(state: LocalState, request: Application) -> Outcome:
     """Apply H once, and return the search's progress as the outcome's data."""
+    state.custody.watch(request)
     rest(state)
     if request.is_proof:
         _prove(state, request)
         return Outcome()
     estimate = _SearchStep(state, request).run()
-    data = codec.encode(request.progress)
+    data = state.keep("results", codec.encode(request.progress))
     if len(set(state.mesh.all_gather(codec.content_hash(data).encode()))) > 1:
         raise CorruptionError("the ranks disagree on the state of the eigensolver")
     return Outcome(energy=estimate.energy, gradient_norm=estimate.residual, data=data)

@@ -17,6 +17,7 @@ from qshard.rank.state import LocalState
 PSI, LAM = 0, 1
 """The numbers of the two vectors that operators work on."""
 
+_WHAT = "eigensolver's factors and sums"
 _HEADROOM_BITS = 10
 _AMPLITUDES_PER_THREAD = 1 << 15
 _UNSEEN_DAMAGE = 1e-13
@@ -108,7 +109,10 @@ class VectorTrip:
 
     def run(self) -> None:
         state = self._state
-        self._sums = state.mesh.all_reduce(state.replay.result_of(Ints, self.run_here)).tolist()
+        state.keep(_WHAT, (self._instructions, self._numbers))
+        with state.custody.resting():
+            sums = state.mesh.all_reduce(state.replay.result_of(Ints, self.run_here))
+        self._sums = state.keep(_WHAT, sums.tolist())
         for slot, (at, _) in self._reads.items():
             found = self._sums[at][0] % (1 << 64)
             if self._digests.setdefault(slot, found) != found:
@@ -127,6 +131,7 @@ class VectorTrip:
         if LAM in self._reads.keys() - self._digests.keys() and fault_point("search.applied"):
             state.vectors[LAM][np.argmax(abs(state.vectors[LAM]))] += _UNSEEN_DAMAGE
         program = np.array(self._instructions, np.int64), np.array(self._numbers, float)
+        state.keep(_WHAT, program)
         scratch = allocate(team.size * self._registers * kinds.TILE).reshape(team.size, -1)
         sums = np.zeros((team.size, len(self._instructions), kinds.SUMS), np.int64)
         for rows, columns, terms in grid_tables(state):

@@ -1,0 +1,15 @@
+# Adam moved angles whose derivatives were only rounding noise
+
+State: fixed
+
+**Found by** independent testing of training, by a model. The manual had named it as a limit.
+
+**How it showed.** For H12 with singles that break its inversion symmetry, the energy of step 4 was 3.7e-4 from that of Adam's formulas. One rank and two differed by 2e-5.
+
+**Cause.** Rotated bases leave noise of 1e-15 where a derivative is 0. Below epsilon, Adam multiplies a derivative by a million at each step. Terms that cancel leave such noise in any plan.
+
+**Fix.** `optimizers/noise.py` sets a derivative to 0 if it is within 32 roundoffs of the Hamiltonian's weight times the parameter's slopes. We measured up to 0.28 roundoffs with rotated bases (H12 and C2 in 24 qubits), and 1.9 where 100 gates' terms cancel. The margin shrinks where it would pass 5e-11. The gradient that `evaluate` returns is untouched. The optimizer's state records the rule, so runs of 0.4.0 keep their bits, and their noise.
+
+A true derivative below that limit is dropped too, also where the plan happens to compute it exactly. Telling the two apart would need the sum of the terms' sizes from every gate kernel. Giving up rotated bases for symmetric operators would have left the cancelling terms.
+
+**Test.** `tests/rank/test_noise.py`

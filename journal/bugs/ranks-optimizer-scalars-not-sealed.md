@@ -1,0 +1,13 @@
+# A flipped bit in an optimizer's scalars was committed
+
+State: fixed
+
+**Found by** independent testing of training, by a model.
+
+**How it showed.** Adam's power of beta 1 changed from 0.81 to 0.56 during a step. Nothing was reported, and the run ended 0.28 from its twin. SPSA's probe energy did the same.
+
+**Cause.** A seal held a list of arrays, which somebody had to write. For the scalars that list had a copy, and later fields were not on it at all.
+
+**Fix.** `numerics/custody.py` seals a value by its whole encoding, so no field can be left out. The request has the leader's hash, and the report the rank's. The test does not list the values either: it finds them in the worker and in the variables of the calls under way. It showed three more that we had overlooked: the scales of a sector's density matrices, Davidson's eigenvalues and the factors of Lanczos's second trip. Its first version missed the last of these, since it counted a wrong report as caught if the next request failed.
+
+**Test.** `tests/rank/test_resting_values.py`

@@ -1,0 +1,117 @@
+"""Seals on whole values: records, numbers and all that they hold, so that no field is left out.
+
+The maker of a value seals it. Whoever makes another value of it seals that one first, and then
+checks the old seal. So there is no moment at which a value rests without one.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+import xxhash
+
+from qshard.errors import CorruptionError
+from qshard.numerics.seals import Seal, hash_of
+
+T = TypeVar("T")
+
+
+def hash_of_value(value: object) -> int:
+    """Hash anything that can be encoded, without copying its arrays."""
+    return xxhash.xxh3_64_intdigest(_outline(value))
+
+
+def hash_on_arrival(message: msgspec.Struct) -> int:
+    """Return the hash that a message has once it is decoded, which may turn a 1 into 1.0."""
+    arrived = _outline_decoder(type(message)).decode(_outline(message))
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(arrived, enc_hook=np.ndarray.tolist))
+
+
+def numbers_in(*roots: object) -> list[object]:
+    """List the arrays and floats that containers and qshard's objects hold, outside records."""
+    seen: dict[int, object] = {}
+    waiting = list(roots)
+    while waiting:
+        each = waiting.pop()
+        if isinstance(each, int | msgspec.Struct) or id(each) in seen:
+            continue
+        seen[id(each)] = each
+        if isinstance(each, tuple | list | dict):
+            waiting += each.values() if isinstance(each, dict) else each
+        elif type(each).__module__.startswith("qshard."):
+            waiting += getattr(each, "__dict__", {}).values()
+    return [each for each in seen.values() if isinstance(each, np.ndarray | float)]
+
+
+class ValueSeal:
+    """A value that nothing may change any more. `what` names it, in the plural.
+
+    A `checksum` is the hash that its maker took, in another process.
+    """
+
+    def __init__(self, what: str, value: object, checksum: int | None = None) -> None:
+        self._what, self._value = what, value
+        self._hash = hash_of_value(value) if checksum is None else checksum
+
+    @property
+    def is_intact(self) -> bool:
+        return hash_of_value(self._value) == self._hash
+
+    def check(self) -> None:
+        if not self.is_intact:
+            raise CorruptionError(f"the {self._what} are damaged in memory")
+
+
+class Custody:
+    """The seals of all values that rest in a rank during one request."""
+
+    def __init__(self) -> None:
+        self._seals: list[Seal | ValueSeal] = []
+        self._changing: list[object] = []
+
+    def add(self, seal: Seal | ValueSeal) -> None:
+        self._seals.append(seal)
+
+    def keep(self, what: str, value: T) -> T:
+        """Seal a value until the request ends, and return it."""
+        self.add(ValueSeal(what, value))
+        return value
+
+    def watch(self, value: object) -> None:
+        """Have `resting` seal a value that the request changes in place between its sweeps."""
+        self._changing.append(value)
+
+    @contextmanager
+    def resting(self) -> Iterator[None]:
+        """Enclose a sweep or a wait, during which no watched value may change."""
+        self.add(seal := ValueSeal("eigensolver's numbers", self._changing))
+        yield
+        seal.check()
+        self._seals.remove(seal)
+
+    def check(self) -> None:
+        for seal in self._seals:
+            seal.check()
+
+    def pass_on(self, what: str, lasting: object) -> None:
+        """End a request. Only the `lasting` values stay, under a new seal."""
+        seal = ValueSeal(what, lasting)
+        self.check()
+        self._seals, self._changing = [seal], []
+
+
+def _outline(value: object) -> bytes:
+    """Encode a value with the hash of each array in the array's place."""
+    return msgspec.msgpack.encode(value, enc_hook=_stand_in)
+
+
+def _stand_in(value: Any) -> object:
+    return hash_of([value]) if isinstance(value, np.ndarray) else value.item()
+
+
+@cache
+def _outline_decoder(kind: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(kind, dec_hook=lambda _, found: np.array(found, np.uint64))

@@ -1,0 +1,77 @@
+"""Rounding noise moves no angle, and a small true derivative does."""
+
+import numpy as np
+import pytest
+
+import qshard
+from qshard.chemistry import jordan_wigner
+from qshard.compiler.planner import make_plan
+from qshard.model.problem import Problem
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.update import initial_state
+from qshard.rank.requests import Evaluate, Step
+from tests.rank.test_eigen import molecule
+from tests.support.ranks import run_ranks
+from tests.support.rotating import is_rotated, rotated_plan
+
+HOPS = [(old, new) for old in range(3) for new in range(3, 6)]
+BREAKS = np.repeat([(old ^ new) & 1 == 1 for old, new in HOPS], 2)
+
+
+def symmetric_plan(unit=1.0, slope=1.0):
+    """Plan singles of which those that `BREAKS` marks lead to the other irrep."""
+    builder = qshard.CircuitBuilder(12)
+    for qubit in range(6):
+        builder.x(qubit)
+    for old, new in HOPS:
+        for spin in 0, 1:
+            builder.fermionic_single(slope * builder.parameter(), 2 * new + spin, 2 * old + spin)
+    plan = rotated_plan(Problem(builder.build(), unit * jordan_wigner(molecule(6, (3, 3), 2))), 1)
+    assert is_rotated(plan)
+    return plan
+
+
+def point_after(plan, ranks, requests):
+    return np.concatenate([each.optimizer.point for each in run_ranks(plan, ranks, requests)[-1]])
+
+
+def steps(settings, params, count=6):
+    return [Step(1, settings, initial=params), *(Step(k + 2, settings) for k in range(count - 1))]
+
+
+@pytest.mark.parametrize(("unit", "slope"), [(1.0, 1.0), (1e-9, 1.0), (1.0, 1e4)])
+@pytest.mark.parametrize("name", ["adam", "sgd", "lbfgs"])
+def test_an_angle_that_a_point_group_holds_stays_at_0(name, unit, slope):
+    plan, settings = symmetric_plan(unit, slope), OptimizerSettings(name, history=5)
+    for ranks in 1, 2:
+        point = point_after(plan, ranks, steps(settings, np.zeros(len(BREAKS))))
+        assert point[~BREAKS].all() and not point[BREAKS].any()
+
+
+def test_an_angle_whose_terms_cancel_stays_where_it_is():
+    builder = qshard.CircuitBuilder(8)
+    turn = builder.parameter()
+    for qubit in range(8):
+        builder.ry(builder.parameter(), qubit).rx(builder.parameter(), qubit).rz(turn, qubit)
+    bonds = [(1.0, f"{axis}{k} {axis}{k + 1}") for k in range(7) for axis in "XYZ"]
+    plan = make_plan(Problem(builder.build(), qshard.PauliSum.from_terms(bonds)), 1)
+    params = np.linspace(0, 2, 17)
+    assert point_after(plan, 1, steps(OptimizerSettings(), params))[0] == 0
+
+
+@pytest.mark.parametrize(("large", "small"), [(1.0, 1e-13), (1e-20, 1e-30), (1e5, 1e-10)])
+def test_a_small_true_derivative_moves_its_angle(large, small):
+    builder = qshard.CircuitBuilder(2)
+    operator = qshard.PauliSum.from_terms([(large, "Z0"), (small, "X1")])
+    circuit = builder.ry(builder.parameter(), 0).ry(builder.parameter(), 1).build()
+    descent = steps(OptimizerSettings("sgd", 1.0), np.zeros(2), 1)
+    point = point_after(make_plan(Problem(circuit, operator), 1), 1, descent)
+    assert point[1] / small == pytest.approx(-1, abs=1e-9, rel=0)
+
+
+def test_a_run_of_an_earlier_release_goes_on_with_the_gradient_as_it_is():
+    plan, settings = symmetric_plan(), OptimizerSettings("sgd", 1.0)
+    params = np.zeros(len(BREAKS))
+    gradient = run_ranks(plan, 1, [Evaluate(params, True)])[0][0].outcome.gradient
+    point = point_after(plan, 1, [Step(2, settings, initial_state(settings, params))])
+    assert gradient[BREAKS].any() and np.array_equal(point, -gradient)
