@@ -6,13 +6,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.api.analysis import subject_of
-from qshard.api.connection import Resources, RunLike, log, started
+from qshard.api.connection import Connection, Resources, RunLike, log, started
 from qshard.api.inputs import CircuitLike, OperatorLike, ParamsLike
 from qshard.api.notes import ChemistryNotes
+from qshard.api.run_states import StateSource
 from qshard.arrays import Ints, Numbers
 from qshard.chemistry import SpinOrder, qubit_map
 from qshard.chemistry.fci import strings_of
 from qshard.chemistry.molecule import check_size, electron_counts
+from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.numerics.bit_tables import deposit_bits
@@ -42,36 +44,45 @@ def ci_matrix(
     """
     with started(resources) as (connection, options):
         source = subject_of(connection, options, circuit, molecule, params, run, spin_order, state)
-        subject = source.problem
-        notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
-        counts = notes.electrons if electrons is None else electron_counts(electrons)
-        order = spin_order or notes.spin_order
-        orbitals = notes.orbitals or qubits // 2
-        if counts is None or (qubits % 2 and not notes.orbitals) or notes.spin_sites:
-            raise InputError(
-                "a CI matrix needs two qubits for each orbital, and a molecule or electrons="
-            )
-        check_size(orbitals, counts)
-        rows, columns, passed = ci_strings(orbitals, counts, order)
-        session = connection.session(
-            Problem(subject.circuit, space=subject.space and replace(subject.space, vectors=1)),
-            options,
-            source.shape,
+        return matrix_of(connection, options, source, electrons, spin_order)
+
+
+def matrix_of(
+    connection: Connection,
+    options: Options,
+    source: StateSource,
+    electrons: tuple[int, int] | None = None,
+    spin_order: SpinOrder | None = None,
+) -> Numbers:
+    """Read a state's CI matrix from the ranks."""
+    subject = source.problem
+    notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
+    counts = notes.electrons if electrons is None else electron_counts(electrons)
+    order = spin_order or notes.spin_order
+    orbitals = notes.orbitals or qubits // 2
+    if counts is None or (qubits % 2 and not notes.orbitals) or notes.spin_sites:
+        raise InputError(
+            "a CI matrix needs two qubits for each orbital, and a molecule or electrons="
         )
-        matrix = np.empty((len(rows), len(columns)))
-        piece = min(max(matrix.size // _USUAL_PIECES, _SMALLEST_PIECE), MAX_STATES)
-        height = max(piece // len(columns), 1)
-        for first in range(0, len(rows), height):
-            part = slice(first, first + height)
-            request = replace(
-                source.request(AmplitudeBlock(rows[part], columns)), reads_on=first > 0
-            )
-            (answer,) = session.request(request).outcome.answers
-            assert isinstance(answer, NonZeros)
-            found = answer.values.reshape(-1, len(columns))
-            matrix = matrix.astype(np.result_type(matrix, found), copy=False)
-            is_odd = np.bitwise_count(rows[part, None] & passed).view(np.int8) & 1
-            np.multiply(found, 1 - 2 * is_odd, out=matrix[part])
+    check_size(orbitals, counts)
+    rows, columns, passed = ci_strings(orbitals, counts, order)
+    session = connection.session(
+        Problem(subject.circuit, space=subject.space and replace(subject.space, vectors=1)),
+        options,
+        source.shape,
+    )
+    matrix = np.empty((len(rows), len(columns)))
+    piece = min(max(matrix.size // _USUAL_PIECES, _SMALLEST_PIECE), MAX_STATES)
+    height = max(piece // len(columns), 1)
+    for first in range(0, len(rows), height):
+        part = slice(first, first + height)
+        request = replace(source.request(AmplitudeBlock(rows[part], columns)), reads_on=first > 0)
+        (answer,) = session.request(request).outcome.answers
+        assert isinstance(answer, NonZeros)
+        found = answer.values.reshape(-1, len(columns))
+        matrix = matrix.astype(np.result_type(matrix, found), copy=False)
+        is_odd = np.bitwise_count(rows[part, None] & passed).view(np.int8) & 1
+        np.multiply(found, 1 - 2 * is_odd, out=matrix[part])
     if (missing := 1 - np.vdot(matrix, matrix).real) > _TOLERATED_LEAK:
         extra = ", or has a 1 on a qubit beyond the molecule's" * (qubits > 2 * orbitals)
         log.warning(

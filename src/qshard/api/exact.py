@@ -13,10 +13,11 @@ from qshard.api.molecules import is_same_hamiltonian
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow
-from qshard.api.search_problem import System, Wanted
+from qshard.api.search_problem import System, Wanted, require_whole_search
+from qshard.api.search_results import measured_roots, momentum_of_state
 from qshard.api.search_runs import recipe_of, start_search
 from qshard.api.sources import load_system
-from qshard.api.wanted import resolve
+from qshard.api.wanted import other_momentum, resolve
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
 from qshard.chemistry.molecule import electron_counts
@@ -31,7 +32,8 @@ from qshard.model.numbers import real_number
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
-from qshard.procedures.exact import KIND, ExactSearch
+from qshard.procedures.exact import KIND
+from qshard.rank.eigen.progress import Eigenvalue
 from qshard.storage.ledger import DamagedError
 
 _MOST_STATES, _MOST_VECTORS = 100, 400
@@ -50,7 +52,7 @@ class ExactStates(Struct, frozen=True, eq=False):
     applications: int
     """Of H to a vector. Each is one step of the run."""
     converged: bool
-    """False if the run reached its `steps` first. The last energy is then an upper bound."""
+    """False if the run reached its `steps` first. The last energy, if any, is an upper bound."""
     state: str | None
     """What was asked for, such as "singlet of symmetry A1"."""
     run: str
@@ -143,6 +145,8 @@ def exact(  # type: ignore[misc]
             _require_alike(
                 run, earlier, loaded, electrons, (states, spin_order, vectors, tolerance)
             )
+            if question:
+                require_whole_search(os.fspath(run), earlier, question)
             events = client.resume(ref, steps, save_state, options)
         else:
             if warm_start is not None and not isinstance(warm_start, RunState):
@@ -164,7 +168,14 @@ def exact(  # type: ignore[misc]
         if question:
             question.report_lower_state()  # Meanwhile the ranks start.
         status = follow(connection, events, on_step)
-        return _result(connection, events.run, os.fspath(run), loaded, status)
+        roots = measured_roots(connection, options, events.run)
+        if meter := question.unheld_momentum if question else None:
+            for index in range(len(roots) * status.converged):
+                if not meter.is_wanted(
+                    momentum_of_state(connection, options, events.run, index, meter)
+                ):
+                    raise other_momentum(index)
+        return _result(roots, os.fspath(run), loaded, status)
 
 
 def checked_counts(states: int | None, vectors: int | None) -> tuple[int | None, int | None]:
@@ -231,12 +242,8 @@ def _require_alike(
         )
 
 
-def _result(
-    connection: Connection, run: RunRef, name: str, system: System, status: RunStatus
-) -> ExactStates:
-    entry = connection.client.look_up(run)[1]
-    assert entry
-    roots, kind = ExactSearch(entry, status.steps).roots, None
+def _result(roots: list[Eigenvalue], name: str, system: System, status: RunStatus) -> ExactStates:
+    kind = None
     if isinstance(system, Molecule) and not system.spinors:
         kind = state_name(system)
     spins = [None if root.spin_squared is None else _spin(root.spin_squared) for root in roots]

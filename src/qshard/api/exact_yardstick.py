@@ -2,16 +2,21 @@
 
 import shutil
 from contextlib import suppress
+from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from qshard.api.connection import Connection, log
 from qshard.api.runs import follow
-from qshard.api.wanted import Question, resolve
+from qshard.api.wanted import Question, other_momentum, resolve
 from qshard.chemistry import Molecule, SpinLattice
-from qshard.chemistry.axial import axial_momentum, wanted_momentum, with_exact_axis
+from qshard.chemistry.axial import (
+    with_any_momentum,
+)
 from qshard.chemistry.fci import determinant_count, target_energies
+from qshard.chemistry.states.momenta import momenta_by_energy
 from qshard.chemistry.yardsticks import is_exact_quick, is_exact_usual
 from qshard.cluster.client.session import PLANNED_ANEW
 from qshard.cluster.protocol.calls import RunRef
@@ -44,7 +49,7 @@ class ExactYardstick:
 
     def energies(self, question: Question, is_last_resort: bool = False) -> list[float] | None:
         """Find the target's lowest energies. Return None if that is too costly, or fails."""
-        system, count = question.system, question.states
+        system = question.system
         try:
             entry = self._connection.client.look_up(self._run)[1]
             steps = entry.steps.length if entry else 0
@@ -55,30 +60,23 @@ class ExactYardstick:
             is_wanted = is_cheap or steps >= _ENOUGH_STEPS if self._exact is None else self._exact
             if not is_wanted:
                 return None
-            if isinstance(system, Molecule) and (
-                is_exact_quick(system)
-                or (
-                    wanted_momentum(system) is not None
-                    and not axial_momentum(with_exact_axis(system))
-                )
-            ):
-                return [*map(float, target_energies(system, count))]
-            return self._search(system, count, steps, shape_of(entry))
+            if isinstance(system, Molecule) and is_exact_quick(system):
+                return [*map(float, target_energies(system, question.states))]
+            return self._search(question, steps, shape_of(entry))
         except QshardError as error:
             log.warning("warning: the exact energy is left out: %s", error)
             return None
 
-    def _search(
-        self, system: Molecule | SpinLattice, count: int, steps: int, like: Shape | None
-    ) -> list[float]:
+    def _search(self, question: Question, steps: int, like: Shape | None) -> list[float]:
         """Search with a plan `like` the training's, so that no bit depends on today's ranks."""
         from qshard.api.search_problem import Wanted  # They need Numba.
+        from qshard.api.search_results import momentum_of_state
         from qshard.api.search_runs import start_search
 
         connection, client = self._connection, self._connection.client
         name = f"exact-{self._run.identity}-{steps}"  # Optimised orbitals change with each step.
         name = name if connection.cluster_file else str(Path(self._run.name, name))
-        ref, entry = client.look_up(name)
+        (ref, entry), meter = client.look_up(name), question.unheld_momentum
         if entry:
             events = client.resume(ref, options=self._options)
         else:
@@ -86,9 +84,9 @@ class ExactYardstick:
                 connection,
                 self._options,
                 ref,
-                resolve(system, count, is_search=True),
-                Wanted(count),
-                save_state=ONLY_UNASKED,
+                searched := _with_intruders(question),
+                Wanted(searched.states),
+                save_state="final" if meter else ONLY_UNASKED,
                 like=like,
             )
         try:
@@ -101,12 +99,30 @@ class ExactYardstick:
             log.warning("warning: for the exact energy, %s.", PLANNED_ANEW)
         if not (status.converged and status.energies):
             raise QshardError(f"its run {name} is {status.state}")
+        measure = partial(momentum_of_state, connection, self._options, events.run)
+        momenta = [measure(index, meter) for index in range(len(status.energies))] if meter else []
         if connection.cluster_file:
             with suppress(QshardError):  # Another command for the same training may have done so.
                 client.delete(name)
         else:
             shutil.rmtree(name, ignore_errors=True)
-        return status.energies
+        if not meter:
+            return status.energies
+        found = zip(status.energies, momenta, strict=True)
+        pure = takewhile(lambda each: meter.is_wanted(each[1]) or meter.is_another(each[1]), found)
+        energies = [energy for energy, squared in pure if meter.is_wanted(squared)]
+        if len(energies) < question.states:
+            raise other_momentum(len(energies))
+        return energies[: question.states]
+
+
+def _with_intruders(question: Question) -> Question:
+    """Ask also for the lower states of another Lz, if a search cannot keep those out."""
+    system, count = question.system, question.states
+    if isinstance(system, Molecule) and question.unheld_momentum:
+        own = [k for k, is_wanted in enumerate(momenta_by_energy(system, 2 * count)) if is_wanted]
+        system, count = with_any_momentum(system), max([count - 1, *own[:count]]) + 1
+    return resolve(system, count, is_search=True)
 
 
 def _show_long_step(step: Committed) -> None:

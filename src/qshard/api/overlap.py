@@ -5,11 +5,14 @@ from typing import TypeAlias, Unpack
 
 import numpy as np
 
+from qshard.api.ci_matrix import matrix_of
 from qshard.api.connection import Connection, Resources, RunLike, started
 from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import require_same_orbitals
+from qshard.api.orbitals import orbitals_of, require_same_orbitals
 from qshard.api.run_states import RunState, StateSource, finer_shape, state_of
+from qshard.arrays import Numbers
+from qshard.chemistry.nonorthogonal import differ_comparably, overlap_and_dipole
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
@@ -20,16 +23,19 @@ from qshard.rank.requests import Prepare
 
 StateLike: TypeAlias = RunLike | RunState | Circuit | tuple[CircuitLike, ParamsLike]
 """A run or one of its states, a circuit with its parameters, or a `Circuit` that has none."""
+_LOST_WEIGHT = 1e-10
 
 
 def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> complex:
     """The inner product <bra|ket> of two states, with its phase.
 
     Each is a run, or a pair of a circuit and its parameters. One vector is stored, of the smallest
-    sector that the gates of both conserve. Molecules' states must be in the same orbitals.
+    sector that the gates of both conserve. Large molecules must be in the same orbitals.
     """
     with started(resources) as (connection, options):
         left, right = (load_state(connection, options, state) for state in (bra, ket))
+        if across := across_orbitals(connection, options, left, right):
+            return across[0]
         check_alike(left.problem, right.problem)
         if left.stored or right.stored:
             from qshard.api.stored_pairs import answer_between_stored  # It needs Numba.
@@ -44,6 +50,26 @@ def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> c
         (found,) = session.request(request).outcome.answers
     assert isinstance(found, States)
     return complex(found.amplitudes[0])
+
+
+def across_orbitals(
+    connection: Connection, options: Options, bra: StateSource, ket: StateSource
+) -> tuple[complex, Numbers] | None:
+    """Compute the overlap and dipole of a molecule's small states, if their orbitals differ."""
+    one, other = (orbitals_of(x.problem) if not x.problem.orbitals else None for x in (bra, ket))
+    electrons, others = (ChemistryNotes.of(side.problem).electrons for side in (bra, ket))
+    if not (
+        one
+        and other
+        and electrons
+        and electrons == others
+        and differ_comparably(one, other, electrons)
+    ):
+        return None
+    left, right = (matrix_of(connection, options, side) for side in (bra, ket))
+    if min(np.vdot(each, each).real for each in (left, right)) < 1 - _LOST_WEIGHT:
+        return None
+    return overlap_and_dipole((one, other), (left, right), electrons)
 
 
 def paired(bra: Circuit, ket: Circuit, *further: str) -> Problem:

@@ -16,6 +16,7 @@ from qshard.api.search_space import (
     leaving_weight,
     require_conserved,
     space_holding,
+    span_of,
     vector_count,
     within_counts,
 )
@@ -24,7 +25,9 @@ from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, refere
 from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.molecule import Occupation, check_size
 from qshard.chemistry.operators import spin_squared_operator, state_penalty
+from qshard.chemistry.selected_ci import Couplings
 from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, lowest_guesses
+from qshard.chemistry.states.rivals import clearing_shifts
 from qshard.chemistry.symmetry import symmetry_labels, target_labels
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -39,6 +42,7 @@ System = Molecule | SpinLattice | PauliSum
 
 _TOLERANCES = 1e-10, 1e-6
 """Residuals: for the energy, and for the state that Lanczos's method makes afterwards."""
+_ACCURACY = 1e-9
 _FIRST_PENALTY = 0.15
 """In hartree. It puts most states of other spins above the wanted ones, and more slows a search."""
 NEGLIGIBLE_SHARE = 0.1
@@ -70,7 +74,7 @@ def search_problem(
     system, order = asked.system if isinstance(asked, Question) else asked, wanted.spin_order
     hamiltonian = load_operator(system, order)
     if isinstance(system, Molecule):
-        span, search = _of_molecule(system, hamiltonian, wanted)
+        span, search = _of_molecule(system, hamiltonian, wanted, warm is not None)
     elif isinstance(system, SpinLattice):
         span = within_counts(system.qubits, mask_of(system.neel_sites), [(1 << system.qubits) - 1])
         spin = _total_spin(system.qubits) if system.delta == 1 else None
@@ -97,6 +101,31 @@ def search_problem(
         notes = ChemistryNotes(span.qubits // 2, wanted.electrons, order, restricted=False)
         return replace(problem, notes=notes.stored())
     return with_orbitals(problem, system.orbital_basis if isinstance(system, Molecule) else None)
+
+
+def require_whole_search(run: str, stored: Problem, question: Question) -> None:
+    """Refuse a search that an earlier release began from other states than the wanted ones."""
+    assert stored.search and stored.hamiltonian
+    if not (stored.search.known and isinstance(question.system, Molecule)):
+        return
+    wanted = Wanted(stored.search.count, ChemistryNotes.of(stored).spin_order)
+    hamiltonian = load_operator(question.system, wanted.spin_order)
+    span, search = _of_molecule(question.system, hamiltonian, wanted, is_warm=False)
+    if search.known:
+        lost = _known_sum(stored.hamiltonian, stored.search) - _known_sum(hamiltonian, search)
+    else:
+        lost = leaving_weight(hamiltonian, span_of(stored)) - leaving_weight(hamiltonian, span)
+    if lost > _ACCURACY * search.unit:
+        raise InputError(
+            f"an earlier release began the run {run} in too few symmetries, so it cannot find "
+            "the lowest states. Choose another --run"
+        )
+
+
+def _known_sum(hamiltonian: PauliSum, search: EigenSearch) -> float:
+    """Add up the energies of the states that a search knows beforehand."""
+    matrix = Couplings(hamiltonian).matrix
+    return math.fsum(x.amplitudes @ matrix(x.states).real @ x.amplitudes for x in search.known)
 
 
 def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> EigenSearch:
@@ -133,7 +162,7 @@ def _span_of_spins(orbitals: int, occupied: Occupation, order: SpinOrder) -> Spa
 
 
 def _of_molecule(
-    molecule: Molecule, hamiltonian: PauliSum, wanted: Wanted
+    molecule: Molecule, hamiltonian: PauliSum, wanted: Wanted, is_warm: bool
 ) -> tuple[Span, EigenSearch]:
     order, target = wanted.spin_order, molecule.target
     occupied, group = reference_occupation(molecule), molecule.point_group
@@ -167,7 +196,11 @@ def _of_molecule(
     guesses = lowest_guesses(molecule, wanted.states, order, labels)
     if len(guesses) < wanted.states:
         return allowed, search
-    return _with_guesses(hamiltonian, symmetry, allowed, search, guesses)
+    span, search = _with_guesses(hamiltonian, symmetry, allowed, search, guesses)
+    if is_warm and search.penalty_weight:  # It must not slide to a lower state of another kind.
+        shifts = clearing_shifts(molecule, guesses, wanted.states, order)
+        search = replace(search, penalty_weight=max(search.penalty_weight, *shifts))
+    return span, search
 
 
 def _keeping(span: Span, labels: list[int], order: SpinOrder) -> Span:

@@ -52,7 +52,8 @@ def start_search(
         *(_METHODS.get(problem.space.vectors, "Davidson's method"), problem.space.vectors),
     )
     params = warm.params if warm else np.zeros(0)
-    goal = steps or UNLIMITED_STEPS, save_state or (ONLY_UNASKED if is_lanczos else "final")
+    needs_states = not is_lanczos or (isinstance(asked, Question) and asked.unheld_momentum)
+    goal = steps or UNLIMITED_STEPS, save_state or ("final" if needs_states else ONLY_UNASKED)
     settings = codec.encode(wanted.states)
     return connection.client.train(run, problem, params, None, *goal, options, KIND, settings, like)
 

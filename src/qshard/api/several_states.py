@@ -1,7 +1,5 @@
 """Sets out for several states at once: their starts, and the penalties that keep others above."""
 
-import math
-
 import numpy as np
 from msgspec.structs import replace
 
@@ -9,14 +7,13 @@ from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.targets import Aim, group_of_irrep
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
-from qshard.chemistry import Molecule, SpinLattice, SpinOrder
-from qshard.chemistry.axial import axial_momentum, with_any_momentum
+from qshard.chemistry import SpinLattice, SpinOrder
 from qshard.chemistry.determinants import Determinants, without_reference
 from qshard.chemistry.operators import spin_weight
-from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.configurations import StartVectors, leading_configurations
 from qshard.chemistry.states.evidence import Expectation
-from qshard.chemistry.states.guesses import Guess, lowest_guesses
+from qshard.chemistry.states.guesses import lowest_guesses
+from qshard.chemistry.states.rivals import clearing_shifts
 from qshard.chemistry.states.survey import state_name
 from qshard.cluster.protocol.options import whole_number
 from qshard.errors import InputError
@@ -26,8 +23,6 @@ from qshard.paths import FilePath
 from qshard.units import counted
 
 MOST_STATES = 32
-_CLEARANCE = 0.1
-"""In hartree, between the highest wanted state and the lowest that a penalty raises."""
 _LEAST_MOMENTUM_SHIFT = 0.08
 """A penalty on Lz is costly, and bars optimised orbitals. So a fifth of the clearance will do."""
 
@@ -70,44 +65,10 @@ def aim_at_several(question: Question, ansatz: str, spin_order: SpinOrder) -> Ai
     state = ChosenState(
         state_name(wanted), occupied, wanted.target.multiplicity, *evidence, starts=starts
     )
-    return Aim(
-        replace(wanted, occupied=occupied),
-        state,
-        _penalties_for(wanted, guesses, count, spin_order),
-    )
-
-
-def _penalties_for(
-    molecule: Molecule, guesses: list[Guess], count: int, spin_order: SpinOrder
-) -> Penalties:
-    """Choose weights that raise every other spin and momentum above the highest wanted state."""
-    unit, target, (fewer, more) = molecule.energy_scale, molecule.target, sorted(molecule.electrons)
-    abelian = replace(with_any_momentum(molecule), occupied=None)
-    irrep = abelian.target.irrep
-
-    def shift(rivals: list[Guess]) -> float:
-        lowest = min((rival.estimate for rival in rivals), default=np.inf)
-        return unit * round(max((guesses[count - 1].estimate - lowest) / unit + _CLEARANCE, 0.0), 3)
-
-    spin = momentum = 0.0
-    if target.multiplicity and fewer > 0 and more < molecule.orbitals:
-        higher = replace(abelian, electrons=(more + 1, fewer - 1), target=Target(irrep=irrep))
-        spin = shift(lowest_guesses(higher, 1, spin_order)) * spin_weight(molecule)
-    if axial_momentum(molecule):
-        alike = replace(abelian, target=Target(target.multiplicity, irrep))
-        found = lowest_guesses(alike, count, spin_order)
-        momentum = shift([rival for rival in found if _weight_in(guesses, rival) < 0.5])
-    return Penalties(spin_squared=spin, lz=momentum * (momentum > _LEAST_MOMENTUM_SHIFT * unit))
-
-
-def _weight_in(guesses: list[Guess], other: Guess) -> float:
-    """Add up the squared overlaps of a state with orthogonal guesses."""
-    weight = 0.0
-    for guess in guesses:
-        _, own, others = np.intersect1d(guess.states, other.states, return_indices=True)
-        overlap = math.fsum(guess.amplitudes[own] * other.amplitudes[others])
-        weight += overlap * overlap
-    return weight
+    spin, momentum = clearing_shifts(wanted, guesses, count, spin_order)
+    momentum *= momentum > _LEAST_MOMENTUM_SHIFT * wanted.energy_scale
+    penalties = Penalties(spin_squared=spin * spin_weight(wanted), lz=momentum)
+    return Aim(replace(wanted, occupied=occupied), state, penalties)
 
 
 def with_starts(

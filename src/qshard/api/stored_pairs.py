@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from qshard.api.connection import Connection
 from qshard.api.run_states import StateSource, finer_shape
-from qshard.api.search_space import Span, space_holding
+from qshard.api.search_space import space_holding, span_of
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.lowering.lower import lower
@@ -29,10 +29,10 @@ def answer_between_stored(
     problem = Problem(
         other.problem.circuit, None, observables, density_matrices, is_transition=True
     )
-    span = _span_of(stored.problem)
+    span = span_of(stored.problem)
     flips = [*span.flips, span.reference ^ lower(problem.circuit).initial]
     if other.stored:
-        flips += (second := _span_of(other.problem)).flips
+        flips += (second := span_of(other.problem)).flips
         span = span if span.conserved == second.conserved else span._replace(conserved=())
     span = span._replace(flips=tuple(Basis(flips).vectors))
     space = space_holding(problem, span, options.storage or "auto")
@@ -43,9 +43,3 @@ def answer_between_stored(
     request = Prepare(other.params, queries=(query,), bra=first, stored=ket.stored)
     session = connection.session(problem, options, finer_shape(bra, ket))
     return session.request(request).outcome.answers[0]
-
-
-def _span_of(problem: Problem) -> Span:
-    assert problem.space and problem.search
-    reference, flips = problem.space.reference, problem.space.flips
-    return Span(problem.circuit.qubits, reference, problem.search.conserved, flips)

@@ -13,7 +13,7 @@ from qshard.api.connection import Resources, started
 from qshard.api.inputs import OperatorLike, load_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
-from qshard.api.overlap import StateLike, check_alike, load_state, paired
+from qshard.api.overlap import StateLike, across_orbitals, check_alike, load_state, paired
 from qshard.api.run_states import finer_shape
 from qshard.arrays import Numbers
 from qshard.chemistry import OrbitalBasis, SpinOrder
@@ -57,11 +57,15 @@ def transition(
     """Compute matrix elements between two states, in two vectors on the ranks.
 
     Each is a run, a `RunState` such as `solution[1]`, or a pair of a circuit and its parameters.
-    They may differ in their circuits and irreps. Two molecules' runs in different orbitals are
-    refused. `spin_order` is needed only if no run gives it.
+    They may differ in their circuits and irreps. Small runs of one molecule in different orbitals
+    have only an overlap and a dipole. `spin_order` is needed only if no run gives it.
     """
     with started(resources) as (connection, options):
         left, right = (load_state(connection, options, state) for state in (bra, ket))
+        operators = [*operators]
+        is_plain = not (operators or density_matrices or spin_order)
+        if is_plain and (across := across_orbitals(connection, options, left, right)):
+            return Transition(across[0], np.zeros(0), across[1])
         check_alike(left.problem, right.problem)
         _require_same_orbitals(left.problem, right.problem)
         known = max(right.problem, left.problem, key=lambda problem: len(problem.notes))

@@ -7,8 +7,10 @@ from msgspec.structs import replace
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.axial import (
     BrokenAxisError,
+    MomentumMeter,
     axial_momentum,
     broken_axis,
+    momentum_meter,
     wanted_momentum,
     with_exact_axis,
 )
@@ -45,6 +47,14 @@ class Question(NamedTuple):
         if isinstance(system, SpinLattice) or system.spinors:
             return None
         return system if system.target.multiplicity or not system.on_sites else None
+
+    @property
+    def unheld_momentum(self) -> MomentumMeter | None:
+        """What measures Lz, if that is asked for but a search could not hold it."""
+        system = self.system
+        if isinstance(system, SpinLattice) or axial_momentum(with_exact_axis(system)):
+            return None
+        return momentum_meter(with_exact_axis(system))
 
     def report_lower_state(self) -> None:
         """Say if a state that is not asked for lies below those that are."""

@@ -1,10 +1,15 @@
 """Surveys a target beside the states that it leaves out, and says if one of those lies lower."""
 
+import math
+
+import numpy as np
 from msgspec.structs import replace
 
-from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.molecule import Molecule, log
+from qshard.chemistry.axial import axial_momentum, with_any_momentum
+from qshard.chemistry.molecule import Molecule, SpinOrder, log
 from qshard.chemistry.point_groups import Target
+from qshard.chemistry.states.guesses import Guess, lowest_guesses
+from qshard.chemistry.states.start import CLEARANCE
 from qshard.chemistry.states.survey import Level, lowest_levels, state_name
 from qshard.chemistry.symmetry import is_of_target, reference_irrep, symmetry_labels
 from qshard.model.symmetry import label_of
@@ -66,3 +71,36 @@ def _report_lower(lowest: Level, level: Level, wanted: Molecule, is_spin_chosen:
         log.info("A %s", message)
     else:
         log.warning("warning: a %s", message)
+
+
+def clearing_shifts(
+    molecule: Molecule, guesses: list[Guess], count: int, spin_order: SpinOrder
+) -> tuple[float, float]:
+    """Find how far other spins, and other momenta, must rise to clear the highest wanted state."""
+    unit, target, (fewer, more) = molecule.energy_scale, molecule.target, sorted(molecule.electrons)
+    abelian = replace(with_any_momentum(molecule), occupied=None)
+    irrep = abelian.target.irrep
+
+    def shift(rivals: list[Guess]) -> float:
+        lowest = min((rival.estimate for rival in rivals), default=np.inf)
+        return unit * round(max((guesses[count - 1].estimate - lowest) / unit + CLEARANCE, 0.0), 3)
+
+    spin = momentum = 0.0
+    if target.multiplicity and fewer > 0 and more < molecule.orbitals:
+        higher = replace(abelian, electrons=(more + 1, fewer - 1), target=Target(irrep=irrep))
+        spin = shift(lowest_guesses(higher, 1, spin_order))
+    if axial_momentum(molecule):
+        alike = replace(abelian, target=Target(target.multiplicity, irrep))
+        found = lowest_guesses(alike, count, spin_order)
+        momentum = shift([rival for rival in found if _weight_in(guesses, rival) < 0.5])
+    return spin, momentum
+
+
+def _weight_in(guesses: list[Guess], other: Guess) -> float:
+    """Add up the squared overlaps of a state with orthogonal guesses."""
+    weight = 0.0
+    for guess in guesses:
+        _, own, others = np.intersect1d(guess.states, other.states, return_indices=True)
+        overlap = math.fsum(guess.amplitudes[own] * other.amplitudes[others])
+        weight += overlap * overlap
+    return weight

@@ -20,7 +20,7 @@ from qshard.model.symmetry import label_of
 
 START_WEIGHT, _CLOSER_WEIGHT = 0.8, 0.99
 _RANDOM_GATES, _RANDOM_ANGLE = 64, 0.05
-_CLEARANCE = 0.1
+CLEARANCE = 0.1
 """In hartree, between the wanted state and the lowest that a penalty raises."""
 
 
@@ -91,4 +91,4 @@ def penalty_shift(level: Level, unwanted: float) -> float:
     Nearer states would slow training down, and so would a larger penalty.
     """
     unit = level.space.scale
-    return unit * round(max(level.root.energy + _CLEARANCE * unit - unwanted, 0.0) / unit, 3)
+    return unit * round(max(level.root.energy + CLEARANCE * unit - unwanted, 0.0) / unit, 3)
