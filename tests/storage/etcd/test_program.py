@@ -41,7 +41,7 @@ def first_failure(folder):
         cluster.__exit__()
 
 
-@pytest.mark.parametrize("version", ["3.4.16", "3.5.30", "3.6.0", "3.7.5"])
+@pytest.mark.parametrize("version", ["3.4.22", "3.5.6", "3.6.0", "3.7.5"])
 def test_each_release_gets_the_flag_by_the_name_that_it_knows(install, tmp_path, version):
     install(version, f'printf "%s\\n" "$@" > {tmp_path}/flags; exit 1')
     first_failure(tmp_path)
@@ -71,6 +71,16 @@ def test_an_old_release_is_refused_by_name(install):
     install("3.3.15")
     with pytest.raises(InputError, match=r"is etcd 3\.3\.15, which is too old.*conda-forge"):
         find_etcd()
+
+
+@pytest.mark.parametrize("version", ["3.4.21", "3.5.5", "3.8.0", "4.0.0"])
+def test_a_release_that_is_not_known_to_work_reads_folders_but_is_no_member(
+    install, tmp_path, version
+):
+    install(version)
+    assert ".".join(map(str, find_etcd().version)) == version
+    with pytest.raises(InputError, match=f"is etcd {version}, which is too (old|new): "):
+        EtcdCluster(tmp_path, size=1).start(0)
 
 
 def test_a_missing_etcd_can_be_had_without_root(monkeypatch, tmp_path):

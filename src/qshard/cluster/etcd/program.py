@@ -16,10 +16,12 @@ from qshard.errors import InputError
 
 FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
 
-_OLDEST_VERSION = (3, 4)
+_OLDEST_READER = (3, 4)
+_FIRST_SOUND_PATCH = {(3, 4): 22, (3, 5): 6, (3, 6): 0, (3, 7): 0}
+"""Of each release that can be a member. These are the least that etcd's makers recommend."""
 _HOW_TO_INSTALL = (
-    "Install etcd 3.4 to 3.7 on each coordinator's machine: apt install etcd-server, or without "
-    "root: conda install --channel conda-forge etcd"
+    "Install etcd 3.4 from 3.4.22, 3.5 from 3.5.6, 3.6 or 3.7 on each coordinator's machine: apt "
+    "install etcd-server, or without root: conda install --channel conda-forge 'etcd=3.5'"
 )
 _VERSION_S = 60.0
 _LONGEST_ERROR = 400
@@ -34,13 +36,26 @@ if os.getppid() == int(sys.argv[1]):
 
 
 class EtcdProgram(NamedTuple):
-    """An installed etcd, with its major and minor version."""
+    """An installed etcd, with its major, minor and patch version."""
 
     path: str
-    version: tuple[int, int]
+    version: tuple[int, int, int]
+
+
+def find_member_etcd() -> EtcdProgram:
+    """Find etcd, and refuse a release that cannot be trusted with a ledger."""
+    path, (major, minor, patch) = program = find_etcd()
+    if (major, minor) not in _FIRST_SOUND_PATCH:
+        flaw = "too new: qshard knows neither its options nor its files"
+    elif patch < _FIRST_SOUND_PATCH[major, minor]:
+        flaw = "too old: a crash can leave such a release's database at odds with its log"
+    else:
+        return program
+    raise InputError(f"{path} is etcd {major}.{minor}.{patch}, which is {flaw}. {_HOW_TO_INSTALL}")
 
 
 def find_etcd() -> EtcdProgram:
+    """Find an etcd that can at least read the files of a stopped member."""
     if not (path := shutil.which("etcd")):
         raise InputError(
             f"this cluster keeps its ledger in etcd, which is not on the PATH. {_HOW_TO_INSTALL}"
@@ -56,9 +71,9 @@ def find_etcd() -> EtcdProgram:
         ).stdout.decode(errors="replace")
     except (OSError, subprocess.TimeoutExpired) as error:
         said = str(error)
-    if not (found := re.search(r"etcd Version: ((\d+)\.(\d+)\S*)", said)):
+    if not (found := re.search(r"etcd Version: ((\d+)\.(\d+)\.(\d+)\S*)", said)):
         raise InputError(f"{path} does not run: {said[:_LONGEST_ERROR].strip()}. {_HOW_TO_INSTALL}")
-    if (version := (int(found[2]), int(found[3]))) < _OLDEST_VERSION:
+    if (version := (int(found[2]), int(found[3]), int(found[4]))) < _OLDEST_READER:
         raise InputError(f"{path} is etcd {found[1]}, which is too old. {_HOW_TO_INSTALL}")
     return EtcdProgram(path, version)
 
