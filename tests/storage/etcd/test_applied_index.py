@@ -8,10 +8,12 @@ from contextlib import ExitStack
 
 import pytest
 
-from qshard.cluster.etcd import folder_copy, witness
+from qshard.cluster.etcd import folder_copy, launch, witness
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.etcd.generation_record import read_record
+from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.names import is_taken
+from qshard.storage.view import RunView
 from tests.storage.etcd.test_damaged_members import await_applied, overwrite
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_member import hand_leadership_to
@@ -121,6 +123,33 @@ def test_a_lone_member_applies_its_log_whatever_its_index_claims(tmp_path, claim
             assert claim == "far more"
             give_word(alone)
         assert stored_values(alone.client, 0, "/qshard") == expected
+
+
+def test_a_flipped_index_is_not_believed_where_the_log_lacks_the_last_value(tmp_path, monkeypatch):
+    """Member 2 was sent a database, and has only in its log what was written since."""
+    monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 20)
+    with EtcdCluster(tmp_path, **PATIENT) as cluster, ExitStack() as stack:
+        cluster.stop(2)
+        commit_steps(cluster, 30)
+        for _ in range(25):  # They store nothing, and the last snapshot is among them.
+            cluster.ledger.run_log("run").discard("absent")
+        monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 10**5)
+        for index in 0, 1:  # They forget the entries before that snapshot.
+            os.kill(pid := cluster.members[index].pid, signal.SIGKILL)
+            eventually(lambda index=index, pid=pid: cluster.members[index].pid not in (None, pid))
+        cluster.await_serving(0, 1)
+        cluster.start(2)
+        cluster.await_serving(2)
+        disk = MemberDisk(cluster.folders[2])
+        assert disk.position() and disk.log.copied_index
+        earlier = disk.database.read_bytes()
+        commit_steps(cluster, 3)
+        await_applied(cluster, 2)
+        cluster.stop(2)
+        disk.database.write_bytes(earlier)
+        claim_index(disk, disk.position()[1])
+        copy = folder_copy.open_copy(disk.data, stack, cluster.file.timeouts)
+        assert RunView(OldLedger([copy], 3).agreed.run_log("run")).step == 33
 
 
 def test_a_folder_that_ends_with_a_deletion_is_read_without_a_copy(tmp_path, monkeypatch):

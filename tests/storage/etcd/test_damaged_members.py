@@ -416,6 +416,45 @@ def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):
     assert found() == ((0, 0), True) and not MemberDisk(folder).is_blank()
 
 
+@pytest.mark.parametrize("is_frame_lost", [False, True])
+def test_a_hole_in_the_last_write_is_a_tear_unless_the_database_has_that(tmp_path, is_frame_lost):
+    with EtcdCluster(tmp_path, size=1, ledger_s=90) as cluster:
+        disk = MemberDisk(cluster.folders[0])
+        commit_steps(cluster, 2)
+        await_applied(cluster, 0)
+        earlier = disk.database.read_bytes()
+        cluster.ledger.run_log("filler").put("last", last := b"l" * 3 * BLOCK)
+        eventually(lambda: last in disk.database.read_bytes())
+        eventually(lambda: disk.applied_index() == disk.position()[1])
+        cluster.stop(0)
+        with (path := log_file(disk.folder)).open("rb") as file:
+            data, start, end = file.read(1 << 20), 0, 0
+        while end < data.index(last):
+            length = int.from_bytes(data[end : end + 4], "little")
+            start, end = end, end + 8 + length + -length % 8
+        start += 0 if is_frame_lost else BLOCK - start % BLOCK
+        overwrite(path, start, lambda _: bytes(BLOCK - start % BLOCK))
+        assert MemberDisk(disk.folder).has_broken_log()
+        disk.database.write_bytes(earlier)
+        assert not MemberDisk(disk.folder).has_broken_log()
+        cluster.start(0)
+        assert saved_steps(cluster) == 2
+
+
+def test_a_hole_before_a_later_write_is_no_tear_though_the_database_lacks_both(tmp_path):
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        disk = MemberDisk(cluster.folders[0])
+        await_applied(cluster, 0)
+        earlier = disk.database.read_bytes()
+        cluster.ledger.run_log("filler").put("confirmed", middle := b"m" * 3 * BLOCK)
+        cluster.ledger.run_log("filler").put("last", b"")
+    disk.database.write_bytes(earlier)
+    with (path := log_file(disk.folder)).open("rb") as file:
+        start = file.read(1 << 20).index(middle) + BLOCK
+    overwrite(path, start - start % BLOCK, lambda _: bytes(BLOCK))
+    assert MemberDisk(disk.folder).has_broken_log()
+
+
 def test_a_lone_member_with_a_damaged_log_names_a_way_out_that_works(tmp_path):
     cluster = EtcdCluster(tmp_path, size=1)
     folder = cluster.folders[0] = tmp_path / "node/etcd"

@@ -211,6 +211,33 @@ def test_a_member_whose_disk_takes_no_writes_holds_up_no_cold_start(cluster, mon
     cluster.await_serving(0)
 
 
+def test_a_member_whose_file_system_has_failed_holds_up_no_cold_start(cluster, monkeypatch):
+    def refusing(call, path_of):
+        def refuse(target, *arguments, **options):
+            if path_of(target).startswith(str(cluster.folders[0].parent)):
+                raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+            call(target, *arguments, **options)
+
+        return refuse
+
+    cluster.stop(0)
+    (disk := cluster.folders[0].with_name("disk")).mkdir()
+    cluster.folders[0] = cluster.folders[0].rename(disk / "etcd")
+    cluster.start(0)
+    cluster.await_serving(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", refusing(os.fsync, lambda n: os.path.realpath(f"/dev/fd/{n}")))
+        for name in "rename", "unlink":
+            patch.setattr(os, name, refusing(getattr(os, name), str))
+        os.kill(cluster.members[0].pid, signal.SIGKILL)
+        await_news(cluster, "0 could not start")
+        commit_steps(cluster, 1)
+        cluster.stop(1)
+        cluster.start(1)
+        assert saved_steps(cluster) == 4
+    cluster.await_serving(0)
+
+
 def test_the_owner_lasts_through_cold_starts_and_changes_with_a_restore(cluster):
     owner = read_record(cluster.client).owner
     restart(cluster)

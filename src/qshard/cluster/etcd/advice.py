@@ -2,9 +2,10 @@
 
 from pathlib import Path
 
-from qshard.cluster.etcd.member_status import Statuses
-from qshard.cluster.etcd.rejoin import MemberAction
+from qshard.cluster.etcd.member_status import Proposal, Statuses
+from qshard.cluster.etcd.rejoin import MemberAction, have_all_followed
 from qshard.cluster.etcd.sources import ledgers_in
+from qshard.cluster.etcd.witness import POSITION_FILE
 from qshard.wire.cluster_file import ClusterFile
 
 SOLE_SURVIVOR_FILE = "sole-survivor"
@@ -23,8 +24,9 @@ def way_out(action: MemberAction, cluster: ClusterFile, statuses: Statuses, fold
         )
         return (
             f" ({held}). Start each coordinator with the --name and --data-folder of the ledger "
-            f"that you want. If that is not the one in {folder}, move this folder away. To keep "
-            f"the runs of all in one ledger, {_give_word(folder)}"
+            f"that you want. If that is not the one in {folder}, move this folder away, with the "
+            f"{POSITION_FILE} of each node that has served it. To keep the "
+            f"runs of all in one ledger, {_give_word(folder)}"
         )
     missing = ", ".join(
         f"coordinator {index} on {coordinator.host}"
@@ -42,6 +44,15 @@ def describe_shortfall(cause: str, folder: Path) -> str:
     return (
         f"waits: {cause}. Check each coordinator's --name and --data-folder, or restore a backup. "
         f"To go on with what can be read, {_give_word(folder)}"
+    )
+
+
+def describe_laggards(statuses: Statuses, proposal: Proposal) -> str:
+    """Name the members that hold up the import into a new generation."""
+    late = [m for m in sorted(statuses) if not have_all_followed({m: statuses[m]}, proposal)]
+    return (
+        f"waits for members {late} to seal their files and enter the new generation. If that "
+        "lasts, see their nodes' logs, and restart or end those nodes"
     )
 
 

@@ -13,9 +13,8 @@ from functools import partial
 from statistics import median_high
 from typing import Any, TypeAlias
 
-import xxhash
-
 from qshard.storage.etcd.client import EtcdClient, RejectedError
+from qshard.storage.etcd.ledger import matches_own_hash
 from qshard.storage.ledger import UnavailableError
 
 Page: TypeAlias = list[dict[str, Any]] | None
@@ -112,4 +111,4 @@ def _judge(pages: list[Page], needed: int) -> AuditResult:
 
 def _passes(value: str) -> bool:
     data = b64decode(value)
-    return data.startswith(xxhash.xxh3_128_digest(data[20:]))
+    return matches_own_hash(data)

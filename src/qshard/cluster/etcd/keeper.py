@@ -113,13 +113,18 @@ class FolderKeeper:
 
     async def _await_seals(self, proposal: Proposal) -> Statuses:
         """Wait until enough members answer, and none can add anything to an old generation."""
+        long_at = time.monotonic() + _LONG_IMPORT_S
         while True:
             statuses = await self._statuses()
             if obstacle := rejoin.obstacle_to_founding(statuses, self._size):
                 way_out = advice.way_out(obstacle, self._cluster, statuses, self._folder)
                 self.waiting = self._say(obstacle.value + way_out)
             elif rejoin.have_all_followed(statuses, proposal):
+                if time.monotonic() > long_at:
+                    self.waiting = ""
                 return statuses
+            elif time.monotonic() > long_at:
+                self.waiting = self._say(advice.describe_laggards(statuses, proposal))
             await asyncio.sleep(_POLL_S)
 
     async def _await_change(self, before: Statuses) -> None:

@@ -32,7 +32,7 @@ from qshard.cluster.etcd.member_status import (
     folders_of,
     longest_handshake_s,
 )
-from qshard.cluster.etcd.program import FULL_DISK, EtcdProcess, find_etcd
+from qshard.cluster.etcd.program import FULL_DISK, EtcdProcess, find_member_etcd
 from qshard.cluster.etcd.rejoin import DEADLOCKS, MemberAction, Quorum
 from qshard.cluster.etcd.remote_copy import ListingQuery, ValuesQuery, serve_copy
 from qshard.cluster.etcd.voting import MemberVote
@@ -85,7 +85,7 @@ class EtcdMember:
         self._size = len(cluster.coordinators)
         self._others = [member for member in range(self._size) if member != index]
         self._addresses = peer_urls(cluster)
-        self._program = find_etcd()
+        self._program = find_member_etcd()
         self._disk = MemberDisk(folder)
         self._client = own_client(cluster)
         self._dialer = PatientDialer()
@@ -249,12 +249,20 @@ class EtcdMember:
             await asyncio.sleep(_POLL_S)
 
     def _reread_disk(self) -> bool:
-        """Whether the files still hold all that was seen in them."""
-        make_folder(self._disk.folder, mode=0o700)
+        """Tell whether the files still hold all that was seen in them.
+
+        It goes on past a disk that takes no writes, since the others may need its files.
+        """
+        with suppress(OSError):
+            make_folder(self._disk.folder, mode=0o700)
         seen, fresh = self._disk.highest, MemberDisk(self._disk.folder)
-        is_whole = fresh.position() >= seen and not (fresh.is_original() and fresh.log.is_broken())
+        is_whole = fresh.position() >= seen and not (fresh.is_original() and fresh.has_broken_log())
         if not is_whole:
-            fresh.disown()
+            try:
+                fresh.disown()
+            except OSError:
+                if fresh.is_original():
+                    fresh.highest, fresh.is_disowned = max(seen, fresh.highest), True
         self._disk = fresh
         return is_whole
 

@@ -15,6 +15,7 @@ from qshard.cluster.etcd.labels import Seat, read_label, write_label
 from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.disk import file_stamp, make_folder, sync_folder, write_new_file
 from qshard.storage.etcd.generation_record import GenerationRecord
+from qshard.storage.etcd.ledger import matches_own_hash
 from qshard.storage.ledger import NOWHERE, Position
 
 IN_USE = "data"
@@ -55,6 +56,8 @@ class MemberDisk:
         self._log_folder_stamp = self._stamp_log_folder()
         self.highest = NOWHERE
         """That `position` has found since etcd was last started on these files."""
+        self.is_disowned = False
+        """Stands in for `disown` while the disk takes no writes."""
 
     @property
     def generation(self) -> Generation:
@@ -111,7 +114,7 @@ class MemberDisk:
         """False for files put back from a copy."""
         try:
             is_anchored = self._anchor_stamp.read_bytes() == self._stamp()
-            return is_anchored and not (self.data / _COPIED).exists()
+            return is_anchored and not (self.is_disowned or (self.data / _COPIED).exists())
         except OSError:
             return False
 
@@ -127,6 +130,7 @@ class MemberDisk:
             self._anchor.unlink(missing_ok=True)
             write_new_file(self._anchor, b"")
             write_new_file(self._anchor_stamp, self._stamp())
+            self.is_disowned = False
         # etcd would make these without syncing their names.
         for folder in self.data, self.data / "member", self.data / "member/snap":
             make_folder(folder, mode=0o700)
@@ -162,6 +166,12 @@ class MemberDisk:
     def has_log(self) -> bool:
         return self._log_folder.exists()
 
+    def has_broken_log(self) -> bool:
+        """Tell whether the log has a hole that a power cut in its last write does not explain."""
+        if not self.log.is_broken():
+            return False
+        return not (0 < self.applied_index() <= self.position()[1] and self.log.is_torn())
+
     def has_history(self) -> bool:
         """Whether the log goes beyond the first election."""
         return self.position()[0] > _FOUNDING_TERM
@@ -186,16 +196,24 @@ class MemberDisk:
         """Find how far the log shows the database to have got, since its index has no checksum.
 
         That is the entry which wrote its last value, or a deletion right after it. Any later ones
-        that it has applied have at most deleted something, and may be repeated. If the log lacks
-        that entry, the index stands.
+        that it has applied have at most deleted something, and may be repeated. An intact value
+        that the log lacks is older than the log. If the value is damaged, the index stands.
         """
         applied, log = self.applied_index(), WriteAheadLog(self._log_folder)
         writes = log.find_puts(*put) if (put := last_put(self.database)) else []
         written = max((index for index in writes if index <= applied), default=applied)
+        if put and not writes and self._predates_log(put[1]):
+            written = 0
         return max(written, min(applied, log.snapshot[1]))
 
     def correct_index(self) -> None:
         set_applied_index(self.database, self.checked_index())
+
+    def _predates_log(self, value: bytes) -> bool:
+        """Tell whether a sound log lacks an intact value, under any key. A key has no hash."""
+        log = WriteAheadLog(self._log_folder)
+        is_absent = matches_own_hash(value) and not log.find_puts(b"", value)
+        return is_absent and log.snapshot[1] > 0 and not log.is_broken()
 
     def _forget(self) -> None:
         self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE

@@ -33,7 +33,7 @@ def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
     """Read a member's log and labels. Damage is looked for only in files that are at rest."""
     position, generation, record = disk.position(), disk.generation, disk.record
     seat = disk.seat or _seat_of_early_release(disk)
-    is_damaged = is_at_rest and (disk.applied_index() > position[1] or disk.log.is_broken())
+    is_damaged = is_at_rest and (disk.applied_index() > position[1] or disk.has_broken_log())
     if is_damaged:  # Files that hold anything never pass for empty.
         position = position[0], max(position[1], disk.checked_index(), 1)
     folder = Folder(

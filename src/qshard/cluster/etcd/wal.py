@@ -6,6 +6,7 @@ that fails this check, so nothing beyond it counts here.
 """
 
 import os
+import re
 import threading
 from contextlib import suppress
 from functools import cache, partial
@@ -23,6 +24,9 @@ _METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT = range(1, 6)
 _FRAME_BYTES = 8
 _LONGEST_RECORD_BYTES = 1 << 26
 _BLOCK_BYTES = 1 << 20
+_SECTOR_BYTES = 512
+_ENTRY_OR_STATE = re.compile(rb"(?s)(....)\0\0\0[\0\x81-\x87](?=\x08[\x02\x03]\x10)")
+"""The frame of such a record, with its length."""
 _CASTAGNOLI = 0x82F63B78
 _ALL_ONES = 0xFFFFFFFF
 _SPAN_BYTES = 1 << 10
@@ -74,7 +78,7 @@ class WriteAheadLog:
         return self._found
 
     def is_broken(self) -> bool:
-        """Whether records lie beyond a bad one. A power cut tears only the last."""
+        """Tell whether anything lies beyond a bad record."""
         self.position()
         if self.read_error or not self._segment:
             return bool(self.read_error)
@@ -88,6 +92,25 @@ class WriteAheadLog:
             blocks = iter(partial(file.read, _BLOCK_BYTES), b"")
             return any(block != bytes(len(block)) for block in blocks)
         return True
+
+    def is_torn(self) -> bool:
+        """Tell whether a broken log looks like one unsynced write that has lost some sectors.
+
+        Those are still zero. A write ends with at most one state, which a lone member uses to
+        commit that very write. Any other commit beyond the hole shows that the hole was synced.
+        """
+        if self.read_error or not self._segment or self._segment != max(self._folder.glob("*.wal")):
+            return False
+        with suppress(OSError), self._segment.open("rb") as file:
+            file.seek(self._offset)
+            bad_bytes = _FRAME_BYTES + sum(_read_frame(file))
+            file.seek(self._offset)
+            rest = file.read().rstrip(b"\0")
+            ends = range(_SECTOR_BYTES - self._offset % _SECTOR_BYTES, len(rest), _SECTOR_BYTES)
+            sectors = ((max(0, end - _SECTOR_BYTES), end) for end in ends)
+            has_hole = any(not any(rest[start:end]) for start, end in sectors if start < bad_bytes)
+            return has_hole and _is_one_write(rest, self._position[1])
+        return False
 
     def finish(self) -> None:
         """End a copy at its last sound record. etcd's own record of what is committed lags."""
@@ -196,6 +219,19 @@ def _remainders() -> NDArray[np.uint32]:
     while len(rows) < _SPAN_BYTES:
         rows.append(last[rows[-1] & 255] ^ (rows[-1] >> 8))
     return np.concatenate(rows[::-1])
+
+
+def _is_one_write(data: bytes, sound_index: int) -> bool:
+    """Tell whether no state commits beyond `sound_index`, but for a last one that commits all."""
+    commit, last_index = 0, sound_index + 1
+    for frame in _ENTRY_OR_STATE.finditer(data):
+        if commit > sound_index:
+            return False
+        end = frame.end() + int.from_bytes(frame[1], "little")
+        head, body = _leading_integers(memoryview(data)[frame.end() : end])
+        index = _leading_integers(body)[0].get(3, 0)
+        commit, last_index = (index, last_index) if head.get(1) == _STATE else (commit, index)
+    return commit <= sound_index or commit == last_index
 
 
 def _read_frame(file: BinaryIO) -> tuple[int, int]:

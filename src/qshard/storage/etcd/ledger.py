@@ -393,12 +393,17 @@ def count_of(counter: bytes) -> int:
     return int(counter) if counter.isdigit() else 0
 
 
+def matches_own_hash(value: bytes) -> bool:
+    """Tell whether a key's value is intact and has no further parts."""
+    return value.startswith(xxhash.xxh3_128_digest(value[_HEAD.size :]))
+
+
 def is_intact_key(keys: Keys, key: bytes) -> bool:
     """Whether the value that has this key, or that has a part with it, matches its hash."""
     text = key.decode(errors="replace")
     if not (place := place_of(key)):
         value = _values(keys.call("kv/range", {"key": key})).get(text, b"")
-        return key == RECORD_KEY and value.startswith(xxhash.xxh3_128_digest(value[_HEAD.size :]))
+        return key == RECORD_KEY and matches_own_hash(value)
     log = EtcdLog(keys, OWN_PREFIX, place.log)
     heads, is_whole = log._read_object(f"{log._root}/{place.kind}/{place.item}", keys.call)
     item = int(place.item) if place.kind == "log" and place.item.isdecimal() else place.item
