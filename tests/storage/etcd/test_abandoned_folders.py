@@ -1,6 +1,8 @@
 """Offline reading beside folders that a restore has left behind."""
 
+import os
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -10,6 +12,7 @@ from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.protocol.records import stop_at_rest
 from qshard.errors import InputError
 from qshard.storage.run import Run
+from tests.storage.etcd.test_generations import label_as_released
 from tests.storage.etcd.test_identity import await_voters, change_hosts, new_host
 from tests.storage.etcd.test_offline_copy import cluster_in_nodes, read_offline
 from tests.support.etcd import commit_steps, eventually
@@ -116,3 +119,17 @@ def test_a_restored_folder_and_the_old_one_are_never_taken_for_each_other(tmp_pa
         assert len(steps) == 7 and "node0.old" in doubt and "as after a restore" in doubt
     shutil.rmtree(tmp_path / "node0.old")
     assert read_offline(cluster.file) == ([1, 2, 3], "")
+
+
+def test_two_folders_of_one_member_of_0_3_0_are_read_only_with_a_doubt(tmp_path):
+    with cluster_in_nodes(tmp_path, 1) as cluster:
+        commit_steps(cluster, 2)
+        os.kill(pid := cluster.members[0].pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, pid, os.WSTOPPED)
+        shutil.copytree(tmp_path / "node0", tmp_path / "restored")
+        os.kill(pid, signal.SIGCONT)
+        commit_steps(cluster, 1)
+    for folder in tmp_path.glob("*/etcd"):
+        label_as_released(folder)
+    steps, doubt = read_offline(cluster.file)
+    assert steps == [1, 2, 3] and "restored" in doubt and "as after a restore" in doubt

@@ -83,9 +83,13 @@ class StoppedLedger:
         )
 
     def _doubt_about_forks(self, chosen: StoredHistory, runs: dict[StoredHistory, RunCopy]) -> str:
-        """Of two generations that went different ways, the shorter one may be the cluster's."""
+        """Say so if the chosen run is longer than that of a history which may be the cluster's.
+
+        Up to 0.3.0 a restored folder stayed in its generation, so it cannot be told from a backup.
+        """
         for history, old in self._opened.items():
             is_fork = history.generation != chosen.generation
+            is_fork |= history is not chosen and not history.folders[0].keeps_record
             if is_fork and not (history in runs and runs[history].contains(runs[chosen])):
                 return (
                     f"it is the run in {self._opened[chosen].folder}, and {old.folder} has gone on "
