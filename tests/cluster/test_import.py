@@ -56,6 +56,7 @@ def test_backups_are_imported_while_the_same_run_trains(standing, arm, tmp_path,
         qshard("delete", name, "--cluster", cluster.path)
 
     assert "a was at step 3: it was copied" in import_backup("early")
-    eventually(lambda: client.status("a").state == "done")
+    assert (client.status("a").state, client.status("a").step) == ("stopped", 3)
+    list(client.resume("a", 70))
     assert fingerprint(client, "a")[0] == reference_run(80)[0][:70]
     qshard("verify", "a", "--cluster", cluster.path)

@@ -44,9 +44,9 @@ class Fork:
                 run.note()
         return run
 
-    def add(self, source=None, name=None):
+    def add(self, source=None, name=None, deletions="undone"):
         old = RunCopy((source or self.old).run_log(name or self.name))
-        imported = RunImport(self.live, "a backup").add(name or self.name, old)
+        imported = RunImport(self.live, "a backup", deletions).add(name or self.name, old)
         return imported.outcome, imported.kept_as
 
     def view(self, suffix=""):
@@ -167,6 +167,31 @@ def test_a_deleted_run_returns_under_an_identity_that_no_tombstone_names(fork):
     assert identity_of(fork.view().spec) not in RunName(log).read().deleted
     fork.go_on(fork.old, 1)
     assert fork.add() == ("advanced", fork.name) and not fork.view().verify()
+
+
+def test_a_deleted_run_returns_only_on_command_and_stays_stopped(fork):
+    delete_run(log := fork.live.run_log(fork.name))
+    begun_run(log)
+    assert fork.add(deletions="kept")[0] == "deleted"
+    delete_run(log)
+    assert [fork.add(deletions="kept")[0], fork.add()[0]] == ["deleted", "copied"]
+    assert fork.view().activity.state == "stopped"
+    fork.go_on(fork.old, 1)
+    assert fork.add(deletions="kept")[0] == "advanced" and fork.view().activity.state == "stopped"
+
+
+def test_a_deleted_fork_returns_only_on_command(fork):
+    fork.go_on(fork.live, "stop")
+    fork.go_on(fork.old, 1)
+    delete_run(fork.live.run_log(fork.add(deletions="kept")[1]))
+    fork.go_on(fork.old, 1)
+    assert [fork.add(deletions="kept")[0], fork.add()[0]] == ["deleted", "forked"]
+
+
+def test_a_deletion_bars_no_other_run_from_the_name(fork, tmp_path):
+    delete_run(fork.live.run_log(fork.name))
+    begun_run((other := DirectoryLedger(tmp_path / "other")).run_log(fork.name))
+    assert fork.add(other, deletions="kept") == ("copied", fork.name)
 
 
 def test_another_run_of_the_same_name_is_kept_beside_it(fork):

@@ -21,11 +21,13 @@ from qshard.storage.envelope import put_blob, seal, unseal
 from qshard.storage.history import StoredEvent, page_name
 from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log
 from qshard.storage.manifest import Activity, Name, RunEntry, identity_of
-from qshard.storage.names import RunName
+from qshard.storage.names import RunName, has_deleted
 from qshard.storage.view import NoSuchRunError, entries_in
 
 ImportOutcome: TypeAlias = Literal["present", "copied", "advanced", "forked", "deleted"]
 """The ledger contained the run; lacked it; had part of it; had another history; or deleted it."""
+Deletions: TypeAlias = Literal["undone", "kept", "kept by name"]
+"""A deleted run comes back, stopped; stays deleted; or also bars other runs from its name."""
 
 _WAITING_STATES = "queued", "running", "refused"
 _FORK = re.compile(r"(\.fork[0-9]+)+$")
@@ -54,7 +56,7 @@ class ImportedRun(NamedTuple):
             "copied": "it was copied",
             "advanced": "the ledger had only an earlier part, and now has all of it",
             "forked": "the ledger has another history under that name, so this one is kept stopped",
-            "deleted": "the ledger has deleted a run of that name since",
+            "deleted": "the ledger has deleted such a run, so only cluster import adds it",
         }[self.outcome]
         where = f" as {self.kept_as}" if self.kept_as != self.name else ""
         return f"{self.name} was at step {self.step}: {what}{where}"
@@ -63,7 +65,6 @@ class ImportedRun(NamedTuple):
 class RunImport:
     """Imports runs into `ledger`. `source` says in their notices where they came from.
 
-    If it `keeps_deletions`, it creates no run under a name from which one has been deleted.
     `end_term` makes the leader stop committing for a moment.
     """
 
@@ -71,10 +72,10 @@ class RunImport:
         self,
         ledger: Ledger,
         source: str,
-        keeps_deletions: bool = False,
+        deletions: Deletions = "kept",
         end_term: Callable[[], None] = lambda: None,
     ) -> None:
-        self._ledger, self._source, self._keeps_deletions = ledger, source, keeps_deletions
+        self._ledger, self._source, self._deletions = ledger, source, deletions
         self._end_term = end_term
         self._names: defaultdict[str, set[str]] = defaultdict(set)
         for name in ledger.run_logs():
@@ -94,14 +95,22 @@ class RunImport:
             with suppress(FencedError, NoSuchRunError):
                 if behind := [kept_as for kept_as, live in kin.items() if old.contains(live)]:
                     outcome = self._advance(name, old, behind[0], kin[behind[0]])
-                elif self._keeps_deletions and (vacant.deleted or self._has_deleted(name)):
+                    continue
+                was_deleted = self._was_deleted(name, old, is_fork=free_name != name)
+                if was_deleted and self._deletions != "undone":
                     return ImportedRun(name, name, "deleted", old.step)
-                else:
-                    outcome = self._create(name, old, free_name, vacant)
+                outcome = self._create(name, old, free_name, vacant, was_deleted)
 
-    def _has_deleted(self, name: str) -> bool:
-        with suppress(DamagedError, InputError):
-            return bool(RunName(self._ledger.run_log(name)).read().deleted)
+    def _was_deleted(self, name: str, old: RunCopy, is_fork: bool) -> bool:
+        """Tell whether the ledger has deleted this run or, if it `is_fork`, a fork made of it."""
+        if has_deleted(self._ledger.run_log(name), old.spec):
+            return True
+        mark = "" if self._deletions == "kept by name" else _origin_mark(old)
+        for candidate in self._names[_stem(name)] if is_fork else [name]:
+            with suppress(DamagedError, InputError):
+                deleted = RunName(self._ledger.run_log(candidate)).read().deleted
+                if any(identity.startswith(mark) for identity in deleted):
+                    return True
         return False
 
     def _kin(self, name: str) -> dict[str, RunCopy]:
@@ -142,7 +151,7 @@ class RunImport:
         activity = entry.activity
         if _FORK.search(old_name) and not has_new_orders:
             activity = live.activity
-        if _FORK.search(kept_as) and spec.identity != old.spec.identity:
+        if live.spec.origin and spec.identity != old.spec.identity:
             activity = activity if live.activity.state in _WAITING_STATES else _stopped(activity)
         return replace(
             entry,
@@ -163,19 +172,20 @@ class RunImport:
                     return candidate, vacant
             candidate = next(forks)
 
-    def _create(self, name: str, old: RunCopy, kept_as: str, vacant: Name) -> ImportOutcome:
-        """Store a run under a free name. It is stopped unless that is its own.
+    def _create(
+        self, name: str, old: RunCopy, kept_as: str, vacant: Name, was_deleted: bool
+    ) -> ImportOutcome:
+        """Store a run under a free name. It is stopped if that is not its own, or it was deleted.
 
         A run that this ledger has deleted gets a new identity, since a deletion holds for ever.
         """
         outcome: ImportOutcome = "copied" if kept_as == name else "forked"
         message = f"in {self._source}, {ImportedRun(name, kept_as, outcome, old.step)}"
         spec, activity = old.spec, old.activity
-        if outcome == "forked" or {spec.identity, identity_of(spec)} & {*vacant.deleted}:
+        if outcome == "forked" or was_deleted:
             spec = replace(
                 spec, identity=_new_identity(old, kept_as, vacant), origin=origin_of(spec)
             )
-        if outcome == "forked":
             activity = replace(_stopped(activity), message=message)
 
         def write_run(log: Log) -> None:
@@ -242,8 +252,14 @@ def _copy_blobs(old: RunCopy, names: list[str], log: Log) -> None:
 
 
 def _new_identity(old: RunCopy, name: str, vacant: Name) -> str:
-    """The same at each try, so that one that is interrupted leaves nothing behind."""
-    return codec.content_hash(codec.encode((old.entry, name, vacant.vacancy)))[:16]
+    """Make an identity that is the same at each try, so that none leaves anything behind."""
+    own_part = codec.content_hash(codec.encode((old.entry, name, vacant.vacancy)))[:10]
+    return _origin_mark(old) + own_part
+
+
+def _origin_mark(old: RunCopy) -> str:
+    """Give the digits that begin each identity which an import makes for this run."""
+    return codec.content_hash(origin_of(old.spec).encode())[:6]
 
 
 def _stem(name: str) -> str:

@@ -274,6 +274,12 @@ def folder_cluster(tmp_path):
     )
 
 
+def test_the_command_takes_no_drains_from_the_old_cluster(source, folder_cluster):
+    import_folders(folder_cluster, [disk.folder for disk in source.disks])
+    lease = lease_of(open_ledger(folder_cluster)).value
+    assert (lease.queue, lease.drained, lease.requests) == (("long",), (), ())
+
+
 def test_folders_that_cannot_be_imported_are_refused(target, folder_cluster, tmp_path):
     train(target.ledger, "run", 1)
     refusals = {"new": "etcd is running", "ledger": "holds no files", "missing": "not a folder"}

@@ -17,6 +17,7 @@ from qshard.storage.run_import import RunImport
 from tests.storage.etcd.test_generations import restart
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_importing import PLAN, STEPS, steps_by_name, train
+from tests.storage.histories.delays import is_change
 from tests.support.etcd import EtcdCluster, await_no_old_folders, eventually
 from tests.support.plain_etcd import PlainEtcd
 from tests.support.runs import commit_step, delete_run
@@ -49,8 +50,7 @@ class Meddler:
         return self.fault == "crash" and bool(self.held)
 
     def call(self, client, member, method, request, timeout_s):
-        is_change = any("request_range" not in each for each in request.get("success", ()))
-        if not is_change and method != "kv/put":
+        if not is_change(method, request):
             return SEND(client, member, method, request, timeout_s)
         with self.lock:
             if self.has_crashed:

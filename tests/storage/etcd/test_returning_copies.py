@@ -148,3 +148,16 @@ def test_an_import_of_the_present_generation_has_no_later_files_removed(tmp_path
             cluster.await_serving(index)
             assert (folder / "superseded").exists()
             import_folders(cluster.file, [folder / "superseded"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a returning folder mends after its member serves"
+)
+def test_a_run_is_back_as_soon_as_the_member_that_has_it_serves(lacking_a_run, monkeypatch):
+    was_asked = Event()
+    monkeypatch.setattr(folder_import.FolderImport, "mend_from", lambda *_: not was_asked.wait(90))
+    lacking_a_run.start(2)
+    lacking_a_run.await_serving(2)
+    is_back = is_taken(lacking_a_run.ledger.run_log("run"))
+    was_asked.set()
+    assert is_back

@@ -210,7 +210,7 @@ class RandomHistory(History):
             self.counts["steps"] += steps
 
 
-def play(seed, folder, weakening=""):
-    history = RandomHistory(seed, Path(folder), weakening)
+def play(seed, folder, weakening="", kind=RandomHistory):
+    history = kind(seed, Path(folder), weakening)
     history.play()
     Path(folder, "counts.json").write_text(json.dumps(history.counts))

@@ -70,15 +70,22 @@ def facts_in(ledger):
     return frozenset({*map(Version.of, runs_in(ledger).values()), lease_in(ledger)[1].term})
 
 
+def versions_in(facts):
+    return {fact for fact in facts if isinstance(fact, Version)}
+
+
+def lost(facts, keepers):
+    return [fact for fact in versions_in(facts) if not any(map(fact.begins, versions_in(keepers)))]
+
+
 def assert_kept(facts, served, deleted):
     """Each version must be the beginning of one that is served, or that a user has deleted."""
-    keepers = [fact for fact in {*served, *deleted} if isinstance(fact, Version)]
-    (term,) = served - {*keepers}
-    for fact in facts:
-        if isinstance(fact, Version):
-            assert any(map(fact.begins, keepers)), f"LOST: {fact}. There are only {keepers}"
-        else:
-            assert fact <= term, f"the term has gone back from {fact} to {term}"
+    keepers = versions_in({*served, *deleted})
+    (term,) = served - keepers
+    for fact in lost(facts, keepers):
+        raise AssertionError(f"LOST: {fact}. There are only {keepers}")
+    for fact in {*facts} - versions_in(facts):
+        assert fact <= term, f"the term has gone back from {fact} to {term}"
 
 
 def assert_in_force(ledger):

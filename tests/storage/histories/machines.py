@@ -20,6 +20,7 @@ from qshard.cluster.etcd.member import EtcdMember
 from qshard.storage.disk import file_stamp
 from qshard.storage.etcd.access import own_client
 from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
+from tests.storage.histories.delays import delay_requests
 from tests.storage.histories.weakenings import WEAKENINGS
 from tests.support.etcd import eventually
 
@@ -93,6 +94,8 @@ class Machine:
         """The machines that its cluster file lists."""
         self.held = frozenset()
         """For the judge: all that its member was seen to serve. It goes back with the disk."""
+        self.is_delayed = False
+        """Whether the requests of its supervisor are delayed, from its next start on."""
         self._process = None
         self.client = own_client(cluster_file([number], ledger_s=2))
         """Asks this machine's member alone."""
@@ -109,7 +112,14 @@ class Machine:
             armed = self.folder.with_name("faults")
             if fatal_point:
                 faults.arm(armed, fatal_point, "kill")
-            arguments = self.number, self.members, self.folder, armed, self._weakening
+            arguments = (
+                self.number,
+                self.members,
+                self.folder,
+                armed,
+                self._weakening,
+                self.is_delayed,
+            )
             self._process = PROCESSES.Process(target=supervise, args=arguments, daemon=True)
             self._process.start()
 
@@ -161,12 +171,14 @@ def copy(source, target):
     subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
 
 
-def supervise(number, members, folder, armed, weakening):
+def supervise(number, members, folder, armed, weakening, is_delayed):
     os.setpgrp()
     assert ctypes.CDLL(None).setns(os.open(f"/run/netns/m{number}", os.O_RDONLY), 0) == 0
     faults._folder, tempfile.tempdir = str(armed), str(folder.parents[1])
     if weakening:
         WEAKENINGS[weakening]()
+    if is_delayed:
+        delay_requests()
     file, index = cluster_file(members), members.index(number)
     EtcdMember(file, index, folder, lambda news: say(f"    m{number}: {news}")).start()
     while True:

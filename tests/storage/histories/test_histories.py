@@ -13,7 +13,7 @@ import pytest
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from tests.compat.clusters import call_in_namespaces
-from tests.storage.histories import chance
+from tests.storage.histories import chance, rough
 from tests.storage.histories.history import ONE, THREE, History
 from tests.storage.histories.judge import Leader
 from tests.storage.histories.machines import cluster_file
@@ -29,6 +29,13 @@ def test_a_random_history_loses_nothing(seed, tmp_path, record_property):
     counts = json.loads((tmp_path / "counts.json").read_text())
     record_property("counts", counts)
     assert counts.get("steps"), "every request failed, so there was nothing to lose"
+
+
+def test_a_random_history_with_delays_and_damage_loses_nothing(seed, tmp_path, record_property):
+    call_in_namespaces(rough.play_roughly, seed, tmp_path)
+    counts = json.loads((tmp_path / "counts.json").read_text())
+    record_property("counts", counts)
+    assert counts.get("steps") and counts.get("flips")
 
 
 def fork_by_a_lone_snapshot(folder, weakening):

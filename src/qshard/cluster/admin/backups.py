@@ -37,7 +37,7 @@ def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger
     """Import one generation. The cluster's own etcd records that, for the nodes that miss it."""
     with closing(open_ledger(cluster)) as ledger:
         if not isinstance(cluster.ledger, OwnEtcd):
-            return import_ledger(ledger, old)
+            return import_ledger(ledger, old, deletions="undone")
 
         def extended(record: GenerationRecord | None) -> GenerationRecord:
             if not (record and before and record.generation == before.generation):
@@ -46,7 +46,7 @@ def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger
 
         with closing(GatedClient(cluster, serving_key(cluster))) as client:
             before = read_record(client)
-            report = import_ledger(ledger, old)
+            report = import_ledger(ledger, old, deletions="undone")
             if not (report.unread or old.disputed or history.errors):
                 update_record(client, extended, client.gate)
         return report

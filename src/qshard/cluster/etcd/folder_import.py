@@ -92,7 +92,9 @@ class FolderImport:
             is_whole = not self._shortfall(history)
             if not (history.ledger and history.has_served):
                 return is_whole
-            report = self._announce(import_ledger(self._ledger, history.ledger, is_covered=True))
+            report = self._announce(
+                import_ledger(self._ledger, history.ledger, deletions="kept by name")
+            )
         # A member answers a linearizable read only once it holds all that was committed before.
         member_record(self._client, self._index, _CATCH_UP_S)
         return is_whole and report.is_whole

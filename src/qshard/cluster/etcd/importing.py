@@ -26,7 +26,7 @@ from qshard.storage.ledger import DamagedError, FencedError, Ledger
 from qshard.storage.manifest import RunEntry
 from qshard.storage.names import has_deleted
 from qshard.storage.register import Register
-from qshard.storage.run_import import ImportedRun, RunImport
+from qshard.storage.run_import import Deletions, ImportedRun, RunImport
 from qshard.storage.view import NoSuchRunError, RunView
 
 _NO_LEADER = Lease().leader
@@ -63,15 +63,15 @@ def found_ledger(client: EtcdClient, old: OldLedger) -> ImportReport:
 
 
 def import_ledger(
-    ledger: Ledger, old: OldLedger, names: list[str] | None = None, is_covered: bool = False
+    ledger: Ledger, old: OldLedger, names: list[str] | None = None, deletions: Deletions = "kept"
 ) -> ImportReport:
-    """Add an old ledger's runs to one that may be in use. No deletion of either is applied.
+    """Add an old ledger's runs to one that may be in use. Its deletions are not applied.
 
-    If the old one `is_covered`, it is part of this ledger's own past, and deletions hold.
+    Only `cluster import` has `deletions` undone. It takes no drains, as its source may be foreign.
     The ledger is then read back. Raises `UnfinishedImportError` if a run cannot be got into it.
     """
     report = ImportReport([], {}, [])
-    runs = RunImport(ledger, old.folder, is_covered, partial(_end_term, ledger))
+    runs = RunImport(ledger, old.folder, deletions, partial(_end_term, ledger))
     for name in old.names() if names is None else names:
         imported = [runs.add(name, run) for run in readable_copies(old, name)]
         report.runs.extend([run for run in imported if run.is_change] or imported[:1])
@@ -87,7 +87,8 @@ def import_ledger(
                 f"the ledger lacks all or part of {', '.join(report.missed)} from {old.folder}"
             )
     fault_point("import.queueing")
-    _merge_lease(ledger, old, [run for run in report.runs if run.is_change or not is_covered])
+    to_queue = [run for run in report.runs if run.is_change or deletions != "kept by name"]
+    _merge_lease(ledger, old, to_queue, takes_drains=deletions != "undone")
     return report
 
 
@@ -127,7 +128,9 @@ def _end_term(ledger: Ledger) -> None:
             register.store(replace(lease, leader=_NO_LEADER))
 
 
-def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> None:
+def _merge_lease(
+    ledger: Ledger, old: OldLedger, runs: list[ImportedRun], takes_drains: bool
+) -> None:
     """Queue the imported runs that were waiting, and go on from the later of the two terms.
 
     A change ends the present leader's term, and so does a run that has advanced behind its back.
@@ -142,7 +145,7 @@ def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> Non
         with suppress(DamagedError, InputError):
             entry = RunView(ledger.run_log(run.kept_as)).entry
             term = max(term, entry.term)
-            if _was_waiting(entry, was_in_queue=run.name in places):
+            if run.outcome != "deleted" and _was_waiting(entry, was_in_queue=run.name in places):
                 waiting.append(run.kept_as)
     is_news = any(
         run.outcome == "advanced" or (run.outcome == "copied" and run.kept_as in waiting)
@@ -152,7 +155,7 @@ def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> Non
         register = Register(ledger.cluster_log("leader"), Lease)
         ours = register.load() or Lease()
         # Drained machines go with the side that has had more requests about them.
-        base = theirs if {*theirs.requests} > {*ours.requests} else ours
+        base = theirs if takes_drains and {*theirs.requests} > {*ours.requests} else ours
         queue = tuple(dict.fromkeys([*ours.queue, *waiting]))
         if base is ours and queue == ours.queue and term <= ours.term and not is_news:
             return
