@@ -64,16 +64,18 @@ def start_nodes(file, cores_by_node, variables):
     return nodes
 
 
+def write_archive(folder, path):
+    file = Path(folder, "cluster.toml")
+    file.write_text(file.read_text().replace(folder, clusters.FOLDER_MARK))
+    with tarfile.open(path, "x:xz") as archive:
+        archive.add(folder, ".", filter=lambda each: None if LEFT_OUT.search(each.name) else each)
+
+
 def main(number):
     for ledger in clusters.LEDGERS:
         with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as armed:
             clusters.call_in_namespaces(train_until_the_power_cut, number, ledger, folder, armed)
-            file = Path(folder, "cluster.toml")
-            file.write_text(file.read_text().replace(folder, clusters.FOLDER_MARK))
-            with tarfile.open(clusters.archive_of(number, ledger), "x:xz") as archive:
-                archive.add(
-                    folder, ".", filter=lambda each: None if LEFT_OUT.search(each.name) else each
-                )
+            write_archive(folder, clusters.archive_of(number, ledger))
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.compat import clusters
+from tests.compat import clusters, forked_cluster
 
 
 @pytest.mark.parametrize("number", clusters.RUNS)
@@ -10,3 +10,8 @@ from tests.compat import clusters
 def test_a_stored_cluster_goes_on_by_itself(number, ledger, tmp_path):
     file = clusters.unpack(number, ledger, tmp_path)
     clusters.call_in_namespaces(clusters.start_and_check, number, file)
+
+
+def test_a_fork_a_finished_search_and_a_position_in_optimised_orbitals_open_whole(tmp_path):
+    file = clusters.unpack(forked_cluster.FORMAT, forked_cluster.NAME, tmp_path)
+    clusters.call_in_namespaces(forked_cluster.start_and_check, file)
