@@ -30,3 +30,20 @@ def test_a_signal_is_not_lost_in_code_that_drops_exceptions(drops):
     command = sys.executable, "-c", PROGRAM.format(drops=drops)
     done = subprocess.run(command, capture_output=True, text=True)
     assert (done.returncode, done.stdout, done.stderr) == (1, "cleaned up\n", "Interrupted.\n")
+
+
+SIGNAL_AT_EXIT = """
+import atexit, signal
+from qshard.cli import app
+
+atexit.register(lambda: [signal.raise_signal(signal.{name}), print("cleaned up")])
+app.build_app = lambda _: lambda *_, **__: 0
+app.main()
+"""
+
+
+@pytest.mark.parametrize("name", ["SIGINT", "SIGTERM"])
+def test_a_signal_after_the_command_has_finished_prints_nothing(name):
+    command = sys.executable, "-c", SIGNAL_AT_EXIT.format(name=name)
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "cleaned up\n", "")

@@ -169,3 +169,22 @@ def test_the_whole_state_takes_the_place_of_the_two_halves(ranks):
         peak, reserved = peak_and_reserved(client, reading)
     half_vector_bytes = 4 * comb(14, 7) ** 2
     assert 0 < peak < min(held + half_vector_bytes // 2, reserved)
+
+
+def assert_search_within_reservation(system, folder, **options):
+    runs = (folder / name for name in ("first", "second"))
+
+    def search(**resources):
+        qshard.exact(system, run=next(runs), steps=1, save_state="never", **options, **resources)
+
+    assert_call_within_reservation(search)
+
+
+def test_the_huge_pages_of_many_vectors_stay_within_what_is_reserved(arm, tmp_path):
+    """Each rank has 2.2 MiB of each vector."""
+    assert_search_within_reservation("hubbard 6x2 u=4", tmp_path, vectors=120, ranks=3)
+
+
+def test_the_plan_of_a_wide_molecule_stays_within_what_is_reserved(arm, tmp_path):
+    molecule = random_molecule(np.random.default_rng(0), 27, (2, 2))
+    assert_search_within_reservation(molecule, tmp_path, ranks=1)

@@ -71,6 +71,21 @@ def main() -> NoReturn:
     messages.addHandler(MessageHandler())
     messages.setLevel(logging.INFO)
     try:
+        try:
+            _run_command()
+        finally:
+            for number in _STOP_SIGNALS:
+                if signal.getsignal(number) is _interrupt:  # Nothing is left to interrupt.
+                    signal.signal(number, _let_next_signal_kill)
+    except Interrupted as interruption:
+        _fail(" ".join(["Interrupted.", *getattr(interruption, "__notes__", ())]), 1)
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        _drop_unwritable_output()
+
+
+def _run_command() -> NoReturn:
+    try:
         with showing_progress():
             arguments = sys.argv[1:] or ["--help"]
             code = build_app(arguments[0])(arguments, "qshard", standalone_mode=False)
@@ -86,18 +101,13 @@ def main() -> NoReturn:
         _fail(f"error: {error}", error.exit_code)
     except BrokenPipeError:  # The reader has had enough.
         sys.exit(1)
-    except (OSError, MemoryError, RuntimeError) as error:
+    except (OSError, MemoryError, RuntimeError, ImportError) as error:
         message = f"error: {str(error) or 'out of memory'}"
         if limit := exceeded_limit(error):
             _fail(f"{message}. {limit}", RefusedError.exit_code)
-        if isinstance(error, RuntimeError):
+        if isinstance(error, RuntimeError | ImportError):
             raise
         _fail(message, 1)
-    except Interrupted as interruption:
-        _fail(" ".join(["Interrupted.", *getattr(interruption, "__notes__", ())]), 1)
-    finally:
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        _drop_unwritable_output()
 
 
 def build_app(wanted: str = "") -> typer.Typer:
@@ -172,10 +182,14 @@ def _options(
     """
 
 
-def _interrupt(*_: object) -> NoReturn:
-    """A second signal kills the process, in case cleaning up takes too long."""
+def _let_next_signal_kill(*_: object) -> None:
+    """Have a second signal kill the process, in case cleaning up takes too long."""
     for number in _STOP_SIGNALS:
         signal.signal(number, signal.SIG_DFL)
+
+
+def _interrupt(*_: object) -> NoReturn:
+    _let_next_signal_kill()
     raise _watched(Interrupted())
 
 

@@ -6,6 +6,7 @@ from itertools import accumulate, pairwise
 from math import comb
 from typing import NamedTuple
 
+from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.model.relaxation import OrbitalPairs, Relaxation
 from qshard.placement.passes.row import PassSetting
@@ -32,6 +33,9 @@ _REFILL_BYTES, _LEAVING_BYTES = 560, 800
 """Likewise, with half storage: a rank's own tables of H, and its Pauli terms for the variance."""
 _MACHINE_COPIES, _RANK_COPIES = 8, 3
 """Of a large request, on its way through the agent and the job server, and into a rank."""
+_HUGE_PAGE_BYTES = 2 * MIB
+_USUAL_PLAN_BYTES, _BYTES_PER_PLAN_BYTE = 2 * MIB, 20
+"""`MACHINE_BYTES` covers a plan up to that size."""
 
 
 class Reserve(NamedTuple):
@@ -54,12 +58,12 @@ class Memory:
         self.by_rank = [
             vectors + max(usual, least + panels + turned) + densities
             for rank, panels in enumerate(_sector_scratch_bytes(plan, ownership, threads))
-            for vectors in [self.bytes_a_double * ownership.doubles_of(rank)]
+            for vectors in [plan.vectors * _in_huge_pages(8 * ownership.doubles_of(rank))]
             # A tile's scratch is touched only as far as the vectors fill it.
             for usual in [min(_RANK_BYTES + scratch, least + 2 * threads * vectors)]
         ]
         """Each one's own."""
-        self._shared_bytes = MACHINE_BYTES + _string_bytes(ownership)
+        self._shared_bytes = MACHINE_BYTES + _string_bytes(ownership) + _plan_bytes(plan)
         if plan.relaxation:
             self._add_relaxation(plan.relaxation)
         if plan.whole:
@@ -112,6 +116,17 @@ def _sector_scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> lis
         else:
             everywhere = max(everywhere, row_of(each).scratch_doubles(each, setting))
     return [8 * max(everywhere, each) for each in doubles]
+
+
+def _in_huge_pages(vector_bytes: int) -> int:
+    """Round a vector's size up to whole huge pages, unless it is too small to get any."""
+    has_huge_pages = vector_bytes >= _HUGE_PAGE_BYTES // 2
+    return vector_bytes + has_huge_pages * (-vector_bytes % _HUGE_PAGE_BYTES)
+
+
+def _plan_bytes(plan: Plan) -> int:
+    """Count what a large plan takes of a machine, in its copies and the tables made from it."""
+    return _BYTES_PER_PLAN_BYTE * max(0, len(codec.encode(plan)) - _USUAL_PLAN_BYTES)
 
 
 def _string_bytes(ownership: Ownership) -> int:

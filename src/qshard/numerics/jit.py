@@ -73,7 +73,9 @@ def entry(signature: str) -> Callable[[F], F]:
 
 
 def load_entries(
-    skipped: Collection[object] = (), while_compiling: Callable[[], object] = lambda: None
+    skipped: Collection[object] = (),
+    while_compiling: Callable[[], object] = lambda: None,
+    most_compilers: Callable[[], int] = lambda: len(os.sched_getaffinity(0)),
 ) -> bool:
     """Load all other imported entries, first compiling those that are not cached, side by side.
 
@@ -82,7 +84,7 @@ def load_entries(
     wanted = [name for name, (dispatcher, _) in _unloaded.items() if dispatcher not in skipped]
     if missing := [name for name in wanted if not _is_cached(name)]:
         with ThreadPoolExecutor(1) as pool:
-            compiling = pool.submit(_compile_in_subprocesses, missing)
+            compiling = pool.submit(_compile_in_subprocesses, missing, most_compilers())
             while not wait([compiling], _TICK_S).done:
                 while_compiling()
             compiling.result()
@@ -123,7 +125,7 @@ def _is_cached(name: str) -> bool:
     return bool(dispatcher._cache.read(signature, dispatcher.targetctx.codegen()))
 
 
-def _compile_in_subprocesses(names: list[str]) -> None:
+def _compile_in_subprocesses(names: list[str], most_compilers: int) -> None:
     """What a subprocess fails to cache is compiled when it is loaded, which shows the error."""
     # It adds hooks for forks, which fail if they are added while a fork waits for this import.
     from filelock import FileLock
@@ -143,7 +145,7 @@ def _compile_in_subprocesses(names: list[str]) -> None:
         environment = {**os.environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))}
         taken, given = os.pipe()
         with os.fdopen(given, "wb", buffering=0) as queue, os.fdopen(taken, "rb") as shared:
-            for _ in range(min(len(missing), len(os.sched_getaffinity(0)))):
+            for _ in range(min(len(missing), most_compilers)):
                 held.enter_context(subprocess.Popen(command, stdin=shared, env=environment))
             for name in missing:
                 queue.write(name.encode().ljust(_NAME_BYTES))

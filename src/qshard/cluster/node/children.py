@@ -17,6 +17,7 @@ import psutil
 
 import qshard
 from qshard import codec
+from qshard.cluster.node.resources import kills_for_memory
 from qshard.cluster.node.settings import NodeSettings
 from qshard.faults import fault_context
 from qshard.fork_guard import no_fork
@@ -180,4 +181,16 @@ def _has_work(pid: int) -> bool:
 def describe_exit(code: int) -> str:
     if code >= 0:
         return f"exited with code {code}"
-    return f"was killed by signal {-code} ({signal.strsignal(-code)})"
+    killed = f"was killed by signal {-code} ({signal.strsignal(-code)})"
+    if code == -signal.SIGKILL and _has_new_kill_for_memory():
+        return f"{killed}, and the kernel has killed processes there for lack of memory"
+    return killed
+
+
+def _has_new_kill_for_memory() -> bool:
+    global _known_kills
+    before, _known_kills = _known_kills, kills_for_memory()
+    return _known_kills > before
+
+
+_known_kills = kills_for_memory()

@@ -34,14 +34,14 @@ def main(settings: NodeSettings, agent: socket.socket) -> None:
     replies: Pipe[None] = Pipe(agent, None)
     tell_once = cache(partial(replies.send, orders.Compiling()))
     if settings.private or not settings.cluster.share_kernels:
-        load_entries(LARGE_KERNELS if settings.private else (), tell_once)
+        load_entries(LARGE_KERNELS if settings.private else (), tell_once, settings.most_compilers)
     else:
         files = imported_code_set()
         if lacks_entries():
             from qshard.cluster.node.kernel_sharing import fetch_kernels  # Ranks need no TLS.
 
             fetch_kernels(settings.cluster, files, lacks_entries)
-        load_entries((), tell_once)
+        load_entries((), tell_once, settings.most_compilers)
         replies.send(KernelsLoaded(files))
     agent.settimeout(settings.cluster.timeouts.heartbeat_s / 2)
     requests = select.poll()

@@ -185,7 +185,8 @@ class JobServer:
         plan, ownership = _decode_plan(self._plan), _decode_placement(order.placement).ownership
         self._is_reusable = order.count == ownership.ranks and self._is_small(ownership)
         unused = unused_kernels(plan, ownership.ranks)
-        has_new_kernels = load_entries(unused, partial(self._agent.send, orders.Compiling()))
+        tell = partial(self._agent.send, orders.Compiling())
+        has_new_kernels = load_entries(unused, tell, self._settings.most_compilers)
         suitable = self._is_reusable and self._kept and self._kept.suit(order.count, order.threads)
         if has_new_kernels or not suitable:
             self._end_kept_ranks()

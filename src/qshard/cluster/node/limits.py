@@ -12,6 +12,7 @@ _MEMORY_LIMITS = (
     (resource.RLIMIT_AS, "address space", "ulimit -v"),
     (resource.RLIMIT_DATA, "data", "ulimit -d"),
 )
+_LOADER_WORDS = "failed to map segment", "cannot map zero-fill pages"
 _UNUSABLE_PATH = (errno.EACCES, errno.EROFS, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP)
 
 
@@ -61,13 +62,21 @@ def exceeded_limit(error: BaseException) -> str | None:
         if size is None:
             return "The file system does not take files of this size"
         return f"The limit on a file's size is {size:,} bytes. Raise it (ulimit -f)"
-    if number == errno.ENOMEM or isinstance(error, MemoryError):
+    if number == errno.ENOMEM or isinstance(error, MemoryError) or _is_unmapped_library(error):
         return _memory_limit()
     # Python has no class for a thread that could not be started.
     if isinstance(error, ForkError) or str(error) == "can't start new thread":
         tasks = "Raise the limit of processes and threads (ulimit -u, or the cgroup's pids.max)"
         return ". ".join(filter(None, [tasks, _memory_limit()]))
     return None
+
+
+def _is_unmapped_library(error: BaseException | None) -> bool:
+    """Tell whether the dynamic loader found no room for a library. It gives no error number."""
+    return error is not None and (
+        any(words in str(error) for words in _LOADER_WORDS)
+        or _is_unmapped_library(error.__context__)
+    )
 
 
 def _memory_limit() -> str | None:

@@ -56,6 +56,16 @@ def memory_size_bytes(root: Path = _CGROUPS, membership: Path = _MEMBERSHIP) -> 
     return min(sizes)
 
 
+def kills_for_memory(root: Path = _CGROUPS, membership: Path = _MEMBERSHIP) -> int:
+    """Count the processes of this cgroup that the kernel has killed for lack of memory."""
+    for controller, name in ("", "memory.events"), ("memory", "memory.oom_control"):
+        for group in _groups(controller, root, membership):
+            with suppress(OSError, KeyError):
+                events = dict(map(str.split, (group / name).read_text().splitlines()))
+                return int(events["oom_kill"])
+    return 0
+
+
 def _groups(controller: str, root: Path, membership: Path) -> Iterator[Path]:
     """This process's cgroup and its ancestors. In a container only the top one may exist."""
     for line in membership.read_text().splitlines():

@@ -7,12 +7,14 @@ from pathlib import Path
 from msgspec import Struct
 
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
+from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.storage.directory import require_same_run
 from qshard.storage.disk import held_open
 from qshard.wire.cluster_file import ClusterFile
 
 _PORTS_PER_SLOT = 4
+_COMPILER_BYTES = 512 << 20
 
 
 class NodeSettings(Struct, frozen=True, kw_only=True):
@@ -45,6 +47,12 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
         if not (first := self.rank_port):
             return None
         return range(first, min(first + _PORTS_PER_SLOT * self.slots, 1 << 16))
+
+    def most_compilers(self) -> int:
+        """Count the processes that may compile at once, within the node's cores and memory."""
+        free_bytes = available_memory_bytes()
+        by_memory = min(self.memory_bytes or free_bytes, free_bytes) // _COMPILER_BYTES
+        return max(1, min(self.cores or by_memory, usable_cores(), by_memory))
 
     def shard_folder(self, run: str) -> Path:
         if self.private:
