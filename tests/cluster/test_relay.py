@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from qshard import codec
-from qshard.cluster.coordinator.membership import Machine, Membership
+from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
@@ -132,3 +132,19 @@ def test_a_run_keeps_its_bits_when_a_machine_fails_while_it_passes_the_plan_on(
     events = list(train(cluster.client, "run", 3, ranks=8, min_ranks=4))
     assert len(fault.firings) == 1 and not said(events, "adopted")
     assert_matches_reference_run(cluster.client, "run", events, planned_ranks=8)
+
+
+def test_a_large_order_is_kept_until_its_machines_have_answered():
+    async def main():
+        tree = await Tree().start(2)
+        rounds = [Round([machine], "job") for machine in tree.machines]
+        sent = [orders.Open(each.ticket, bytes(70_000), 0, 0, job="job") for each in rounds]
+        for order, machine in zip(sent, tree.machines, strict=True):
+            tree.leader.broadcast(order, [machine])
+        assert await tree.until_each_obeyed(1) == [[codec.encode(order)] for order in sent]
+        for round_, machine in zip(rounds, tree.machines, strict=True):
+            round_.hear(machine, orders.Opened(round_.ticket, b""))
+        tree.leader.broadcast(replace(sent[0], ticket=1), tree.machines)
+        assert len(tree.leader.large_orders._orders["job", "Open"]) == 1
+
+    run_on_idle_clock(main())

@@ -26,8 +26,7 @@ from qshard.wire.channel import Channel
 from qshard.wire.cluster_file import Timeouts
 
 _LARGE_BYTES, _LARGE_TOTAL_BYTES = 2 << 10, 64 << 10
-"""An order is large if it has both: by itself, and in all its copies. The steps that are ordered
-ahead are not, so a job has only one large order of each kind on its way."""
+"""An order is large if it has both: by itself, and in all its copies."""
 _ROOTS, _BRANCHES = 2, 4
 """So many machines get a large order from the leader, and so many from each other machine."""
 _KERNEL_HOLDERS = 3
@@ -239,7 +238,8 @@ class Membership:
             relayed = orders.Relayed(
                 type(order).__name__, codec.content_hash(encoded), job=order.job
             )
-            self.large_orders.keep(relayed, encoded)
+            ticket = getattr(order, "ticket", None)
+            self.large_orders.keep(relayed, encoded, lambda: any(ticket in m.rounds for m in tree))
         for place, machine in enumerate(tree):
             source = tree[(place - _ROOTS) // _BRANCHES].hello.relay if place >= _ROOTS else None
             machine.channel.post(replace(relayed, source=source, own=own.get(machine, {})))

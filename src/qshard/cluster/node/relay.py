@@ -10,7 +10,7 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -32,18 +32,36 @@ _MOST_TRANSFERS = 8
 log = logging.getLogger(__name__)
 
 
+class _Kept(NamedTuple):
+    """One order in the store."""
+
+    encoded: bytes | None
+    is_needed: Callable[[], bool]
+
+
 class OrderStore:
-    """The newest large order of each kind for each job, for the machines that ask."""
+    """Large orders, for the machines that ask.
+
+    An order replaces its job's earlier ones of the same kind, unless those are still needed.
+    """
 
     def __init__(self, timeouts: Timeouts) -> None:
         self._timeouts = timeouts
-        self._orders: dict[tuple[str, str], tuple[str, bytes | None]] = {}
+        self._orders: dict[tuple[str, str], dict[str, _Kept]] = {}
+        """By job and kind, and then by digest."""
         self._transfers = 0
         self._changed = asyncio.Event()
 
-    def keep(self, order: orders.Relayed, encoded: bytes | None) -> None:
+    def keep(
+        self,
+        order: orders.Relayed,
+        encoded: bytes | None,
+        is_needed: Callable[[], bool] = lambda: False,
+    ) -> None:
         """None says that it is on its way."""
-        self._orders[order.job, order.kind] = order.digest, encoded
+        earlier = self._orders.get((order.job, order.kind), {})
+        needed = {digest: kept for digest, kept in earlier.items() if kept.is_needed()}
+        self._orders[order.job, order.kind] = needed | {order.digest: _Kept(encoded, is_needed)}
         self._note_change()
 
     def forget(self, job: str) -> None:
@@ -53,10 +71,10 @@ class OrderStore:
         """The caller may have heard of the order before this machine, so it is waited for."""
         give_up_at = clock.now() + self._timeouts.silence_s / 2
         while True:
-            digest, encoded = self._orders.get((wanted.job, wanted.kind), ("", None))
-            if digest == wanted.digest and encoded and self._transfers < _MOST_TRANSFERS:
+            kept = self._orders.get((wanted.job, wanted.kind), {}).get(wanted.digest)
+            if kept and (encoded := kept.encoded) and self._transfers < _MOST_TRANSFERS:
                 break
-            if digest != wanted.digest and clock.now() > give_up_at:
+            if not kept and clock.now() > give_up_at:
                 return
             try:
                 async with asyncio.timeout(self._timeouts.heartbeat_s):
