@@ -38,6 +38,7 @@ first_three=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1,3p)
 coordinators=$(for name in $first_three; do
     scontrol show node "$name" | sed -n 's/.*NodeAddr=\([^ ]*\).*/\1/p'
 done)
+rm -f "$cluster" # An ended job may have had this ID.
 # A node keeps no run in its data folder. That is local, as shared storage may have no locks.
 qshard cluster init "$cluster" --hosts "$coordinators" --ledger directory \
     --ledger-folder "$home/ledger" --shard-folder "$home/shards" \

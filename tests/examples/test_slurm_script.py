@@ -17,6 +17,7 @@ STAND_INS = {
     "qshard": """
 echo "qshard $*" >>calls
 case "$*" in
+"cluster init"*) [ ! -e "$3" ] && touch "$3" ;;
 *--wait-for*) until [ -s srun.pid ]; do sleep 0.05; done; [ ! -e early ] && cat status ;;
 status*) echo '{"step":9,"steps":4000}' ;;
 train*) if [ -e long ]; then touch training; exec sleep 600; fi; exit 7 ;;
