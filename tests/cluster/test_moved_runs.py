@@ -395,3 +395,16 @@ def test_a_new_ledger_folder_is_private_whatever_made_it(tmp_path, arm, file, da
     finally:
         qshard("cluster", "down", file, cwd=tmp_path)
     assert (tmp_path / "new").stat().st_mode & 0o777 == 0o700
+
+
+def test_a_run_that_waits_for_machines_is_stopped_through_its_folder(standing):
+    cluster = standing()
+    cluster.start(0, slots=0)
+    cluster.start(1)
+    until_step(train(cluster.client, "a", ENDLESS, ranks=1))
+    cluster.kill(1)
+    eventually(lambda: cluster.client.look_up("a")[1].activity.state == "refused")
+    cluster.kill(0)
+    qshard("stop", cluster.folder / "ledger/runs/a")
+    cluster.start(0)
+    assert cluster.client.status("a").state == "stopped"

@@ -177,3 +177,12 @@ def test_a_request_outlasts_resumes_that_interrupt_its_repair(standing, arm):
             eventually(lambda count=count: len(held.firings) > count)
             list(cluster.client.resume("a"))
         assert reading.result() == expected
+
+
+def test_a_folder_in_a_ledger_is_not_said_to_have_lost_its_clusters_files(standing):
+    cluster = standing()
+    cluster.start(0)
+    qshard.exact("hubbard 3x2 u=8", run="search", cluster=cluster.path)
+    cluster.kill(0)
+    with pytest.raises(qshard.InputError, match="keeps its amplitudes elsewhere"):
+        qshard.analyze(run=cluster.folder / "ledger/runs/search")

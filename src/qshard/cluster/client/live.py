@@ -101,7 +101,7 @@ def stop(run: RunRef) -> None:
                 leader.ask(call, calls.Done)
         stored = records.open_run(Run, RunFolder(Path(run.name)), run)
         has_taken_effect = any(each.request == call.request for each in stored.receipts())
-        if has_taken_effect or not records.is_unfinished(stored.entry):
+        if has_taken_effect or not records.may_be_queued(stored.entry):
             return None
         if leader is None:
             with suppress(FencedError):  # A resume has come between.

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from pathlib import Path
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
@@ -16,6 +17,7 @@ from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Result
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.rank.requests import Prepare, RequestSeries, StoredVector
+from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.view import RunView
 
 _KEPT_PLANS = 8
@@ -107,6 +109,12 @@ class Computations:
 
     async def _as_stored(self, vector: StoredVector) -> StoredVector:
         """Let ranks read only files that a run's record names."""
+        is_folder = self._context.is_private
+        if is_folder and await asyncio.to_thread(has_shards_elsewhere, Path(vector.run)):
+            raise InputError(
+                f"the cluster of {vector.run} keeps its amplitudes elsewhere. To read them, start "
+                "the cluster and give the run's name and --cluster"
+            )
         view = await self._runs.existing(RunView, calls.RunRef(vector.run, vector.identity))
         for saved in view.entry.vectors.values():
             if (saved.state.shape, saved.state.digest) == (vector.state.shape, vector.state.digest):

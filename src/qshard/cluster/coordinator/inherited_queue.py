@@ -68,7 +68,7 @@ class InheritedQueue:
             await self._election.skip_to(run.entry.term)
             raise FencedError(f"run {name} has a later term, so another must begin")
         goal = records.goal_of(run.entry)
-        is_waiting = run.activity.state in ("queued", "running", "refused")
+        is_waiting = records.may_be_queued(run.entry)
         if not (goal and is_waiting) or self._scheduler.job_of(name):
             unreadable.discard(name)
             return None

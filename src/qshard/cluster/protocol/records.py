@@ -249,9 +249,14 @@ def is_unfinished(entry: RunEntry) -> bool:
     return entry.activity.state in ("queued", "running")
 
 
+def may_be_queued(entry: RunEntry) -> bool:
+    """Tell whether a leader goes on with the run, if its queue names it."""
+    return is_unfinished(entry) or entry.activity.state == "refused"
+
+
 def stop_at_rest(run: Run, request: str, term: int = 0) -> None:
     """Shut out whoever has the run. The receipt keeps a late repeat from stopping it again."""
-    stopped = replace(run.activity, state="stopped") if is_unfinished(run.entry) else None
+    stopped = replace(run.activity, state="stopped") if may_be_queued(run.entry) else None
     if stopped or all(each.request != request for each in run.entry.receipts.recent):
         run.acknowledge(request)
         run.begin_epoch(stopped, (), term)
