@@ -233,3 +233,17 @@ def test_a_fault_at_any_stage_of_a_position_costs_at_most_the_step(standing, arm
         assert outcome_of(strike) == wanted and fault.firings, (point, where)
     assert outcome_of(partial(after_a_kill, damage=partial(alter, 0))) == [True]
     assert outcome_of(partial(after_a_kill, damage=partial(alter, 0, 1))) == [False]
+
+
+def test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines(standing, arm):
+    """A request is not recorded if it is like one that was far shorter than `settle_s`."""
+    cluster = standing(timeouts=replace(EAGER, settle_s=5, refuse_s=600))
+    cluster.start(0, slots=0)
+    cluster.start(1, 2)
+    list(train(cluster.client, "a", 1, ranks=2, min_ranks=2))
+    save = ForcedSave(arm, request="step", phase="backward")
+    events = train(cluster.client, "a", 2, ranks=2, min_ranks=2)
+    lose_with_its_disk(cluster, save.make().where["node"])
+    cluster.start(3)
+    assert_matches_reference_run(cluster.client, "a", seen := list(events), planned_ranks=2)
+    assert went_on(cluster.client) == [True] and "damaged" not in "".join(said(seen, "failed"))

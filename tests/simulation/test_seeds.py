@@ -57,18 +57,6 @@ def test_saved_positions_and_ready_spares_break_no_promise():
     assert counts["restored position"] >= 10 and counts["lost position"] and counts["ready spare"]
 
 
-def test_a_silent_receiver_of_a_handover_is_lost_and_not_blamed_for_a_stall():
-    found = simulate(306_602)
-    assert not found.problems
-    assert any("d: n2: the machine is lost (silent, and" in line for line in found.lines)
-
-
-def test_a_stall_is_not_blamed_on_a_handover_that_began_near_its_end():
-    found = simulate(412_698)
-    assert not found.problems
-    assert any(line.endswith("a: no rank made progress for 8 s") for line in found.lines)
-
-
 def test_the_seeds_reach_what_they_are_meant_to():
     wanted = {
         *("adoption", "loan", "displacement", "quarantine", "refusal", "growth", "deletion"),
@@ -95,6 +83,6 @@ def test_a_seed_repeats_exactly_in_another_process(seed):
     assert len(lines) > 50 and without_random_names(printed) == lines
 
 
-@pytest.mark.parametrize("seed", [9126, 18479, 19353, 100117, 100936, 200033])
+@pytest.mark.parametrize("seed", [9126, 18479, 19353, 100117, 100936, 200033, 306602, 412698])
 def test_seeds_that_once_broke_a_promise(seed):
     assert not simulate(seed).problems

@@ -99,8 +99,8 @@ class Procedure:
     files_are_damaged: bool = False
     can_afford_a_save: bool = True
     """Whether enough has been computed since the last save to be worth another."""
-    is_inside_next_ask: bool = False
-    """Whether the new ranks have loaded a position of `next_ask`, which must then come first."""
+    restored_ask: Ask | None = None
+    """That of `later_asks` whose position the new ranks have loaded. It must come first."""
 
     @classmethod
     def needs_lam(cls, optimizer: OptimizerSettings | None) -> bool:
@@ -111,6 +111,10 @@ class Procedure:
     def operate(state: "LocalState", data: bytes) -> Outcome:
         """Carry out this kind's `Operate` request. Every rank runs this on its own shards."""
         raise NotImplementedError
+
+    @property
+    def is_inside_next_ask(self) -> bool:
+        return self.restored_ask is not None
 
     @property
     def step(self) -> int:
@@ -166,6 +170,10 @@ class Procedure:
         With a saved position of it they need not. Its request must tell which vectors it is about.
         """
         return None
+
+    def later_asks(self, stops: Sequence[int]) -> list[Ask]:
+        """List the asks whose saved position lets new ranks skip all that leads up to them."""
+        return [ask] if (ask := self.next_ask()) else []
 
     def actions(self, stops: Sequence[int]) -> Actions:
         """Go on from `entry` to the goal, on ranks that hold nothing yet.

@@ -6,6 +6,7 @@ from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Proce
 from qshard.rank.requests import Prepare
 from qshard.storage.advance import Advance
 from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
+from qshard.storage.state import StoredState
 
 
 class StagedSimulation(Procedure):
@@ -18,22 +19,42 @@ class StagedSimulation(Procedure):
     def is_complete(self) -> bool:
         return self.entry.position == CIRCUIT_END
 
+    def later_asks(self, stops: Sequence[int]) -> list[Ask]:
+        done = self._passes_saved(stops)
+        ends = _stages_after(done, stops)
+        stages = zip([done, *filter(None, ends)], ends, strict=True) if done < stops[-1] else ()
+        return [self._ask(first, stop, None, is_saved=True) for first, stop in stages]
+
     def actions(self, stops: Sequence[int]) -> Actions:
-        params, end = self.entry.spec.initial_params, stops[-1]
-        done, start = 0, None
-        if self.entry.saved and not self.files_are_damaged:
-            done, start = min(self.entry.position, end), self.entry.saved.state
+        params, end, done = self.entry.spec.initial_params, stops[-1], self._passes_saved(stops)
+        start = self.entry.saved.state if self.entry.saved and not self.files_are_damaged else None
+        if restored := self.restored_ask:
+            assert isinstance(restored.request, Prepare)
+            done, start = restored.request.start_pass, None
         is_finished = start is not None and done == end
-        for stop in [*(stop for stop in stops[:-1] if stop > done), None]:
-            queries = self.queries if stop is None else ()
+        for stop in _stages_after(done, stops):
             is_saved = (stop is None or self.can_afford_a_save) and not is_finished
-            old = self.entry.saved
-            answer: JointAnswer = yield Ask(
-                Prepare(params, queries=queries, start_pass=done, start=start, stop_pass=stop),
-                saves=(PSI,) if is_saved else (),
-                digests={PSI: old.state.digest} if old and old.passes_done == stop else {},
-            )
-            if is_saved:
+            ask = restored or self._ask(done, stop, start, is_saved)
+            answer: JointAnswer = yield ask
+            if ask.saves:
                 saved = SavedState(0, params, answer.vectors[PSI], stop)
                 yield Commit(Advance(position=stop or CIRCUIT_END, vectors={PSI: saved}))
-            done, start = stop or end, None
+            done, start, restored = stop or end, None, None
+
+    def _passes_saved(self, stops: Sequence[int]) -> int:
+        has_files = self.entry.saved and not self.files_are_damaged
+        return min(self.entry.position, stops[-1]) if has_files else 0
+
+    def _ask(self, done: int, stop: int | None, start: StoredState | None, is_saved: bool) -> Ask:
+        params, old = self.entry.spec.initial_params, self.entry.saved
+        queries = self.queries if stop is None else ()
+        return Ask(
+            Prepare(params, queries=queries, start_pass=done, start=start, stop_pass=stop),
+            saves=(PSI,) if is_saved else (),
+            digests={PSI: old.state.digest} if old and old.passes_done == stop else {},
+        )
+
+
+def _stages_after(done: int, stops: Sequence[int]) -> list[int | None]:
+    """List the passes at which the remaining stages stop. None is the circuit's end."""
+    return [*(stop for stop in stops[:-1] if stop > done), None]

@@ -10,6 +10,7 @@ from typing import Any
 
 _TLS_BUFFER_BYTES = 32 << 10
 _OBJECTS_PER_COLLECTION = 100_000
+_COLLECTION_PERIOD_S, _TIME_PER_COLLECTION = 1.0, 200
 _MANY_SOCKETS = 256
 _GATHERING_S = 0.01
 
@@ -24,6 +25,17 @@ class _GatheringSelector(selectors.DefaultSelector):
         return super().select(0)
 
 
+def _keep_collecting(loop: asyncio.AbstractEventLoop) -> None:
+    """Collect garbage by the clock, in a small share of the time.
+
+    Python counts only objects, and a few of an ended job can hold a plan, integrals and a thread.
+    """
+    began_at = time.thread_time()
+    gc.collect()
+    pause_s = max(_COLLECTION_PERIOD_S, _TIME_PER_COLLECTION * (time.thread_time() - began_at))
+    loop.call_later(pause_s, _keep_collecting, loop)
+
+
 def run_with_many_connections(main: Coroutine[Any, Any, None]) -> None:
     """Do what `asyncio.run` does, after tuning the whole process.
 
@@ -32,6 +44,8 @@ def run_with_many_connections(main: Coroutine[Any, Any, None]) -> None:
     """
     asyncio.sslproto.SSLProtocol.max_size = _TLS_BUFFER_BYTES
     gc.set_threshold(_OBJECTS_PER_COLLECTION, 1, 1)
+    gc.freeze()  # The modules never become garbage.
     loop = asyncio.SelectorEventLoop(_GatheringSelector())
+    loop.call_soon(_keep_collecting, loop)
     with asyncio.Runner(loop_factory=lambda: loop) as runner:
         runner.run(main)

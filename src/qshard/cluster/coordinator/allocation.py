@@ -24,7 +24,6 @@ from qshard.cluster.coordinator.claim import (
     Room,
     sequence,
 )
-from qshard.forecast.machines import spread
 
 _SPEED_STEP = 1.1
 """Machines that differ by less count as equally quick."""
@@ -270,7 +269,8 @@ class _AllocationPass:
             at_home = sorted(order, key=lambda index: self._names[index] not in claim.home)
             return self._matched(demand, room, np.array(at_home))
         counts = np.zeros(len(order), np.int64)
-        counts[order] = spread(self._ranks_in(demand, room)[order].tolist(), demand.ranks)
+        capacities = self._ranks_in(demand, room)[order].tolist()
+        counts[order] = claim.seating.deal(capacities, demand.ranks)
         return {self._names[index]: int(counts[index]) for index in np.flatnonzero(counts)}
 
     def _eligible(self, demand: Demand) -> np.typing.NDArray[np.bool_]:

@@ -46,6 +46,7 @@ async def assign(
     least: int,
     threads: int | None,
     place: Callable[[int, int, tuple[Host, ...], int], Awaitable[Placed]],
+    deal: Callable[[Sequence[int], int], list[int]] = spread,
 ) -> Assignment:
     """Find the most ranks up to `wanted` that fit. `place` takes the fields of `orders.Place`.
 
@@ -62,7 +63,7 @@ async def assign(
     memory_bytes = sum(offer.memory_bytes for offer in offers)
     refusal = None
     while ranks >= least:
-        counts = spread([offer.slots for offer in offers], ranks)
+        counts = deal([offer.slots for offer in offers], ranks)
         shares = zip(offers, counts, strict=True)
         most_threads = threads or max(max(1, each.cores // n) for each, n in shares if n)
         placed = await place(ranks, most_threads, (), math.gcd(*counts))
@@ -77,7 +78,7 @@ async def assign(
             placed = replace(placed, shares=())
             room = [room_on(offer, placed) for offer in offers]
         if sum(room) >= placed.ranks:
-            return Assignment(spread(room, placed.ranks), placed, ranks, most_threads)
+            return Assignment(deal(room, placed.ranks), placed, ranks, most_threads)
         refusal = refusal or _no_room(offers, placed, sum(room), least)
         if placed.state_bytes > memory_bytes:
             break

@@ -9,6 +9,7 @@ from enum import Enum, auto
 from typing import Literal, NamedTuple, TypeVar
 
 from qshard.arrays import Ints
+from qshard.cluster.coordinator.seating import Seating
 from qshard.cluster.protocol.orders import Placed
 from qshard.forecast.machines import Share
 
@@ -114,6 +115,7 @@ class Claim:
     step_s: float = math.inf
     home: Counter[str] = field(default_factory=Counter)
     """The ranks that it wants on each machine, because their files are there."""
+    seating: Seating = field(default_factory=Seating)
     position_holders: set[str] = field(default_factory=set)
     """The machines that have its saved position. It takes them even if they are slow."""
     ready_spares: set[str] = field(default_factory=set)

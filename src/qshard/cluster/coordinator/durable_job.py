@@ -56,6 +56,7 @@ class DurableJob(RunJob):
         super().__init__(name, goal, run, context)
         self._begun: deque[tuple[Ask, Round]] = deque()
         """What the ranks have been sent, and have not been heard on."""
+        self._last_kind: tuple[type, bool] | None = None
         self._next_save_at = 0.0
         self._proven: set[str] = set()
         """The nodes that have reproduced a committed state, by instance."""
@@ -161,11 +162,12 @@ class DurableJob(RunJob):
 
     async def _skip_to_position(self, group: RankGroup) -> None:
         """Spare new ranks the work of getting their vectors back, if a position has them."""
-        ask = self.procedure.next_ask() if self.saved_position else None
-        restored = await self.positions.restore(group, ask, {}) if ask else None
-        self.procedure.is_inside_next_ask = bool(restored)
-        if ask and restored:
-            self._begin(group, ask, restored)
+        self.procedure.restored_ask = None
+        for ask in self.procedure.later_asks(group.placed.stops) if self.saved_position else ():
+            if restored := await self.positions.restore(group, ask, {}):
+                self.procedure.restored_ask = ask
+                self._begin(group, ask, restored)
+                return
 
     async def _ask(self, group: RankGroup, ask: Ask, held: dict[str, int] | None = None) -> Reports:
         """Get the ranks' answer, from its saved position if it has one.
@@ -189,7 +191,10 @@ class DurableJob(RunJob):
 
     def _begin(self, group: RankGroup, ask: Ask, restored: Request | None = None) -> None:
         attempts = {name: self.new_attempt() for name in ask.saves}
-        self._begun.append((ask, group.begin(saving_as(restored or ask.request, attempts))))
+        kind = type(ask.request), ask.is_interlude
+        is_like_last = kind == self._last_kind and not (restored or kind[0] is Prepare)
+        self._last_kind, request = kind, saving_as(restored or ask.request, attempts)
+        self._begun.append((ask, group.begin(request, is_like_last)))
 
     async def _drain(self, group: RankGroup) -> None:
         """Wait for the requests that were sent ahead, and are not wanted after all.

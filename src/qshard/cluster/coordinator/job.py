@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, TypeAlias
 from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
+from qshard.cluster.coordinator.seating import Seating
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Event, JobState, Notice, NoticeKind, Result
 from qshard.cluster.protocol.options import JobOptions
@@ -125,6 +126,11 @@ class Job:
         return False
 
     @property
+    def waits_for_machines(self) -> bool:
+        """Whether a refusal leaves it waiting, if only while its client has patience."""
+        return False
+
+    @property
     def is_elastic(self) -> bool:
         """Whether it takes fewer ranks beside other jobs, instead of waiting for all."""
         return self.has_started or self.options.ranks is None
@@ -141,6 +147,11 @@ class Job:
     @property
     def saved_position(self) -> SavedPosition | None:
         return None
+
+    @property
+    def seating(self) -> Seating:
+        counts = self.saved_position.machines.values() if self.saved_position else ()
+        return Seating(0 if self.is_request else self.options.spares, tuple(counts))
 
     @property
     def home_state(self) -> StoredState | None:

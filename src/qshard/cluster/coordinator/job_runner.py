@@ -216,7 +216,8 @@ class JobRunner:
     def _should_restart(self, job: Job) -> bool:
         """Whether this step would end sooner on more ranks that have come, or without slow ones.
 
-        No work is given up for a machine whose quarantine has merely ended.
+        No work is given up for a machine whose quarantine has merely ended, and no saved position
+        for more ranks.
         """
         assert self.group and self._departures
         self._departures.raise_failure()
@@ -226,7 +227,9 @@ class JobRunner:
             return True
         if self._finds_slow(job, self._stragglers.should_restart):
             return not self._departures.can_replace_all()
-        possible = self._possible_ranks(job, self._quarantined_at_launch)
+        possible = (
+            0 if job.seating.counts else self._possible_ranks(job, self._quarantined_at_launch)
+        )
         return possible > self.group.ranks and self._scale_up.is_urgent(possible, self.group.work_s)
 
     def _possible_ranks(self, job: Job, left_out: set[str]) -> int:
@@ -318,7 +321,7 @@ class JobRunner:
         self.group.adopt({machine: each.pids for machine, each in machines.items()}, begun)
         self.group.newcomers = dict.fromkeys(newcomers)
         self.reservation.adopt(roster)
-        job.most_wanted = max(job.most_wanted, roster.most_ranks)
+        job.most_wanted, job.speeds = max(job.most_wanted, roster.most_ranks), roster.speeds
         self._room_at_launch = (self.group.ranks, 0) if roster.may_grow else None
         self._scale_up.launched(self.group.ranks, roster.placed.cost, now, now)
         self._stragglers.launched(list(counts), 0.0)
@@ -354,7 +357,7 @@ class JobRunner:
         links = self._health.doubtful_links
         by_name, goal = {m.name: count for m, count in in_order.items()}, sizing.most_ranks
         roster = orders.Roster(
-            by_name, replace(found.placed, placement=b""), goal, may_grow, sizing.notice
+            by_name, replace(found.placed, placement=b""), goal, may_grow, sizing.notice, job.speeds
         )
         await group.launch(
             job.load, job.run, job.inode, epoch, options, found.threads, links, roster

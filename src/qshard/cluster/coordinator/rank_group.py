@@ -286,11 +286,12 @@ class RankGroup:
         """In place of `launch`. The first requests must be the steps that were `begun`."""
         self.pids, self._adopted = pids, deque(begun)
 
-    def begin(self, request: Request) -> Round:
+    def begin(self, request: Request, is_like_last: bool = True) -> Round:
+        """Send a request. The ranks record it, unless it is like the last and that was short."""
         begun = self._adopted.popleft() if self._adopted else None
         round_ = Round(self._machines, self.job, begun.ticket if begun else None)
         longest_s = _MOST_GROWTH * self.last_request_s or math.inf
-        is_recorded = bool(self._stages) or self.is_worth_saving(longest_s)
+        is_recorded = bool(self._stages) or not is_like_last or self.is_worth_saving(longest_s)
         if begun:
             if not (isinstance(request, Step) and request.step == begun.step):
                 raise Failure(

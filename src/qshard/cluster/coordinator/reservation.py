@@ -47,7 +47,7 @@ class Reservation:
     async def acquire(self, job: Job) -> tuple[Sizing, dict[Machine, int]]:
         """Returns when the job holds room for its ranks, with their number on each machine."""
         claim = self.claim
-        claim.home = Counter(job.home)
+        claim.home, claim.seating = Counter(job.home), job.seating
         claim.position_holders = set(job.saved_position.machines if job.saved_position else ())
         while True:
             try:
@@ -164,6 +164,8 @@ class Reservation:
         elif job.is_request and claim.granted:  # The run that it waits for may need this room.
             self.give_up()
             return False
+        elif not claim.granted:  # No memory is reserved for the server that placed it.
+            self._membership.release(self._key)
         # A machine that has just left may be back in a moment.
         is_settled = max(self._membership.quiet_s, waited_s / 2) >= timeouts.settle_s
         if claim.state is ClaimState.BLOCKED and (is_settled or not claim.granted):

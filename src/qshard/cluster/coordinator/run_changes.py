@@ -80,7 +80,7 @@ class RunChanges:
                     job = DurableJob(name, calls.Goal(0, "final", call.options), run, self._context)
                     job.queries = job.procedure.queries = call.queries
                     if other:
-                        other.successor = job
+                        job.succeed(other)
                         await self._scheduler.drop(other)
                     new_plan = call.new_plan
                     if new_plan and codec.content_hash(new_plan[1]) == run.spec.plan:

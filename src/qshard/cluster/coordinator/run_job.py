@@ -99,6 +99,11 @@ class RunJob(Job):
         return self.has_started or self.has_waited
 
     @property
+    def waits_for_machines(self) -> bool:
+        is_under_way = self.has_client and self.has_started and not self.limited
+        return self.outlives_refusal or (is_under_way and not self.context.is_private)
+
+    @property
     def saved_position(self) -> SavedPosition | None:
         return self.entry.saved_position
 

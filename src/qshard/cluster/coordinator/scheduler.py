@@ -302,13 +302,16 @@ class Scheduler:
             job.ended.set()
 
     async def _run_to_rest(self, job: Job, runner: JobRunner) -> None:
+        refused_at = clock.now()
         while isinstance(error := await self._attempt(job, runner), RefusedError):
+            refused_at = refused_at if job.state == "refused" else clock.now()
+            has_patience = clock.now() - refused_at < self._timeouts.patience_s
             runner.halt()
             runner.reservation.leave_queue()
             changes = self._membership.changes
             # A leader that is cut off or replaced has no machines either.
             is_leading = await self._reaches_ledger()
-            if job.outlives_refusal:
+            if job.outlives_refusal or (job.waits_for_machines and has_patience):
                 await self._await_machines(job, error, changes)
             elif is_leading or not job.run:
                 return await self.end(job, "refused", error)

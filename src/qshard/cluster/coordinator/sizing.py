@@ -4,12 +4,14 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
+from qshard import codec
 from qshard.cluster.coordinator.allocator import offer_of
 from qshard.cluster.coordinator.assignment import (
     Assignment,
@@ -40,11 +42,12 @@ from qshard.forecast.machines import (
 )
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
+from qshard.units import duration
 from qshard.wire import clock
 
 _KEPT_PLACEMENTS = 16
 _PLACEMENTS_AT_ONCE = 8
-"""For runs that have not started. Each takes a process on some machine."""
+"""For jobs that have not started. Each takes a process on some machine."""
 _FRESH_PATIENCE = 15
 """A job that has not started can wait this many times longer for machines that are joining."""
 
@@ -76,6 +79,8 @@ class Sizer:
         self._membership, self._health, self.speeds = membership, health, speeds
         self._placements: dict[tuple[object, ...], orders.Placed] = {}
         self._placing = asyncio.Semaphore(_PLACEMENTS_AT_ONCE)
+        self._being_placed: WeakValueDictionary[object, asyncio.Lock] = WeakValueDictionary()
+        """Jobs that need the same placement wait for the first of them."""
 
     def usable(self) -> list[Machine]:
         quarantined = self._health.quarantined(clock.now())
@@ -84,6 +89,7 @@ class Sizer:
     async def for_cluster(self, job: Job) -> Sizing:
         """Raises `RefusedError` once it is clear that no more machines are about to join."""
         await self._await_file_holders(job)
+        await self._await_ranks_of_position(job)
         asked_at = clock.now()
         while True:
             await self._await_machines(job, asked_at)
@@ -173,6 +179,24 @@ class Sizer:
                 return
             await membership.await_change(self._timeouts.heartbeat_s)
 
+    async def _await_ranks_of_position(self, job: Job) -> None:
+        """Wait for as many ranks as saved the position, for as long as its work took.
+
+        After a start of the whole cluster, nodes also get as long as before a refusal.
+        """
+        ranks, now, timeouts = sum(job.seating.counts), clock.now(), self._timeouts
+        if not (job.saved_position and _allows(job, ranks)):
+            return
+        gathered_at = self._membership.listening_since + timeouts.refuse_s
+        until, is_announced = max(now + job.saved_position.work_seconds, gathered_at), False
+        while self._usable_slots() < ranks and clock.now() < until:
+            if not is_announced and clock.now() - now > timeouts.settle_s:
+                wait, is_announced = duration(until - clock.now()), True
+                job.announce(
+                    "queued", f"waiting up to {wait} for the {ranks} ranks of its position"
+                )
+            await self._membership.await_change(timeouts.heartbeat_s)
+
     async def _await_machines(self, job: Job, asked_at: float) -> None:
         """A machine that has just left or joined may be ready in a moment."""
         settle_s = self._timeouts.settle_s
@@ -196,7 +220,7 @@ class Sizer:
         if self._membership.having("loading"):
             return False
         if not self._private:
-            return unchanged_s >= refuse_s or job.outlives_refusal
+            return unchanged_s >= refuse_s or job.waits_for_machines
         if self._membership.having("stuck"):  # There is no other machine to go on with.
             return False
         if self._membership.machines:
@@ -229,10 +253,19 @@ class Sizer:
             except RefusedError:
                 if not suspects:
                     raise
+        saved, is_held_back = sum(job.seating.counts), False
+        if saved != found.placed.ranks and _allows(job, saved):
+            with suppress(RefusedError):
+                as_saved = await self._assign_up_to(job, offers, False, saved)
+                if as_saved.placed.ranks == saved:
+                    found, is_held_back = as_saved, saved < found.placed.ranks
         ranks = most_ranks = found.placed.ranks
         spares = found.offered - ranks
         notice: tuple[NoticeKind, str] | None = None
-        if rival := found.rival:
+        if is_held_back:
+            reason, most_ranks = "its saved position needs just these", wanted
+            notice = "degraded", f"going on with {ranks} of {wanted} ranks: {reason}"
+        elif rival := found.rival:
             times = f"{found.placed.seconds:.3g} s, and {rival.seconds:.3g} s on {rival.ranks}"
             reason = f"going on with {ranks} of {wanted} ranks. A step is forecast to take {times}"
             kind: NoticeKind = "spares" if spares and found.offered >= wanted else "degraded"
@@ -283,7 +316,8 @@ class Sizer:
         self, job: Job, offers: dict[Machine, Offer], forecast: bool, ranks: int
     ) -> Assignment:
         threads, place = job.options.threads, partial(self._place, job, list(offers), forecast)
-        found = await assign(list(offers.values()), ranks, job.options.min_ranks, threads, place)
+        least, deal = job.options.min_ranks, job.seating.deal
+        found = await assign(list(offers.values()), ranks, least, threads, place, deal)
         used = [(machine, n) for machine, n in zip(offers, found.counts, strict=True) if n]
         hosts = [Host.of(n, machine.hello.cores, AMPLE_BYTES, threads) for machine, n in used]
         if not (forecast and _are_worth_weights(hosts, found.placed)) or found.placed.shares:
@@ -325,10 +359,11 @@ class Sizer:
         self, job: Job, machines: list[Machine], order: orders.Place
     ) -> orders.Placed:
         """Ask a job server unless the answer is known, so that no search ever blocks the leader."""
-        key = job.load.plan_hash, order
+        key = job.load.plan_hash, codec.encode(order)  # Orders compare by identity.
         placed = job.placements.get(key) or self._placements.get(key)
         if placed is None:
-            async with nullcontext() if job.has_started or job.is_request else self._placing:
+            alike = self._being_placed.setdefault(key, asyncio.Lock())
+            async with nullcontext() if job.has_started else self._placing, alike:
                 order = replace(order, job=job.key)
                 placed = self._placements.get(key) or await self._ask(job, machines, order)
         for cache in job.placements, self._placements:
@@ -352,6 +387,11 @@ class Sizer:
             raise diagnose([(machine.name, round_.failures[0][1])], str)
         placed: orders.Placed = round_.answers[machine]
         return placed
+
+
+def _allows(job: Job, ranks: int) -> bool:
+    """Tell whether the job's options, which may have been changed, allow so many ranks."""
+    return job.options.min_ranks <= ranks <= (job.options.ranks or ranks)
 
 
 def _rival_counts(job: Job, placed: orders.Placed) -> list[int]:

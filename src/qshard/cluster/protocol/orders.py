@@ -149,6 +149,8 @@ class Roster(Struct, frozen=True):
     """Whether more slots or memory would have made the group larger."""
     notice: tuple[NoticeKind, str] | None
     """About the rank count. Only the epoch's first commit records it."""
+    speeds: Speeds | None = None
+    """Those that steered the placement. A position is of use only with the same."""
 
 
 class Launch(_JobMessage, frozen=True):

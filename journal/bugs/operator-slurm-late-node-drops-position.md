@@ -1,0 +1,14 @@
+# A late node of a requeued SLURM job cost the saved position
+
+State: fixed
+
+**Found by** independent testing of the operator's tools, by a model.
+
+**How it showed.** The run started by itself on two of three ranks, and soon replaced the good position by its own.
+
+**Cause.** A launch took whatever ranks were there. The same lost a position when *more* ranks had come, or when they lay otherwise on their machines.
+
+**Fix.** While a position exists, it decides the launch. The run waits for its ranks for as long as the saved work took, and says so. It then takes just so many, dealt as they were, and grows after the step.
+A longer wait would lose more than the position saves. If no machine comes, that wait is the cost.
+
+**Test.** `tests/cluster/test_seating.py::test_a_restarted_cluster_waits_for_a_late_node_of_the_position`, and the two tests before it

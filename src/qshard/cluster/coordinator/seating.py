@@ -1,0 +1,35 @@
+"""How a job's ranks are dealt to the machines that have room for them."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from qshard.forecast.machines import spread
+
+
+class Seating(NamedTuple):
+    """What a job needs of its machines, beside room for its ranks."""
+
+    spares: int = 0
+    """Slots to keep on idle machines, since only such a machine can take ranks over."""
+    counts: tuple[int, ...] = ()
+    """The ranks on each machine that saved its position. No others can go on from that."""
+
+    def deal(self, capacities: Sequence[int], ranks: int) -> list[int]:
+        """Give each machine its number of ranks. Earlier machines are preferred."""
+        if sum(self.counts) == ranks and (as_saved := self._as_saved(capacities)):
+            return as_saved
+        used, surplus, idle = list(capacities), sum(capacities) - ranks, 0
+        for index in reversed(range(len(used))):
+            if idle < self.spares and idle + used[index] <= surplus:
+                idle, used[index] = idle + used[index], 0
+        return spread(used, ranks)
+
+    def _as_saved(self, capacities: Sequence[int]) -> list[int] | None:
+        dealt = [0] * len(capacities)
+        for count in sorted(set(self.counts), reverse=True):
+            free = [at for at, room in enumerate(capacities) if room >= count and not dealt[at]]
+            if len(free) < (machines := self.counts.count(count)):
+                return None
+            for index in free[:machines]:
+                dealt[index] = count
+        return dealt

@@ -1,0 +1,123 @@
+"""What a leader and a node take beside the ranks' vectors is bounded, or counted."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from qshard.cluster.coordinator.job import ComputeJob
+from qshard.cluster.coordinator.sizing import Sizer
+from qshard.cluster.node import children
+from qshard.cluster.node.resources import kills_for_memory
+from qshard.cluster.protocol import calls, orders
+from qshard.cluster.protocol.options import DEFAULTS
+from qshard.rank.requests import Evaluate
+from qshard.wire.cluster_file import Timeouts
+from tests.cluster.test_resources import mock_cgroups
+from tests.support.clusters import descendant, train
+from tests.support.etcd import eventually
+from tests.support.linked_cache import use_linked_cache
+
+
+def test_an_idle_leader_frees_its_ended_jobs(standing):
+    """Each job holds a thread, for as long as it holds its plan and its requests."""
+    cluster = standing()
+    cluster.start(0, slots=4)
+    leader = descendant(cluster.client.cluster_status().coordinator.pid)
+    for steps in range(1, 31):
+        list(train(cluster.client, "a", steps))
+        if steps == 5:
+            threads = leader.num_threads()
+    eventually(lambda: leader.num_threads() <= threads + 5)
+
+
+@pytest.mark.parametrize(("plans", "most_at_once"), [(1, 1), (32, 8)])
+def test_waiting_requests_take_few_job_servers(plans, most_at_once):
+    placing, counts = set(), []
+
+    class CountingSizer(Sizer):
+        async def _ask(self, job, machines, order):
+            placing.add(job)
+            counts.append(len(placing))
+            await asyncio.sleep(0)
+            placing.remove(job)
+            return orders.Placed(0, b"", 1, 1, 1, 1, None, None, ())
+
+    async def main():
+        settings = SimpleNamespace(private=False, cluster=SimpleNamespace(timeouts=Timeouts()))
+        sizer = CountingSizer(settings, None, None, None)
+        call = calls.Compute("", DEFAULTS, Evaluate(np.zeros(1)))
+        jobs = [ComputeJob(call, orders.Load(str(number % plans), b"")) for number in range(32)]
+        await asyncio.gather(*(sizer._placed(job, [], orders.Place(0, 1, 1, ())) for job in jobs))
+
+    asyncio.run(main())
+    assert (len(counts), max(counts)) == (plans, most_at_once)
+
+
+NOTE_COMPILERS = """
+import os, sys
+if "compile_listed" in " ".join(sys.orig_argv):
+    open(os.path.join(os.path.dirname(__file__), f"{os.getpid()}.compiler"), "w").close()
+"""
+
+
+@pytest.mark.parametrize("limit", [{"cores": 1}, {"memory_bytes": 600 << 20}])
+def test_compilers_keep_to_the_limits_of_their_node(standing, tmp_path, monkeypatch, limit):
+    cache = use_linked_cache(tmp_path, monkeypatch, absent := ["*.kernels.state.digest.*"])
+    (tmp_path / "sitecustomize.py").write_text(NOTE_COMPILERS)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    cluster = standing()
+    cluster.start(0, **limit)
+    list(train(cluster.client, "a", 1, ranks=1))
+    assert len([*cache.rglob(*absent)]) > 1 and len([*tmp_path.glob("*.compiler")]) == 1
+
+
+@pytest.mark.parametrize(
+    ("membership", "name"),
+    [("0::/job", "job/memory.events"), ("4:memory:/job", "memory/job/memory.oom_control")],
+)
+def test_a_kill_for_memory_is_named(tmp_path, monkeypatch, membership, name):
+    groups = mock_cgroups(tmp_path, membership, {name: "oom_kill_disable 0\noom_kill 2"})
+    monkeypatch.setattr(children, "kills_for_memory", lambda: kills_for_memory(*groups))
+    monkeypatch.setattr(children, "_known_kills", 1)
+    assert "memory" not in children.describe_exit(-signal.SIGSEGV)
+    assert "for lack of memory" in children.describe_exit(-signal.SIGKILL)
+    assert "memory" not in children.describe_exit(-signal.SIGKILL)
+
+
+SHORT_OF_ADDRESSES = """
+import resource, psutil
+from qshard.cli import app
+{before}
+
+def command(*_, **__):
+    size = psutil.Process().memory_info().vms + (4 << 20)
+    resource.setrlimit(resource.RLIMIT_AS, (size, size))
+    {work}
+
+app.build_app = lambda _: command
+app.main()
+"""
+
+
+@pytest.mark.parametrize(
+    ("before", "work"),
+    [
+        ("", "import llvmlite.binding"),
+        ("", "import cryptography.hazmat.bindings._rust"),
+        pytest.param(
+            "import numpy; matrix = numpy.ones((300, 300))",
+            "matrix @ matrix",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="OpenBLAS exits"),
+        ),
+    ],
+)
+def test_a_limit_on_addresses_is_named(before, work):
+    program = SHORT_OF_ADDRESSES.format(before=before, work=work)
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert done.returncode == 3 and "ulimit -v" in done.stderr, done.stderr

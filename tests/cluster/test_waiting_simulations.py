@@ -1,0 +1,69 @@
+"""`simulate --run` outlasts the loss of its machines, and keeps the work of its position."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from qshard.cluster.protocol.options import Options
+from qshard.errors import RefusedError
+from qshard.rank.queries import Amplitudes
+from qshard.rank.requests import Prepare
+from tests.cluster.test_replacing import Spot
+from tests.cluster.test_saved_positions import ForcedSave, lose_with_its_disk, went_on
+from tests.support.clusters import LENIENT, descendant, said, small_problem
+from tests.support.etcd import eventually
+
+
+def simulate(cluster, run, heard, ranks):
+    problem, params = small_problem(12, 400)
+    request = Prepare(params, queries=(Amplitudes(np.array([0, 5, 1023])),))
+    options = Options(ranks=ranks, min_ranks=ranks, threads=1)
+    result = cluster.client.simulate(run, problem, request, options, heard.append)
+    return result.outcome.answers[0].amplitudes.tobytes()
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_started_simulation_waits_for_machines(standing, arm, comes_back):
+    cluster, heard = standing(timeouts=replace(LENIENT, patience_s=600 if comes_back else 5)), []
+    cluster.start(0, slots=0)
+    cluster.start(1)
+    wanted, fault = simulate(cluster, "twin", [], 1), arm("rank.request", "hang")
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(simulate, cluster, "a", heard, 1)
+        eventually(lambda: fault.firings)
+        cluster.kill(1)
+        eventually(lambda: said(heard, "refused") or result.done())
+        assert "goes on when enough ranks are back" in "".join(said(heard, "refused"))
+        if comes_back:
+            cluster.start(1)
+            assert result.result() == wanted
+        else:
+            assert isinstance(result.exception(), RefusedError)
+
+
+def test_a_position_after_an_unsaved_stage_outlives_a_disk(standing, arm):
+    spot, heard = Spot(standing), []
+    wanted = simulate(spot.cluster, "twin", [], 2)
+    slow_save = arm("shard.writing", "pause", rank=0)
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(simulate, spot.cluster, "a", heard, 2)
+        rank = descendant(eventually(lambda: slow_save.firings)[0].pid)
+        time.sleep(3)  # After so slow a save, the next stage cannot afford one.
+        for _ in "second stage", "third stage":
+            beginning = arm("rank.request", "pause", rank=0)
+            resume(rank)
+            eventually(lambda: beginning.firings)  # noqa: B023
+        save = ForcedSave(arm)
+        resume(rank)
+        lose_with_its_disk(spot.cluster, save.make().where["node"])
+        assert result.result() == wanted
+    assert went_on(spot.client) == [True] and not said(heard, "damaged")
+
+
+def resume(process):
+    eventually(lambda: process.status() == psutil.STATUS_STOPPED)
+    process.resume()
