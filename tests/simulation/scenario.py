@@ -24,6 +24,8 @@ FIRST_SPOT_SEED = 100_000
 """From this one on there are more workers instead, which are withdrawn with notice."""
 FIRST_POSITION_SEED = 200_000
 """From this one on steps are longer, machines vanish with their disks, and runs keep spares."""
+FIRST_MIXED_SEED = 1_000_000
+"""From this one on `Steerer`s meet handovers, and with odd seeds also positions."""
 _CALM_AT_S, _SPOT_CALM_AT_S = 50, 30
 _LONGEST_S = 1500
 _COUNTED = {
@@ -81,11 +83,10 @@ def simulate(seed):
         patch.object(durable_job, "_WORK_PER_REHEARSAL", 0),  # These runs have only a few steps.
     ):
         at_stage.return_value = False
-        steerers, is_spot = (
-            2 * (FIRST_STEERED_SEED <= seed < FIRST_SPOT_SEED),
-            seed >= FIRST_SPOT_SEED,
-        )
-        _play(world, folder, steerers, is_spot and at_stage, seed >= FIRST_POSITION_SEED)
+        is_spot, is_mixed = seed >= FIRST_SPOT_SEED, seed >= FIRST_MIXED_SEED
+        steerers = 2 * (is_mixed or FIRST_STEERED_SEED <= seed < FIRST_SPOT_SEED)
+        loses_disks = seed % 2 == 1 if is_mixed else seed >= FIRST_POSITION_SEED
+        _play(world, folder, steerers, is_spot and at_stage, loses_disks)
     return Outcome(world.problems, world.lines, world.counts, world.now)
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.scenario import (
+    FIRST_MIXED_SEED,
     FIRST_POSITION_SEED,
     FIRST_SPOT_SEED,
     FIRST_STEERED_SEED,
@@ -55,6 +56,14 @@ def test_saved_positions_and_ready_spares_break_no_promise():
     assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
     counts = sum((found.counts for found in outcomes.values()), Counter())
     assert counts["restored position"] >= 10 and counts["lost position"] and counts["ready spare"]
+
+
+def test_changes_that_meet_handovers_and_positions_break_no_promise():
+    seeds = range(FIRST_MIXED_SEED, FIRST_MIXED_SEED + SEEDS_PER_TEST)
+    outcomes = {seed: simulate(seed) for seed in seeds}
+    assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
+    counts = sum((found.counts for found in outcomes.values()), Counter())
+    assert {"change", "clear", "handover", "restored position"} <= counts.keys()
 
 
 def test_the_seeds_reach_what_they_are_meant_to():
