@@ -128,8 +128,11 @@ def analyze(
             )
         if source.stored and density_matrices and notes.spinors:
             raise InputError("the density matrices of an exact state need orbitals, not spinors")
-        spread = source.stored.residual**2 if source.stored and variance else None
-        variance = variance and not source.stored
+        spread = None
+        if variance and source.stored:
+            from qshard.api.search_results import measured_root  # It needs Numba.
+
+            spread, variance = measured_root(connection, options, source).residual ** 2, False
 
         own = [load_operator(each, order) for each in observables]
         spins = sector_operators(notes) if fermionic else []

@@ -30,5 +30,4 @@ def stored_vector(
             f"the run {run.name} has not found its states yet. Go on with qshard resume"
         )
     assert run.identity
-    root = SearchRecord.of(entry).latest.roots[index]
-    return StoredVector(run.name, run.identity, states[index], root.residual)
+    return StoredVector(run.name, run.identity, states[index])

@@ -4,7 +4,7 @@ import math
 from collections.abc import Generator, Sequence
 from typing import TYPE_CHECKING, Any
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import replace
 
 from qshard import codec
@@ -42,11 +42,20 @@ class SearchRecord(Struct, frozen=True):
     """That to which the entry's vectors belong."""
     proof: int | None = field(name="proof", default=None)
     """The digest that the run's first machines got from H and a fixed random vector."""
+    bound: Eigenvalue | UnsetType | None = field(name="bound", default=UNSET)
+    """On the state that `latest` seeks, once the penalty was measured. None if it is another."""
 
     @classmethod
     def of(cls, entry: RunEntry) -> "SearchRecord":
         record = codec.decode(entry.data, cls) if entry.data else cls()
         return record if record.plan == entry.spec.plan else cls()
+
+
+def _may_be_unwanted(progress: SearchProgress) -> bool:
+    """Tell whether the search has an estimate that a penalty may be part of."""
+    if progress.warm_estimate and not progress.roots:
+        return True
+    return bool(progress.attempt and progress.attempt.penalty_weight)
 
 
 def stored_states(entry: RunEntry) -> list[StoredState]:
@@ -74,21 +83,22 @@ class ExactSearch(Procedure):
 
     @staticmethod
     def operate(state: "LocalState", data: bytes) -> Outcome:
+        from qshard.rank.eigen.estimates import check_estimates
         from qshard.rank.eigen.search import take_step
 
-        return take_step(state, codec.decode(data, Application)) if data else Outcome()
+        if not data:
+            return Outcome()
+        request = codec.decode(data, Application)
+        return (check_estimates if request.is_check else take_step)(state, request)
 
     @property
     def roots(self) -> list[Eigenvalue]:
-        """The states that have been found, and then the estimate of the next that is wanted."""
-        latest, count = (
-            SearchRecord.of(self.entry).latest,
-            codec.decode(self.entry.spec.settings, int),
-        )
-        sought = [latest.estimate] if latest.attempt and latest.estimate else []
-        if latest.warm_estimate and not latest.roots:
-            sought = sorted([*sought, latest.warm_estimate], key=lambda root: root.energy)[:1]
-        return [*latest.roots, *sought][:count]
+        """The states that have been found, and then any upper bound on the next that is wanted."""
+        record, count = SearchRecord.of(self.entry), codec.decode(self.entry.spec.settings, int)
+        latest = record.latest
+        estimate = latest.estimate if latest.attempt else None
+        sought = record.bound if _may_be_unwanted(latest) else estimate
+        return [*latest.roots, *([sought] if isinstance(sought, Eigenvalue) else [])][:count]
 
     @property
     def energy(self) -> float | None:
@@ -104,7 +114,7 @@ class ExactSearch(Procedure):
 
     @property
     def needs_ranks(self) -> bool:
-        return super().needs_ranks or self._has_unsaved_states
+        return super().needs_ranks or self._has_unsaved_states or self._lacks_its_bound
 
     @property
     def own_rehearsal(self) -> tuple[Floats, float] | None:
@@ -161,6 +171,26 @@ class ExactSearch(Procedure):
                 interval_s = max(_UNSAVED_S, _WORK_PER_SAVE * save_s)
             if is_due:
                 yield from self._save(saved := latest)
+        if self._lacks_its_bound:
+            yield from self._check_estimates(latest)
+            if self.has_steps_left:  # More were asked for meanwhile, and the vectors are lost.
+                self.is_inside_next_ask = False
+                yield from self.actions(stops)
+
+    @property
+    def _lacks_its_bound(self) -> bool:
+        """Whether the search ends on an estimate that may be one of another spin or momentum."""
+        record = SearchRecord.of(self.entry)
+        is_unmeasured = record.bound is UNSET and _may_be_unwanted(record.latest)
+        return is_unmeasured and self.is_complete and not self.repair_only
+
+    def _check_estimates(self, latest: SearchProgress) -> Actions:
+        data = codec.encode(Application(latest, self.entry.spec.initial_params, is_check=True))
+        request = Operate(KIND, self.step, data, (vector_name(0),))
+        answer: JointAnswer = yield Ask(request, is_interlude=True)
+        bounds = codec.decode(answer.outcome.data, list[Eigenvalue])
+        record = replace(SearchRecord.of(self.entry), bound=bounds[0] if bounds else None)
+        yield Commit(Advance(data=codec.encode(record)))
 
     @property
     def _wants_states(self) -> bool:

@@ -53,7 +53,6 @@ class StoredVector(Struct, frozen=True):
     run: str
     identity: str
     state: StoredState
-    residual: float
 
 
 class Prepare(Struct, frozen=True, tag=True):
@@ -74,6 +73,8 @@ class Prepare(Struct, frozen=True, tag=True):
     """For the plan of a transition. The one query is then answered between its state and this."""
     stored: StoredVector | None = None
     """It is loaded in place of the circuit's state."""
+    applies_h: bool = False
+    """For the plan of a search: whether the outcome has the state's energy and variance."""
 
 
 class RequestSeries(Struct, frozen=True, tag=True):

@@ -25,6 +25,7 @@ from qshard.optimizers.update import initial_state, retreated, steepest_for, upd
 from qshard.rank.answers import answer_all
 from qshard.rank.averaging import for_each_start, mean_evaluation
 from qshard.rank.eigen import search  # noqa: F401  It must be loaded before ranks are forked.
+from qshard.rank.eigen.estimates import with_variance
 from qshard.rank.evaluation import (
     CheckedEvaluation,
     evaluate_energy,
@@ -386,7 +387,7 @@ class Worker:
         if is_held:
             outcome = self._describe_psi()
         elif stored := request.stored:
-            self._begin(request.params)
+            self._begin(request.params, with_lam=request.applies_h)
             state.point = state.work.angles, np.array([stored.state.phase]), False
             load_state(state, self._folder_of(stored.run), stored.state, CIRCUIT_END)
             outcome = self._record(None)
@@ -404,6 +405,8 @@ class Worker:
             self._replay.end()  # Amplitudes and samples may be too many to record.
         if {*map(type, request.queries)} == {AmplitudeBlock}:
             self._held = request.params
+        if request.applies_h:
+            return with_variance(state, outcome, state.whole_digest(self._prepared))
         if not request.queries:
             return outcome
         is_analysed = {*map(type, request.queries)} & {Expectations, DensityMatrices}

@@ -100,6 +100,8 @@ class Application(Struct, frozen=True, eq=False):
     """Of the circuit of a warm start."""
     is_proof: bool = False
     """Whether it is applied to a fixed random vector instead, which tests the machines."""
+    is_check: bool = False
+    """Whether the estimates are measured instead, which `check_estimates` does."""
 
 
 def vector_name(slot: int) -> str:
