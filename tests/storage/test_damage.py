@@ -136,8 +136,10 @@ def test_one_bad_copy_of_the_problem_or_plan_loses_nothing(log, name, which, dam
     assert repaired(log).verify() == []
 
 
-def test_a_single_plan_of_an_earlier_release_is_sound_and_gets_its_copy(log):
-    run = run_of(log, 2)
+def test_a_single_plan_of_an_earlier_release_is_sound_and_gets_its_copy(log, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("qshard.storage.envelope._HEADER", b"qshard\0\3")
+        run = run_of(log, 2)
     first, second = copies(run.log, run.spec.plan)
     second.unlink()
     assert RunView(log).verify() == []

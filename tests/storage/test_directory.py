@@ -211,3 +211,10 @@ def test_a_file_system_that_has_failed_shows_no_step(tmp_path, monkeypatch):
     code = errno.EROFS
     with pytest.raises(UnavailableError, match="Mount it again"):
         RunView(DirectoryLog(tmp_path))
+
+
+def test_a_plan_that_has_lost_its_copy_is_named_and_mended(tmp_path):
+    run = begun_run(DirectoryLog(tmp_path))
+    (copy := Path(run.log.locate(run.spec.plan) + ".copy")).unlink()
+    (fault,) = run.verify()
+    assert run.restore_copies() == [fault] and copy.exists() and not run.verify()

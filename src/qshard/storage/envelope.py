@@ -28,18 +28,21 @@ def is_intact(item: int | str, data: bytes) -> bool:
     return data[len(_HEADER) : _BODY_START] == _checksum(header, item, body)
 
 
+def format_of(data: bytes) -> int:
+    return int.from_bytes(data[len(_MAGIC) : len(_HEADER)], "big")
+
+
 def unseal(log: Log, item: int | str, data: bytes | None) -> bytes:
     if data is None:
         raise DamagedError(f"{log.locate(item)} is missing")
     if not is_intact(item, data):
         raise DamagedError(f"{log.locate(item)} {DAMAGED}")
-    header, body = data[: len(_HEADER)], data[_BODY_START:]
-    if (version := int.from_bytes(header[len(_MAGIC) :], "big")) > FORMAT_VERSION:
+    if (version := format_of(data)) > FORMAT_VERSION:
         raise InputError(
             f"{log.locate(item)} has format {version}, "
             f"and this release reads formats up to {FORMAT_VERSION}. Upgrade qshard"
         )
-    return body
+    return data[_BODY_START:]
 
 
 def unseal_as(log: Log, item: int | str, data: bytes | None, kind: Any) -> Any:

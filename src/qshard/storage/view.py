@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from qshard.errors import InputError
 from qshard.storage.directory import RunFolder
-from qshard.storage.envelope import get_blob
+from qshard.storage.envelope import format_of, get_blob
 from qshard.storage.history import (
     PAGE_ROWS,
     Receipt,
@@ -24,6 +24,7 @@ from qshard.storage.register import Register
 
 Row = TypeVar("Row")
 
+_FIRST_WITH_TWO_BLOBS = 4
 _IDENTITY = re.compile("[0-9a-f]{16}")
 """A user's folder may also hold others, such as run-1."""
 
@@ -198,9 +199,12 @@ class RunView:
         return faults
 
     def _as_damage(self, item: str, fault: str) -> str | None:
-        """Earlier releases stored the problem and the plan once, and formats 1 and 2 each page."""
-        was_single = self.log is self._name_log or item in (self.spec.problem, self.spec.plan)
-        return None if was_single and fault.endswith(NO_COPY) else fault
+        """Excuse a missing copy of a blob of formats 1 to 3, and of a page of formats 1 and 2."""
+        if not fault.endswith(NO_COPY):
+            return fault
+        is_blob = item in (self.spec.problem, self.spec.plan)
+        is_early_blob = is_blob and format_of(self.log.get(item) or b"") < _FIRST_WITH_TWO_BLOBS
+        return None if is_early_blob or self.log is self._name_log else fault
 
     def _bad_copies(self) -> dict[str, str]:
         """Of the objects that have just one intact copy."""
