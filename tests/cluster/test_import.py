@@ -3,8 +3,11 @@
 from contextlib import suppress
 
 import psutil
+import pytest
 
+import qshard as api
 from qshard.cluster.client import Client
+from qshard.errors import InputError
 from tests.cluster.test_backups import bring_down, copy
 from tests.support.clusters import descendant, fingerprint, reference_run, said, train, until_step
 from tests.support.commands import qshard
@@ -60,3 +63,21 @@ def test_backups_are_imported_while_the_same_run_trains(standing, arm, tmp_path,
     list(client.resume("a", 70))
     assert fingerprint(client, "a")[0] == reference_run(80)[0][:70]
     qshard("verify", "a", "--cluster", cluster.path)
+
+
+def test_nothing_is_imported_into_an_empty_mount_point_or_a_stale_copy(standing, tmp_path):
+    cluster, ledger = standing(), tmp_path / "ledger"
+    cluster.start(0, slots=0)
+    cluster.client.cluster_status()
+    cluster.kill(0)
+    copy(ledger, tmp_path / "stale")
+    cluster.start(0, slots=0)
+    cluster.client.cluster_status()
+    (tmp_path / "empty").mkdir()
+    unshared = "not a ledger that the cluster uses"
+    for name, refusal in {"empty": unshared, "stale": unshared, "ledger": "not a folder"}.items():
+        copy(cluster.path, file := tmp_path / f"{name}.toml")
+        file.write_text(file.read_text().replace(str(ledger), str(tmp_path / name)))
+        with pytest.raises(InputError, match=refusal):
+            api.cluster_import(tmp_path / "backup", file)
+    assert not any((tmp_path / "empty").iterdir())

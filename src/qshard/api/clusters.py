@@ -131,10 +131,11 @@ def cluster_import(
     A run replaces the cluster's own only if it has all of that one's steps and orders. The report
     lists the `runs` with their `outcome`, and under `unread` what could not be read.
     """
-    from qshard.cluster.admin.backups import import_folders
+    from qshard.cluster.admin.backups import import_folders, require_clusters_ledger
 
     named = [folders] if isinstance(folders, str | PathLike) else folders
-    return import_folders(read_cluster_file(Path(cluster)), [Path(folder) for folder in named])
+    require_clusters_ledger(file := read_cluster_file(Path(cluster)))
+    return import_folders(file, [Path(folder) for folder in named])
 
 
 def _time_until(deadline: float) -> float:

@@ -21,7 +21,7 @@ from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd import bulk_copy
 from qshard.storage.etcd.ledger import PART_BYTES
 from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
-from qshard.storage.history import PAGE_ROWS
+from qshard.storage.history import PAGE_ROWS, StoredEvent
 from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError
 from qshard.storage.manifest import Activity
 from qshard.storage.names import is_taken
@@ -278,6 +278,26 @@ def test_the_command_takes_no_drains_from_the_old_cluster(source, folder_cluster
     import_folders(folder_cluster, [disk.folder for disk in source.disks])
     lease = lease_of(open_ledger(folder_cluster)).value
     assert (lease.queue, lease.drained, lease.requests) == (("long",), (), ())
+
+
+def test_the_command_says_so_if_the_end_of_a_log_was_not_read(target, folder_cluster, monkeypatch):
+    run, disk = train(target.ledger, "run", 2), target.disks[0]
+    eventually(lambda: disk.applied_index() == disk.position()[1])
+    early = disk.database.read_bytes()
+    commit_step(run)
+    target.kill(0)
+    disk.database.write_bytes(early)
+    monkeypatch.setattr("qshard.cluster.etcd.folder_copy._run_alone", lambda *_: "out of memory")
+    (reason,) = import_folders(folder_cluster, [disk.folder]).unread.values()
+    assert "cannot be read to its end" in reason and "out of memory" in reason
+
+
+def test_an_old_queue_starts_no_run_that_has_come_to_rest_since(source, tmp_path):
+    import_ledger(ledger := DirectoryLedger(tmp_path), source.old())
+    Run(ledger.run_log("long")).begin_epoch(Activity(state="refused"), [StoredEvent("refusal", "")])
+    lease_of(ledger).store(Lease(term=8))
+    import_ledger(ledger, source.old())
+    assert lease_of(ledger).value.queue == ()
 
 
 def test_folders_that_cannot_be_imported_are_refused(target, folder_cluster, tmp_path):

@@ -50,7 +50,7 @@ class Meddler:
         return self.fault == "crash" and bool(self.held)
 
     def call(self, client, member, method, request, timeout_s):
-        if not is_change(method, request):
+        if not is_change(method, request) or client.endpoints != self.cluster.client.endpoints:
             return SEND(client, member, method, request, timeout_s)
         with self.lock:
             if self.has_crashed:

@@ -1,19 +1,24 @@
 """Random histories in which the imports' requests also land late, and bits flip on one disk."""
 
+import asyncio
 import random
 import re
 from contextlib import suppress
+from pathlib import Path
 
+from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.member_status import ask_member_statuses
 from qshard.storage.ledger import UnavailableError
 from tests.storage.histories import chance
 from tests.storage.histories.history import THREE
-from tests.storage.histories.machines import say
+from tests.storage.histories.machines import cluster_file, say
 
 
 class RoughHistory(chance.RandomHistory):
     def __init__(self, seed, folder, weakening):
         super().__init__(seed, folder, weakening)
         self.damage = random.Random(f"damage {seed}")
+        self.victim = None
         for machine in self.machines:
             machine.is_delayed = True
 
@@ -48,7 +53,25 @@ class RoughHistory(chance.RandomHistory):
                 file.write(bytes([data[place] ^ 1 << self.damage.randrange(8)]))
                 say(f"  a bit flips in {path}, {place - start} from {data[start : start + 70]}")
                 self.counts["flips"] += 1
+        self.victim = victim
         self.settle()
+        self.victim = None
+
+    def _is_settled(self):
+        if self.victim:
+            self.do_without_victim()
+        return super()._is_settled()
+
+    def do_without_victim(self):
+        """Follow the advice if the longest log is unreadable. It may hold a confirmed step."""
+        unreadable = rf"({self.victim.folder}/sealed\.\w+) on \S+ cannot be read to its end"
+        asking = ask_member_statuses(cluster_file(self.members), [*range(len(self.members))])
+        for index, status in asyncio.run(asking).items():
+            if re.search(unreadable, status.waiting):
+                (self.listed()[index].folder / SOLE_SURVIVOR_FILE).touch()
+            elif (kept := re.search(unreadable, status.failure)) and Path(kept[1]).exists():
+                Path(kept[1]).rename(self.folder / f"away{next(self.numbers)}")
+                self.counts["unreadable"] += 1
 
 
 def play_roughly(seed, folder):

@@ -15,6 +15,7 @@ import asyncio
 import logging
 import secrets
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct, field
@@ -25,6 +26,7 @@ from qshard.cluster.protocol import orders
 from qshard.errors import QshardError
 from qshard.storage.disk import disk_access
 from qshard.storage.ledger import Ledger, UnavailableError
+from qshard.wire.blocking import BlockingChannel
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
@@ -56,6 +58,33 @@ class _Mark(Struct, frozen=True):
 
 class UnsharedLedgerError(QshardError):
     """Too few coordinators are known to see this coordinator's ledger."""
+
+
+def is_unshared(cluster: ClusterFile, ledger: Ledger) -> bool:
+    """Tell whether some coordinators answer, and none of them takes `ledger` for the cluster's."""
+    objects, name = ledger.cluster_log("sharing"), _challenge_name()
+    timeouts, answers = cluster.timeouts, []
+    dial = partial(
+        BlockingChannel[bool | str], key=cluster.key, label=orders.LABEL, kind=bool | str
+    )
+    objects.put(name, b"")
+    try:
+        for one in cluster.coordinators:
+            with (
+                suppress(OSError),
+                closing(dial(one.host, one.port, timeout_s=timeouts.connect_s)) as channel,
+            ):
+                channel.send(Challenge(name), timeouts.silence_s)
+                answers.append(channel.receive(timeouts.silence_s))
+            if True in answers:
+                return False
+    finally:
+        objects.discard(name)
+    return bool(answers)
+
+
+def _challenge_name() -> str:
+    return f"challenge-{secrets.token_hex(16)}"
 
 
 class SharingProof:
@@ -200,7 +229,7 @@ class SharingProof:
 
     async def _challenge(self, other: int) -> None:
         peer, timeouts = self._cluster.coordinators[other], self._cluster.timeouts
-        name = f"challenge-{secrets.token_hex(16)}"
+        name = _challenge_name()
         with suppress(OSError, UnavailableError):
             channel: Channel[bool | str] = await connect(
                 peer.host,

@@ -7,6 +7,8 @@ import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from qshard.cluster.etcd.database import (
     applied_index,
     last_revision,
@@ -54,6 +56,8 @@ def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
             if not (applied and isinstance(error, _RefusedFilesError)):
                 raise
             term = disk.log.term_at(applied := min(index, disk.applied_index()))
+            copy = _opened(disk.database, disk, (term, applied), applied, stack)
+            return copy._replace(listing=replace(copy.listing, refusal=str(error)))
     return _opened(disk.database, disk, (term, applied), applied, stack)
 
 

@@ -22,7 +22,6 @@ from qshard.storage.etcd.generation_record import GenerationRecord, member_recor
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
 from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
 from qshard.storage.etcd.voters import Voters
-from qshard.storage.ledger import NOWHERE
 from qshard.wire.cluster_file import ClusterFile
 
 _CATCH_UP_S = 3.0
@@ -110,18 +109,8 @@ class FolderImport:
 
     def _shortfall(self, history: StoredHistory) -> str:
         """Say why the opened copies may lack something that the folders hold, if they may."""
-        group, old, cause = history.folders, history.ledger, _cause(history)
-        longest = sources.furthest(group)
-        sound = max((folder.position for folder in group if not folder.is_damaged), default=NOWHERE)
-        if old and old.disputed:
-            lack = f"the databases in {self._name(*group)} differ, and nothing shows which is right"
-        elif not old or old.position < longest.position or old.proven < sound:
-            lack = f"{self._name(longest)} cannot be read to its end{cause}"
-        elif old.unmended and history.errors:
-            lack = f"a run is damaged, and {self._name(*history.unopened)} cannot be read{cause}"
-        else:
-            return ""
-        self._record = self._record.lacking(history.generation)
+        if lack := history.shortfall(self._name):
+            self._record = self._record.lacking(history.generation)
         return lack
 
     def _lack_of_majority(self, history: StoredHistory, folders: Sequence[Folder]) -> str:
@@ -137,7 +126,7 @@ class FolderImport:
             self._name(folder) + ", whose log is damaged" * folder.is_damaged
             for folder in history.opened
         )
-        return f"too few members have their files, of which there are only {held}{_cause(history)}"
+        return f"too few members have their files, of which there are only {held}{history.cause}"
 
     def _import(
         self,
@@ -167,7 +156,3 @@ class FolderImport:
     def _name(self, *folders: Folder) -> str:
         nodes = self._cluster.coordinators
         return " and ".join(f"{folder.path} on {nodes[folder.holder].host}" for folder in folders)
-
-
-def _cause(history: StoredHistory) -> str:
-    return next((f" ({error})" for error in history.errors.values()), "")

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.election import Lease
-from qshard.cluster.protocol.records import is_unfinished
+from qshard.cluster.protocol.records import is_unfinished, may_be_queued
 from qshard.errors import InputError
 from qshard.faults import fault_point
 from qshard.procedures.kinds import procedure_of
@@ -116,7 +116,7 @@ def _damage_of(old: OldLedger, name: str) -> str:
 def _was_waiting(entry: RunEntry, was_in_queue: bool) -> bool:
     """Tell whether a run was meant to go on. A simulation that its client has left was not."""
     if was_in_queue:
-        return is_unfinished(entry) or entry.activity.state == "refused"
+        return may_be_queued(entry)
     return is_unfinished(entry) and not procedure_of(entry.spec.kind).needs_client
 
 
@@ -145,7 +145,9 @@ def _merge_lease(
         with suppress(DamagedError, InputError):
             entry = RunView(ledger.run_log(run.kept_as)).entry
             term = max(term, entry.term)
-            if run.outcome != "deleted" and _was_waiting(entry, was_in_queue=run.name in places):
+            # The old queue says nothing of a run that has changed since it was imported.
+            is_theirs = run.is_change or any(e.kind == "imported" for e in entry.events.recent[-1:])
+            if run.outcome != "deleted" and _was_waiting(entry, is_theirs and run.name in places):
                 waiting.append(run.kept_as)
     is_news = any(
         run.outcome == "advanced" or (run.outcome == "copied" and run.kept_as in waiting)

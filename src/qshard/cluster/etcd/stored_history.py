@@ -14,7 +14,7 @@ from qshard.storage.etcd.generation_record import (
     unread_name,
 )
 from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
-from qshard.storage.ledger import Position, UnavailableError
+from qshard.storage.ledger import NOWHERE, Position, UnavailableError
 
 
 class StoredHistory:
@@ -40,12 +40,33 @@ class StoredHistory:
             copies = list(readers.map(try_to_open, folders))
         self.opened = [folder for folder, copy in zip(folders, copies, strict=True) if copy]
         self.unopened = [folder for folder in folders if folder not in self.opened]
+        refusals = (copy.listing.refusal for copy in copies if copy)
+        self._refusal = next((f" ({refusal})" for refusal in refusals if refusal), "")
         self._members = len(folders[0].members) or members or len(folders)
         self.ledger = OldLedger([*filter(None, copies)], self._members) if self.opened else None
         stored_record = self.ledger and self.ledger.get(RECORD_KEY)
         self.has_served = bool(stored_record) or any(folder.has_served for folder in folders)
         """False for a generation that ended during its first import, and so holds nothing new."""
         self.record = self._find_record()
+
+    @property
+    def cause(self) -> str:
+        """Why a folder could not be read, in brackets, to end a message."""
+        return next((f" ({error})" for error in self.errors.values()), "")
+
+    def shortfall(self, name: Callable[..., str]) -> str:
+        """Say why the opened copies may lack something of the folders, which `name` names."""
+        old, longest = self.ledger, furthest(self.folders)
+        sound = max((one.position for one in self.folders if not one.is_damaged), default=NOWHERE)
+        if old and old.disputed:
+            return (
+                f"the databases in {name(*self.folders)} differ, and nothing shows which is right"
+            )
+        if not old or old.position < longest.position or old.proven < sound:
+            return f"{name(longest)} cannot be read to its end{self.cause or self._refusal}"
+        if old.unmended and self.errors:
+            return f"a run is damaged, and {name(*self.unopened)} cannot be read{self.cause}"
+        return ""
 
     def reached(self) -> dict[str, Position]:
         """List what importing it adds to `GenerationRecord.imported`."""

@@ -1,4 +1,4 @@
-"""How far the cluster's own etcd has got, remembered outside its files.
+"""How far a standing cluster's ledger has got, remembered outside its files.
 
 The leader tells its nodes and clients. They show what they were told whenever they connect, and
 `coordinator/alarm.py` lets nobody lead a ledger that lacks it.

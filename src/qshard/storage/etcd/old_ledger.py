@@ -52,6 +52,8 @@ class Listing(Struct, frozen=True):
     """etcd's number of the last write that it holds."""
     short_log: Position | None = None
     """The end of its log, if that is before `applied_index`."""
+    refusal: str = ""
+    """Why etcd did not apply the end of its log, if it did not."""
 
     def is_refuted_by(self, other: "Listing") -> bool:
         """Whether it claims entries beyond its log, and `other` holds more with no more entries."""
