@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.alarm import Alarm, RolledBackError
+from qshard.cluster.coordinator.ledger_positions import RaftPositions
 from qshard.cluster.coordinator.outbox import Outbox
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd import witness
@@ -46,7 +47,7 @@ def rig(tmp_path):
     def hear(position, generation, stamp=0, name="node w"):
         witnesses.hear(name, witness.Testimony(position, generation, stamp, witnesses.cluster))
 
-    alarm = Alarm(settings, ledger, read_record, witnesses)
+    alarm = Alarm(settings, ledger, RaftPositions(ledger, read_record), witnesses)
     return SimpleNamespace(
         alarm=alarm, ledger=ledger, read_record=read_record, witnesses=witnesses, hear=hear
     )
@@ -199,7 +200,7 @@ def test_a_client_gets_each_step_after_a_position_that_was_read_after_its_commit
             yield from [(2, 51), (2, 52)]
 
         rig.ledger.position.side_effect = positions()
-        checking = asyncio.create_task(rig.alarm.keep_checking())
+        checking = asyncio.create_task(rig.alarm.keep_checking(AsyncMock()))
         outbox.post(first)
         await outbox.flush()
         checking.cancel()
@@ -227,7 +228,7 @@ def test_a_leader_passes_on_no_position_of_a_ledger_that_went_back_under_it(rig)
     rig.read_record.return_value = GenerationRecord("next", {"new": (2, 49)})
 
     async def lead():
-        checking = asyncio.create_task(rig.alarm.keep_checking())
+        checking = asyncio.create_task(rig.alarm.keep_checking(AsyncMock()))
         waiting = asyncio.create_task(rig.alarm.catch_up())
         await asyncio.wait([checking, waiting], return_when=asyncio.FIRST_COMPLETED)
         return checking.done() and checking.exception()

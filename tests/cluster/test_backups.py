@@ -42,7 +42,7 @@ def copy(source, target):
 
 @pytest.mark.parametrize(("ledger", "size"), [("directory", 1), ("etcd", 3)])
 def test_a_cluster_is_restored_from_a_backup(standing, tmp_path, capfd, ledger, size):
-    """The worker's folder is not restored, so with etcd it knows of the later steps."""
+    """The worker's folder is not restored, so it knows of the later steps."""
     cluster = standing(size, ledger)
     kept = [f"nodes/n{index}" for index in range(size)] + ["ledger"] * (ledger == "directory")
 
@@ -61,9 +61,8 @@ def test_a_cluster_is_restored_from_a_backup(standing, tmp_path, capfd, ledger, 
     for name in kept:
         copy(tmp_path / f"{Path(name).name}.backup", tmp_path / name)
     start()
-    if ledger == "etcd":
-        advice = rf"known to node n{size}.*To discard those steps, create (\S+)"
-        Path(eventually(lambda: re.search(advice, capfd.readouterr().err))[1]).touch()
+    advice = rf"known to node n{size}.*To discard those steps, create (\S+)"
+    Path(eventually(lambda: re.search(advice, capfd.readouterr().err))[1]).touch()
     assert len(steps_in(cluster.client.history("a"))) == 5
     list(train(cluster.client, "a", 8))
     assert fingerprint(cluster.client, "a") == reference_run(8)

@@ -180,7 +180,8 @@ def test_a_caller_on_a_dead_connection_testifies_to_the_rebooted_coordinator(
 
     async def serve(channel):
         callers.append(channel)
-        first = await channel.receive(60)
+        while isinstance(first := await channel.receive(60), calls.Greeting):
+            pass
         if channel is not callers[0]:
             heard.put_nowait(first.seen if caller == "worker" else first)
             channel.post(orders.KeepAlive() if caller == "worker" else calls.Done())

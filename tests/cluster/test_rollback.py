@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -232,14 +233,13 @@ def test_a_worker_that_left_before_the_others_cannot_vouch(standing):
     assert_waits_for_a(cluster, "no node can rule that out", confirmed)
 
 
-def test_a_worker_learns_of_the_very_last_step_that_was_reported(standing):
+def test_a_worker_knows_of_the_very_last_step_that_was_reported(standing):
     cluster = started_cluster(standing, workers=1)
     confirmed = train_to(cluster, 10)
     cluster.kill(C)
     eventually(lambda: recall(cluster.folder / f"nodes/n{WORKER}/ledger.position").position[0])
     roll_back = take_snapshot(cluster, B)
     confirmed += [step.time for step in steps_in(train(cluster.client, "a", 11))]
-    await_record(cluster, WORKER)
     cut_power(cluster, A, B, WORKER)
     roll_back()
     cluster.start(B, C, slots=2)
@@ -334,6 +334,46 @@ def test_a_client_whose_run_goes_back_to_an_earlier_end_does_not_report_success(
         output, errors = client.communicate(timeout=300)
     assert client.returncode == 1 and "Done" not in output
     assert "at step 35, short of the 40" in errors
+
+
+@pytest.mark.parametrize("ledger", ["etcd", "directory"])
+def test_a_worker_has_recorded_each_step_that_is_reported_though_no_heartbeat_comes(
+    standing, ledger
+):
+    cluster = standing(1, ledger, replace(TIMEOUTS, heartbeat_s=20, lease_s=1200, silence_s=1800))
+    cluster.start(A, slots=0)
+    cluster.start(1, slots=1)
+    for step in 1, 2:
+        list(train(cluster.client, "a", step, ranks=1))
+        told = cluster.client._backend.leader()._seen
+        seen = recall(cluster.folder / "nodes/n1/ledger.position")
+        assert seen.generation == told.generation and seen.position >= told.position > (0, 0)
+
+
+@pytest.mark.parametrize("witness", ["node n0", "a client"])
+def test_a_ledger_folder_that_goes_back_in_place_is_refused(standing, capfd, witness):
+    cluster = standing()
+    ledger, snapshot = cluster.folder / "ledger", cluster.folder / "snapshot"
+    cluster.start(A, slots=4)
+    train_to(cluster, 3)
+    cluster.kill(A)
+    shutil.copytree(ledger, snapshot)
+    cluster.start(A, slots=4)
+    train_to(cluster, 4)
+    cluster.kill(A)
+    for name in "runs", "cluster":
+        shutil.rmtree(ledger / name)
+        (snapshot / name).rename(ledger / name)
+    if witness == "a client":
+        (cluster.folder / "nodes/n0/ledger.position").unlink()
+    cluster.start(A, slots=4)
+    with ThreadPoolExecutor(1) as pool:
+        asking = pool.submit(commit_times, cluster)
+        advice = rf"known to [^.]*{witness}.*To discard those steps, create (\S+)"
+        word = eventually(lambda: asking.done() or re.search(advice, capfd.readouterr().err))
+        assert not asking.done()
+        Path(word[1]).touch()
+        assert len(asking.result()) == 3
 
 
 def test_a_node_is_a_witness_before_its_first_heartbeat(standing):

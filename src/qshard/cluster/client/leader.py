@@ -185,7 +185,7 @@ class Leader:
             except IndexError:
                 self._channels.add(channel := self._dial(self._cluster, coordinator))
                 channel.preface = [calls.Greeting(__version__)]
-                if members := self._cluster.etcd_members:
+                if (members := self._cluster.etcd_members) or self._seen.generation:
                     report = calls.PositionReport(**asdict(self._seen), etcd_members=members)
                     channel.send(report, self.timeouts.silence_s)
             self._exists = True

@@ -1,4 +1,4 @@
-"""The alarm that keeps a coordinator from leading an etcd ledger which has gone back.
+"""The alarm that keeps a coordinator from leading a ledger which has gone back.
 
 A snapshot leaves no trace when it is restored, so only those who were told of later entries can
 know. `cluster/etcd/witness.py` has what they remember.
@@ -6,22 +6,29 @@ know. `cluster/etcd/witness.py` has what they remember.
 
 import asyncio
 import logging
-import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import count
 from typing import NoReturn
 
+from msgspec.structs import replace
+
+from qshard.cluster.coordinator.ledger_positions import LedgerPositions
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
 from qshard.storage.etcd.generation_record import GenerationRecord
-from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, Position, UnavailableError
+from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, UnavailableError
 from qshard.storage.register import Register
 from qshard.wire import clock
+from qshard.wire.cluster_file import OwnEtcd
+
+_CHECKS_PER_READING = 8
+"""Of the last `sole-survivor`, while no witness objects."""
 
 log = logging.getLogger(__name__)
 
@@ -31,25 +38,24 @@ class RolledBackError(QshardError):
 
 
 class Alarm:
-    """Compares what the witnesses show with the ledger, and keeps track of how far that has got.
-
-    `read_record` reads the ledger's record of generations.
-    """
+    """Compares what the witnesses show with the ledger, and keeps track of how far that has got."""
 
     def __init__(
         self,
         settings: NodeSettings,
         ledger: Ledger,
-        read_record: Callable[[], GenerationRecord | None],
+        positions: LedgerPositions,
         witnesses: Witnesses,
     ) -> None:
         self.objection = ""
         """Why the last check failed, if a witness was the reason."""
         self._checked = GenerationRecord(""), Testimony()
         """The last reading of the ledger that no witness contradicted."""
-        self._timeouts, self._folder = settings.cluster.timeouts, settings.etcd_folder
-        self._ledger, self._read_record, self._witnesses = ledger, read_record, witnesses
-        self._override_read_at, self._has_had_run = -math.inf, False
+        self._timeouts, self._word = settings.cluster.timeouts, witnesses.word
+        if isinstance(settings.cluster.ledger, OwnEtcd):  # Its member obeys first.
+            self._word = self._word.with_name(OBEYED_FILE)
+        self._ledger, self._positions, self._witnesses = ledger, positions, witnesses
+        self._checks, self._has_had_run = count(), False
         self._is_wanted, self._next_check = asyncio.Event(), asyncio.Event()
 
     @property
@@ -66,16 +72,17 @@ class Alarm:
         Only what was heard before the reading counts, since another leader may be going on.
         """
         heard = {seen for _, seen in self._witnesses.testimonies()}
-        record, position = self._read_position()
+        record, position = self._positions.read()
+        if self.record.generation and not record.generation:
+            raise UnavailableError("the ledger is empty all of a sudden. Check the way to it")
         lacking = {seen for seen in heard if not seen.is_covered_by(record, position)}
-        override, now = self._witnesses.silenced_before, time.monotonic()
+        override = self._witnesses.silenced_before
         if (
             any(seen.stamp >= override for seen in lacking)
             or record.generation != self.record.generation
-            or now > self._override_read_at + self._timeouts.heartbeat_s
+            or next(self._checks) % _CHECKS_PER_READING == 0
         ):
-            override, self._override_read_at = self._override().value or 0, now
-            self._witnesses.silenced_before = override
+            override = self._witnesses.silenced_before = self._override().value or 0
         lacking = {seen for seen in lacking if seen.stamp >= override}
         if lacking:
             names = self._witnesses.objection(lambda seen: seen not in lacking)
@@ -84,8 +91,11 @@ class Alarm:
         cluster, self.objection = self._witnesses.cluster, ""
         # A ledger that was founded by mistake must not be held against the real one.
         self._has_had_run = self._has_had_run or bool(self._ledger.run_logs())
-        position, stamp = position if self._has_had_run else NOWHERE, max(override, _stamp_now())
-        self._checked = record, Testimony(position, record.generation, stamp, cluster)
+        position, last = position if self._has_had_run else NOWHERE, self.testimony
+        seen = Testimony(position, record.generation, last.stamp, cluster)
+        if seen != last or last.stamp < override:
+            seen = replace(seen, stamp=max(override, _stamp_now()))
+        self._checked = record, seen
 
     async def admits(self, witness: str, seen: Testimony) -> bool:
         """Whether the leader may serve this witness. If its ledger falls short, its term ends."""
@@ -95,37 +105,48 @@ class Alarm:
         return self._holds(seen)
 
     async def catch_up(self) -> bool:
-        """Wait until `testimony` covers all that is committed now. False if etcd stays silent."""
+        """Wait until `testimony` covers all that is committed now. False if that takes long."""
         self._is_wanted.set()
         return await clock.wait_for(self._next_check, self._timeouts.lease_s)
 
-    async def keep_checking(self) -> NoReturn:
-        """Check at each heartbeat and on demand, for as long as this coordinator leads."""
+    async def keep_checking(self, record: Callable[[Testimony], Awaitable[None]]) -> NoReturn:
+        """Check at each heartbeat and on demand, for as long as this coordinator leads.
+
+        A check on demand ends only once `record` has had the nodes write its result down.
+        """
         thread, loop = ThreadPoolExecutor(1), asyncio.get_running_loop()
         while True:
             await clock.wait_for(self._is_wanted, self._timeouts.heartbeat_s)
+            is_wanted = self._is_wanted.is_set()
             self._is_wanted.clear()
-            # etcd may go back under a leader, whose followers show nothing until they reconnect.
+            # It may go back under a leader, whose followers show nothing until they reconnect.
             self._witnesses.hear("the leader", self.testimony)
             this_check, self._next_check = self._next_check, asyncio.Event()
             while not this_check.is_set():
                 try:
-                    await loop.run_in_executor(thread, self.check)
+                    await loop.run_in_executor(thread, self._check_as_leader, is_wanted)
+                    if is_wanted:
+                        await record(self.testimony)
                     this_check.set()
                 except UnavailableError:
                     await asyncio.sleep(self._timeouts.heartbeat_s)
 
     async def keep_obeying(self) -> NoReturn:
-        """Silence all earlier testimony whenever this node's member has obeyed `sole-survivor`."""
+        """Silence all earlier testimony whenever this node is given a `sole-survivor`."""
         while True:
             with suppress(QshardError, OSError):
                 await asyncio.to_thread(self._obey)
             await asyncio.sleep(self._timeouts.heartbeat_s)
 
+    def _check_as_leader(self, is_wanted: bool) -> None:
+        if is_wanted:
+            self._positions.advance()
+        self.check()
+
     def _obey(self) -> None:
-        if not (word := self._folder / OBEYED_FILE).exists():
+        if not self._word.exists():
             return
-        register, reading = self._override(), self._read_position()
+        register, reading = self._override(), self._positions.read()
         before = register.value or 0
         names = self._witnesses.objection(
             lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
@@ -137,7 +158,7 @@ class Alarm:
             log.warning(
                 "obeys %s, and discards the later steps known to %s", SOLE_SURVIVOR_FILE, names
             )
-        word.unlink()
+        self._word.unlink()
 
     def _override(self) -> Register[int]:
         """Read the stamp of the last `sole-survivor`. A damaged one silences nobody."""
@@ -151,17 +172,6 @@ class Alarm:
         is_silenced = seen.stamp < self._witnesses.silenced_before
         is_foreign = seen.cluster not in ("", own.cluster)
         return is_silenced or is_foreign or seen.is_covered_by(record, own.position)
-
-    def _read_position(self) -> tuple[GenerationRecord, Position]:
-        """Read a position between two readings of one generation, so that it belongs to that."""
-        generation = self.record.generation
-        while True:
-            position, record = self._ledger.position(), self._read_record()
-            if record is None:
-                raise UnavailableError("etcd has not imported the ledger yet")
-            if record.generation == generation:
-                return record, position
-            generation = record.generation
 
 
 def _stamp_now() -> int:

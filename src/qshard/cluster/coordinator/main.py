@@ -19,8 +19,10 @@ from qshard.cluster.coordinator.alarm import Alarm
 from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.election import Election, LedgerElection
 from qshard.cluster.coordinator.failure import NotYetError
+from qshard.cluster.coordinator.ledger_positions import CountedPositions, RaftPositions
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.outbox import Outbox
+from qshard.cluster.coordinator.recording import record_on_most
 from qshard.cluster.coordinator.roll_call import RollCall
 from qshard.cluster.coordinator.sharing import Challenge, SharingProof
 from qshard.cluster.coordinator.supervisor_links import SupervisorLinks
@@ -130,22 +132,29 @@ class CoordinatorProcess:
         rivals, reach = len(cluster.coordinators) - 1, self._agents.__len__
         leases = ledger.cluster_log("leader")
         self._election = LedgerElection(leases, index, rivals, reach, self._timeouts)
+        node = self._settings
+        recorded = await asyncio.to_thread(recall, Path(node.folder, POSITION_FILE))
+        self._witnesses.hear(f"node {node.name}", recorded)
         if isinstance(cluster.ledger, OwnEtcd):
             await self._lead_own_etcd(ledger)
-        self._proof = SharingProof(cluster, index, ledger, Path(self._settings.folder))
-        await self._proof.challenge_others()
+        proof = self._proof = SharingProof(cluster, index, ledger, Path(node.folder))
+        alarm = self._alarm = Alarm(node, ledger, CountedPositions(ledger), self._witnesses)
+
+        def require_ledger() -> None:
+            proof.require()
+            alarm.check()
+
+        await proof.challenge_others()
         await self._exit_after_first(
-            self._proof.keep_challenging(), self._elect(ledger, self._proof.require)
+            proof.keep_challenging(), alarm.keep_obeying(), self._elect(ledger, require_ledger)
         )
 
     async def _lead_own_etcd(self, ledger: Ledger) -> NoReturn:
         from qshard.storage.etcd.access import own_client  # TLS takes long to import.
 
         node, cluster = self._settings, self._settings.cluster
-        recorded = await asyncio.to_thread(recall, Path(node.folder, POSITION_FILE))
-        self._witnesses.hear(f"node {node.name}", recorded)
         record = partial(read_record, await asyncio.to_thread(own_client, cluster))
-        alarm = self._alarm = Alarm(node, ledger, record, self._witnesses)
+        alarm = self._alarm = Alarm(node, ledger, RaftPositions(ledger, record), self._witnesses)
         await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
         await self._exit_after_first(
             self._supervisors.run(), alarm.keep_obeying(), self._elect(ledger, alarm.check)
@@ -180,7 +189,8 @@ class CoordinatorProcess:
         if ledger:
             duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
         if self._alarm:
-            duties.append(self._alarm.keep_checking())
+            record = partial(record_on_most, membership, self._timeouts.heartbeat_s)
+            duties.append(self._alarm.keep_checking(record))
         await self._exit_after_first(*duties)
 
     async def _schedule(self, term: int, membership: Membership, handler: CallHandler) -> None:
@@ -273,7 +283,7 @@ class CoordinatorProcess:
         channel.post(calls.Error(str(error), error.exit_code) if self._leading else calls.Standby())
 
     async def _refusal_of(self, client: calls.PositionReport) -> calls.Standby | None:
-        """Why this coordinator must not answer a client of the cluster's own etcd, if it must not.
+        """Why this coordinator must not answer a client that shows a position, if it must not.
 
         A client that was following the cluster before it was resized may keep its old file.
         """

@@ -1,7 +1,8 @@
-"""What nodes and clients have shown one coordinator of how far the etcd ledger had got."""
+"""What nodes and clients have shown one coordinator of how far the ledger had got."""
 
 from collections.abc import Callable, Iterable
 from operator import attrgetter
+from pathlib import Path
 
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.sources import Folder
@@ -9,6 +10,7 @@ from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import NOWHERE
+from qshard.wire.cluster_file import OwnEtcd
 from qshard.wire.keys import derive
 
 _MOST_NAMES = 4
@@ -21,7 +23,12 @@ class Witnesses:
 
     def __init__(self, settings: NodeSettings) -> None:
         self._settings = settings
-        self.cluster = derive(settings.cluster.key, "ledger position").hex()[:8]
+        is_raft = isinstance(settings.cluster.ledger, OwnEtcd)
+        subject = "ledger position" if is_raft else "ledger count"
+        self.cluster = derive(settings.cluster.key, subject).hex()[:8]
+        folder = settings.etcd_folder if is_raft else Path(settings.folder)
+        self.word = folder.absolute() / SOLE_SURVIVOR_FILE
+        """The file by which an operator discards what the witnesses know of."""
         self.silenced_before = 0
         """The stamp of the ledger's last `sole-survivor`, once it has been read."""
         self._heard: dict[object, dict[str, Testimony]] = {}
@@ -56,9 +63,11 @@ class Witnesses:
 
     def advice(self, names: str) -> str:
         """Tell an operator that these witnesses object, and what to do."""
-        word = self._settings.etcd_folder.absolute() / SOLE_SURVIVOR_FILE
+        holder = (
+            "any member" if isinstance(self._settings.cluster.ledger, OwnEtcd) else "the ledger"
+        )
         return (
-            "Nodes or clients have seen later entries than any member here holds. Those steps are "
+            f"Nodes or clients have seen later entries than {holder} here holds. Those steps are "
             f"known to {names}. Check each coordinator's --name, --data-folder and cluster file. "
-            f"To discard those steps, create {word} on {self._settings.name}"
+            f"To discard those steps, create {self.word} on {self._settings.name}"
         )

@@ -80,7 +80,7 @@ class Agent:
         self._seen = (
             witness.Testimony() if settings.private else witness.recall(self._position_file)
         )
-        self._has_seen_more = asyncio.Event()
+        self._has_seen_more, self._record_ticket = asyncio.Event(), 0
         self._read_runs: deque[str] = deque()
         """For each block of a stored file that was checked since the last heartbeat, its run."""
         self._shutdown, self._leaves_at = asyncio.Event(), math.inf
@@ -297,8 +297,9 @@ class Agent:
         elif isinstance(order, orders.Cadence):
             self._is_cadence_halved = order.is_halved
         elif isinstance(order, orders.Record):
-            self._seen = order.seen
-            self._has_seen_more.set()
+            if order.ticket or order.seen != self._seen:
+                self._seen, self._record_ticket = order.seen, order.ticket or self._record_ticket
+                self._has_seen_more.set()
         elif isinstance(order, orders.Check | orders.CollectGarbage):
             self._in_background(self._check_or_collect(order))
         elif isinstance(order, orders.Stay):
@@ -375,12 +376,16 @@ class Agent:
         while await self._has_seen_more.wait():
             self._has_seen_more.clear()
             write = partial(witness.remember, self._position_file, self._seen)
+            ticket, self._record_ticket, problems = self._record_ticket, 0, []
             try:
                 await loop.run_in_executor(thread, write)
             except OSError as error:
                 if str(error) != complaint:
                     complaint = str(error)
                     log.warning("cannot record the ledger's position: %s", error)
+                problems.append(complaint)
+            if ticket:
+                self._tell_leader(orders.Checked(ticket, tuple(problems)))
 
     async def _send_periodically(self) -> None:
         for beat in itertools.count():

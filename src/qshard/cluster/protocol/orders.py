@@ -331,6 +331,8 @@ class Record(_NodeMessage, frozen=True):
     """Keep the ledger's position through a power cut."""
 
     seen: Testimony
+    ticket: int = 0
+    """If there is one, answer with `Checked` once it is on the disk."""
 
 
 class Shutdown(_NodeMessage, frozen=True):
@@ -523,7 +525,7 @@ class Complied(_NodeMessage, frozen=True):
 
 
 class Checked(_NodeMessage, frozen=True):
-    """Answers `Check` and `CollectGarbage`."""
+    """Answers `Check`, `CollectGarbage` and `Record`."""
 
     ticket: int
     problems: tuple[str, ...] = ()

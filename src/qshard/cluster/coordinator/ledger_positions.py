@@ -1,0 +1,126 @@
+"""How far a ledger has got, in terms by which a witness can later tell that it has gone back.
+
+The cluster's own etcd has its Raft log and its generations for that. Any other ledger gets a log
+to which the leader adds an entry before it reports anything.
+"""
+
+import secrets
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Protocol
+
+from msgspec import field
+
+from qshard.storage.etcd.generation_record import GenerationRecord
+from qshard.storage.ledger import (
+    NOWHERE,
+    DamagedError,
+    FencedError,
+    Ledger,
+    Position,
+    UnavailableError,
+)
+from qshard.storage.register import Register
+
+_KEPT_GENERATIONS = 64
+_LEDGER_DIGITS = 8
+
+
+class LedgerPositions(Protocol):
+    """Tells the alarm where a ledger stands."""
+
+    def read(self) -> tuple[GenerationRecord, Position]:
+        """Read the record of generations, and the position in the present one."""
+
+    def advance(self) -> None:
+        """Make the next reading cover all that is committed. Only one thread may call this."""
+
+
+class RaftPositions:
+    """The `LedgerPositions` of the cluster's own etcd, whose record `read_record` reads."""
+
+    def __init__(self, ledger: Ledger, read_record: Callable[[], GenerationRecord | None]) -> None:
+        self._ledger, self._read_record, self._generation = ledger, read_record, ""
+
+    def read(self) -> tuple[GenerationRecord, Position]:
+        """Read a position between two readings of one generation, so that it belongs to that."""
+        generation = self._generation
+        while True:
+            position, record = self._ledger.position(), self._read_record()
+            if record is None:
+                raise UnavailableError("etcd has not imported the ledger yet")
+            if record.generation == generation:
+                return record, position
+            generation = self._generation = record.generation
+
+    def advance(self) -> None:
+        """Do nothing, since each commit moves the position."""
+
+
+class CountedRecord(GenerationRecord, frozen=True):
+    """The record of a ledger in which a generation is one coordinator's unbroken row of entries.
+
+    Each generation's name begins with the ledger's identity.
+    """
+
+    forgotten: Position = field(name="forgotten", default=NOWHERE)
+    """The end of the last generation that has left `imported`."""
+
+    def covers(self, generation: str, position: Position, own_position: Position = NOWHERE) -> bool:
+        """Tell whether it holds that position. Another ledger is for `SharingProof` to notice."""
+        is_foreign = generation[:_LEDGER_DIGITS] != self.generation[:_LEDGER_DIGITS]
+        is_held = GenerationRecord.covers(self, generation, position, own_position)
+        return is_held or is_foreign or position <= self.forgotten
+
+    def succeeded_at(self, end: Position) -> "CountedRecord":
+        """Make the record of a generation that follows this one's `end`."""
+        ends = [*self.imported.items(), (self.generation, end)]
+        return CountedRecord(
+            self.generation[:_LEDGER_DIGITS] + secrets.token_hex(4),
+            dict(ends[-_KEPT_GENERATIONS:]),
+            forgotten=max([self.forgotten, *dict(ends[:-_KEPT_GENERATIONS]).values()]),
+        )
+
+
+class CountedPositions:
+    """The `LedgerPositions` of a folder or a site's etcd."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._own = self._open()
+
+    def read(self) -> tuple[GenerationRecord, Position]:
+        while not (record := _intact_record(register := self._open())):
+            if not self._ledger.cluster_log("leader").entries():  # It is new, or is not mounted.
+                return CountedRecord(""), NOWHERE
+            with suppress(FencedError):
+                register.store(CountedRecord(secrets.token_hex(8)))
+        return record, _position_of(register)
+
+    def advance(self) -> None:
+        """Add an entry. A ledger that takes no writes has no new steps, and must stay readable."""
+        while True:
+            try:
+                if self._own.is_ours and self._own.value:
+                    self._own.store(self._own.value)
+                elif record := _intact_record(self._own):
+                    self._own.store(record.succeeded_at(_position_of(self._own)))
+                return
+            except FencedError:
+                continue
+            except UnavailableError:
+                self._own = self._open()
+                return
+
+    def _open(self) -> Register[CountedRecord]:
+        return Register(self._ledger.cluster_log("position"), CountedRecord)
+
+
+def _intact_record(register: Register[CountedRecord]) -> CountedRecord | None:
+    with suppress(DamagedError):
+        return register.load()
+    return None
+
+
+def _position_of(register: Register[CountedRecord]) -> Position:
+    return 1, register.number

@@ -1,0 +1,62 @@
+"""The positions by which witnesses notice that a folder or a site's etcd has gone back."""
+
+import shutil
+
+import pytest
+
+from qshard.cluster.coordinator import ledger_positions
+from qshard.cluster.coordinator.ledger_positions import CountedPositions
+from qshard.storage.directory import DirectoryLedger
+from tests.support.runs import fill_disk
+
+
+@pytest.fixture
+def folder(tmp_path):
+    DirectoryLedger(tmp_path / "ledger").cluster_log("leader").append(0, b"")
+    return tmp_path / "ledger"
+
+
+def lead(folder):
+    (positions := CountedPositions(DirectoryLedger(folder))).read()
+    return positions
+
+
+def report(positions):
+    positions.advance()
+    record, position = positions.read()
+    return record.generation, position
+
+
+def holds(positions, seen):
+    record, position = positions.read()
+    return record.covers(*seen, position)
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_a_ledger_that_went_back_never_overtakes_its_witness(folder, tmp_path, has_new_leader):
+    kept = report(leader := lead(folder))
+    shutil.copytree(folder, tmp_path / "snapshot")
+    lost = report(leader)
+    shutil.rmtree(folder)
+    (tmp_path / "snapshot").rename(folder)
+    leader = lead(folder) if has_new_leader else leader
+    for _ in range(3):
+        assert holds(leader, report(leader)) and holds(leader, kept) and not holds(leader, lost)
+
+
+def test_a_witness_from_long_ago_raises_no_alarm(folder, monkeypatch):
+    monkeypatch.setattr(ledger_positions, "_KEPT_GENERATIONS", 2)
+    seen = [report(lead(folder)) for _ in range(6)]
+    assert all(holds(lead(folder), each) for each in seen)
+    assert len(lead(folder).read()[0].imported) == 2
+
+
+def test_two_leaders_that_take_turns_raise_no_alarm(folder):
+    seen = [report(leader) for leader in [lead(folder), lead(folder)] * 3]
+    assert all(holds(lead(folder), each) for each in seen)
+
+
+def test_a_full_disk_can_still_be_reported_from(folder, at_point):
+    before = report(leader := lead(folder))
+    at_point("ledger.writing", fill_disk)
+    assert report(leader) == before != report(leader)
