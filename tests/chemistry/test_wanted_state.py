@@ -13,7 +13,7 @@ from qshard.api import targets
 from qshard.api.notes import ChemistryNotes
 from qshard.api.wanted import resolve
 from qshard.chemistry import yardsticks
-from qshard.chemistry.states import survey
+from qshard.chemistry.states import reference, survey
 
 WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
 METHYLENE = "C 0 0 0; H 0 0.99 0.6; H 0 -0.99 0.6"
@@ -77,10 +77,11 @@ def test_the_exact_energy_of_a_lattice_is_the_lowest_at_its_filling(ansatz, tmp_
 
 @pytest.mark.parametrize("exact", [None, False])
 def test_a_symmetry_that_the_search_chose_wrongly_is_not_converged(exact, tmp_path, monkeypatch):
-    """As in a space too large for full CI to decide, the reference's symmetry is kept."""
+    """As in a space too large for full CI to decide, where the estimates seem to tie."""
     cation = qshard.load_molecule(WATER, charge=1, spin=1, active_space=(5, 4))
     lowest = chemistry.exact_energy(cation)
-    monkeypatch.setattr(targets, "settled", lambda *_, **__: None)
+    monkeypatch.setattr(reference, "settled", lambda *_, **__: None)
+    monkeypatch.setattr(reference, "_PARTNERS", 1.0)
     monkeypatch.setattr(survey, "_contenders", lambda levels: levels)
     found = solved(cation.with_reference([0, 1, 2], [0, 2]), tmp_path, exact=exact)
     assert found.energy > lowest + 0.01 and found.status.converged and not found.converged

@@ -136,9 +136,14 @@ def user_s_cas(case):
     (electrons, orbitals), mole = case.space, case.mole
     if case.source == "atomic":
         weights, vectors = np.linalg.eigh(mole.intor("int1e_ovlp"))
-        core = [k for k, name in enumerate(mole.ao_labels()) if "s" in name and "H" not in name]
+        adapted = np.hstack(mole.symm_orb)
+        names = np.array(mole.ao_labels())[abs(adapted).argmax(axis=0)]
+        core = [k for k, name in enumerate(names) if "s" in name and "H" not in name]
         field, order = scf.ROHF(mole), [*core, *sorted({*range(mole.nao)} - {*core})]
-        field.mo_coeff, field.converged = (vectors / np.sqrt(weights) @ vectors.T)[:, order], True
+        field.mo_coeff, field.converged = (
+            vectors / np.sqrt(weights) @ vectors.T @ adapted[:, order],
+            True,
+        )
         field.mo_occ = sum(np.arange(mole.nao) < count for count in mole.nelec) * 1.0
     else:
         field = mole.RHF().run(conv_tol=1e-11)

@@ -104,6 +104,15 @@ def ask_solver(case):
     near(energies, [space.moments(state)[0] for state in states], 1e-9 * case.unit)
     if solver.converged:
         check_wanted(case, space, states, 1.1e-5 * min(1, 50 * case.unit))
+    else:
+        levels, intruder = space.levels(case.multiplicity, case.irrep)
+        spins = [
+            space.moments(state)[2] - ((case.multiplicity or 1) ** 2 - 1) / 4 for state in states
+        ]
+        is_pure = intruder > np.max(energies) + 1e-3 and (
+            max(spins) < 1e-3 or not case.multiplicity
+        )
+        assert not is_pure or abs(energies - levels[: case.count]).max() > 1e-7 * min(case.unit, 1)
 
 
 def expects_refusal(case, message):

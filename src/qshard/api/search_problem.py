@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable
-from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +23,12 @@ from qshard.api.wanted import Question, resolve
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
 from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.molecule import Occupation, check_size
-from qshard.chemistry.operators import spin_squared_operator, state_penalty
+from qshard.chemistry.operators import (
+    spin_averaged,
+    spin_of_sites,
+    spin_squared_operator,
+    state_penalty,
+)
 from qshard.chemistry.selected_ci import Couplings
 from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, lowest_guesses
 from qshard.chemistry.states.rivals import clearing_shifts
@@ -35,7 +39,7 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.search import EigenSearch, KnownState, basis_state_circuit
 from qshard.numerics.gf2 import Basis, null_space
-from qshard.state.layout import mask_of, members_of
+from qshard.state.layout import mask_of
 from qshard.state.sector import Storage
 
 System = Molecule | SpinLattice | PauliSum
@@ -77,7 +81,7 @@ def search_problem(
         span, search = _of_molecule(system, hamiltonian, wanted, warm is not None)
     elif isinstance(system, SpinLattice):
         span = within_counts(system.qubits, mask_of(system.neel_sites), [(1 << system.qubits) - 1])
-        spin = _total_spin(system.qubits) if system.delta == 1 else None
+        spin = spin_of_sites(system.qubits) if system.delta == 1 else None
         search = replace(_plain_search(hamiltonian, span, wanted), spin_squared=spin)
     else:
         span = _span_of_operator(hamiltonian, wanted, warm.qubits if warm else 1)
@@ -179,7 +183,7 @@ def _of_molecule(
     if molecule.restricted:
         search = replace(search, spin_squared=spin_squared_operator(molecule.orbitals, order))
     if target.multiplicity:
-        search = replace(search, diagonal=_spin_averaged(search.diagonal, molecule.orbitals, order))
+        search = replace(search, diagonal=spin_averaged(search.diagonal, molecule.orbitals, order))
     if target.multiplicity or axial:
         penalty = state_penalty(molecule, axial, order)
         search = replace(search, penalty=penalty, penalty_weight=search.unit / 2)
@@ -198,7 +202,7 @@ def _of_molecule(
         return allowed, search
     span, search = _with_guesses(hamiltonian, symmetry, allowed, search, guesses)
     if is_warm and search.penalty_weight:  # It must not slide to a lower state of another kind.
-        shifts = clearing_shifts(molecule, guesses, wanted.states, order)
+        shifts = clearing_shifts(molecule, guesses, wanted.states)
         search = replace(search, penalty_weight=max(search.penalty_weight, *shifts))
     return span, search
 
@@ -236,26 +240,3 @@ def _with_guesses(
         penalty_weight=search.penalty_weight and penalty_weight,
     )
     return symmetry._replace(reference=reference, flips=flips), search
-
-
-def _spin_averaged(diagonal: PauliSum, orbitals: int, order: SpinOrder) -> PauliSum:
-    """Make each term the same for all spins of its orbitals, so that the sum commutes with S^2."""
-    spins = {
-        qubit: (up, down)
-        for up, down in qubit_map(orbitals, order).T.tolist()
-        for qubit in (up, down)
-    }
-    masks, weights = [], []
-    for mask, weight in zip(diagonal.z.tolist(), diagonal.coefficients.tolist(), strict=True):
-        images = [mask]
-        for both in (mask_of(spins[qubit]) for qubit in members_of(mask)):
-            images += [image ^ both for image in images if image & both != both]
-        masks += images
-        weights += [weight / len(images)] * len(images)
-    return PauliSum.from_masks([0] * len(masks), masks, weights, diagonal.constant)
-
-
-def _total_spin(sites: int) -> PauliSum:
-    pairs = combinations(range(sites), 2)
-    terms = ((0.5, f"{axis}{p} {axis}{q}") for p, q in pairs for axis in "XYZ")
-    return PauliSum.from_terms(terms) + 0.75 * sites

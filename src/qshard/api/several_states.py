@@ -65,7 +65,7 @@ def aim_at_several(question: Question, ansatz: str, spin_order: SpinOrder) -> Ai
     state = ChosenState(
         state_name(wanted), occupied, wanted.target.multiplicity, *evidence, starts=starts
     )
-    spin, momentum = clearing_shifts(wanted, guesses, count, spin_order)
+    spin, momentum = clearing_shifts(wanted, guesses, count)
     momentum *= momentum > _LEAST_MOMENTUM_SHIFT * wanted.energy_scale
     penalties = Penalties(spin_squared=spin * spin_weight(wanted), lz=momentum)
     return Aim(replace(wanted, occupied=occupied), state, penalties)

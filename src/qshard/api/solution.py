@@ -13,7 +13,8 @@ from qshard.api.run_states import RunState
 from qshard.api.verdict import doubts, momentum_operators, require_momenta, spin_doubts, spin_excess
 from qshard.api.wanted import Question
 from qshard.arrays import Floats, Numbers
-from qshard.chemistry import OrbitalBasis, SpinLattice
+from qshard.chemistry import Molecule, OrbitalBasis, SpinLattice
+from qshard.chemistry.states.survey import state_name
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.errors import RefusedError
@@ -41,7 +42,7 @@ class Solution(Struct, frozen=True, eq=False):
     variance: float | None = None
     """Of the energy: zero in an eigenstate. None if the ranks cannot hold two vectors."""
     spin_contamination: float | None = None
-    """S^2 above the least that its Sz allows. None if the two spins have different orbitals."""
+    """How far S^2 is from that of a wanted spin. None if the two spins have different orbitals."""
     state: str | None = None
     """The one that was trained for and is compared with, such as "singlet of symmetry A1"."""
     converged: bool = False
@@ -116,10 +117,13 @@ def solution_from(
     has_left = lowest.sector and lowest.sector.has_left
     if not has_left and (impure := next(spin_doubts(question, states), None)):
         log.warning("warning: spin contamination: %s.", impure)
+    name = chosen.name if chosen else "state"
+    if notes.optimizes_orbitals and isinstance(system, Molecule) and not system.point_group:
+        name = state_name(system)
     if doubt and status.converged:
-        name = chosen.name if chosen else "state"
-        name = several_of(name, len(states)) if len(states) > 1 else name
-        log.warning("warning: the run has not converged to the lowest %s: %s.", name, doubt)
+        names = several_of(name, len(states)) if len(states) > 1 else name
+        log.warning("warning: the run has not converged to the lowest %s: %s.", names, doubt)
+    excesses = (spin_excess(question, state) for state in states)
     yardstick = exact[0] if exact else ccsd_t
     return Solution(
         energy,
@@ -130,10 +134,8 @@ def solution_from(
         ccsd_t_energy=ccsd_t,
         error=None if yardstick is None else energy - yardstick,
         variance=lowest.variance,
-        spin_contamination=max(
-            (x for x in map(spin_excess, states) if x is not None), default=None
-        ),
-        state=chosen.name if chosen else None,
+        spin_contamination=max((x for x in excesses if x is not None), default=None),
+        state=name if chosen else None,
         converged=status.converged and not doubt,
         doubt=doubt,
         dipole_au=lowest.dipole_au,

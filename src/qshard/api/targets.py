@@ -5,7 +5,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.wanted import Question
 from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
@@ -14,28 +13,22 @@ from qshard.chemistry.determinants import reference_flips
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.evidence import Expectation
+from qshard.chemistry.states.momenta import has_skipped_states
+from qshard.chemistry.states.reference import likeliest, start_for
 from qshard.chemistry.states.rivals import full_name, has_higher_spin, levels_and_rivals
 from qshard.chemistry.states.start import (
-    START_WEIGHT,
     has_symmetry,
-    leading_ansatz,
     penalty_shift,
     without_forbidden_gates,
 )
-from qshard.chemistry.states.survey import Level, settled
 from qshard.chemistry.symmetry import (
     determinant_of,
     is_of_target,
-    symmetry_labels,
 )
+from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
-from qshard.model.symmetry import label_of
 from qshard.units import CHEMICAL_ACCURACY
-
-_LEAST_WEIGHT = 0.02
-_PARTNERS = 2e-4
-"""Selected CIs of two components of one degenerate state agree to this, in hartree."""
 
 
 class Aim(NamedTuple):
@@ -94,14 +87,9 @@ def aim_at(question: Question, grows: bool, spin_order: SpinOrder) -> Aim:
         return Aim(question.system)
     asked, multiplicity = system.target, system.target.multiplicity
     levels, lowest = levels_and_rivals(system, question.is_spin_chosen)
-    level = _likeliest(levels, system)
+    level = likeliest(levels, system)
 
-    molecule, start = level.molecule, None
-    weight, largest = _weight(level, level, system), float(abs(level.amplitudes).max() ** 2)
-    if system.occupied and weight is not None and (asked.keeps_reference or weight > largest / 10):
-        molecule = molecule.with_occupation(*system.occupied)
-    if grows and _is_ambiguous(level, molecule):
-        molecule, start = leading_ansatz(level, spin_order, START_WEIGHT)
+    molecule, start = start_for(level, system, grows, spin_order)
     molecule = replace(molecule, target=Target(multiplicity, asked.irrep, keeps_reference=True))
 
     higher_spins = [each.least for each in lowest if has_higher_spin(each, level)]
@@ -111,7 +99,7 @@ def aim_at(question: Question, grows: bool, spin_order: SpinOrder) -> Aim:
     shift = penalty_shift(level, unwanted) if unwanted < reach else 0.0
     penalties = Penalties(
         spin_squared=shift * spin_weight(molecule) if multiplicity else 0.0,
-        lz=shift if axial_momentum(molecule) else 0.0,
+        lz=shift if axial_momentum(system) else 0.0,
     )
     assert molecule.occupied
     evidence = Expectation.of(level), group_of_irrep(molecule)
@@ -126,6 +114,13 @@ def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None) -> Aim
     filled = {*state.occupied[0], *state.occupied[1]}
     if tuple(map(len, state.occupied)) != system.electrons or filled - {*range(system.orbitals)}:
         return Aim(system)
+    if has_skipped_states(
+        system, len(state.starts.amplitudes) if state.starts else 1, state.expectation.ceiling
+    ):
+        raise InputError(
+            "the run aims at a higher state than the wanted one, as those of earlier releases did "
+            "for distant atoms. Choose another --run"
+        )
     target = Target(state.multiplicity, system.target.irrep, keeps_reference=True)
     return Aim(replace(system, occupied=state.occupied, target=target), state)
 
@@ -171,41 +166,3 @@ def is_run_of(system: Molecule | SpinLattice, problem: Problem) -> bool:
 def group_of_irrep(molecule: Molecule) -> str | None:
     group = molecule.point_group
     return group.name if group and molecule.target.irrep is not None else None
-
-
-def _likeliest(levels: list[Level], molecule: Molecule) -> Level:
-    """Where neither full CI nor the selected one can tell, the reference's symmetry is kept."""
-
-    def own_among(levels: list[Level]) -> Level:
-        return next((x for x in levels if _weight(x, x, molecule) is not None), levels[0])
-
-    own = own_among(levels)
-    if all(each.space is own.space for each in levels):
-        return own
-    is_beaten = levels[0].estimate < own.estimate - _PARTNERS * own.space.unit
-    if exact := settled(levels, may_wait=is_beaten):
-        return own_among([each for each in levels if each.space in exact])
-    if is_beaten:
-        log.warning("warning: a state of another symmetry may lie lower; --irrep chooses one.")
-    return own
-
-
-def _weight(level: Level, state: Level, molecule: Molecule) -> float | None:
-    """Of the molecule's reference in a `state`. None if it has not the level's symmetry."""
-    if molecule.occupied is None:
-        return None
-    reference = determinant_of(molecule.occupied, molecule.orbitals)
-    determinants = level.space.determinants
-    if label_of(determinants[:1] ^ reference, symmetry_labels(level.space.molecule))[0]:
-        return None
-    return float(np.sum(abs(state.amplitudes[determinants == reference]) ** 2))
-
-
-def _is_ambiguous(level: Level, molecule: Molecule) -> bool:
-    """Whether the reference has much of another low state, or other spins, or little of this."""
-    assert molecule.occupied
-    alpha, beta = map(set, molecule.occupied)
-    others = (Level(level.space, root) for root in level.space.roots if root is not level.root)
-    rival = max((_weight(level, each, molecule) or 0.0 for each in others), default=0.0)
-    is_mixed = molecule.restricted and not (alpha <= beta or beta <= alpha)
-    return is_mixed or (_weight(level, level, molecule) or 0.0) < max(2 * rival, _LEAST_WEIGHT)

@@ -1,5 +1,6 @@
 """Judges what was measured on trained states against the question that was asked."""
 
+import math
 from collections.abc import Iterator, Sequence
 
 from qshard.api.analysis import Analysis
@@ -68,12 +69,15 @@ def doubts(
     yield from spin_doubts(question, states)
 
 
-def spin_excess(state: Analysis) -> float | None:
-    """Return a state's S^2 above the least that its Sz allows, if it has a total spin."""
+def spin_excess(question: Question, state: Analysis) -> float | None:
+    """Return how far a state's S^2 is from the wanted one, or from the nearest if any will do."""
     if not (sector := state.sector) or sector.spin_squared is None:
         return None
     spin = abs(sector.electrons[0] - sector.electrons[1]) / 2
-    return sector.spin_squared - spin * (spin + 1)
+    if isinstance(question.system, Molecule) and question.system.target.multiplicity:
+        return sector.spin_squared - spin * (spin + 1)
+    spin += round(math.sqrt(sector.spin_squared + 0.25) - 0.5 - spin)
+    return abs(sector.spin_squared - spin * (spin + 1))
 
 
 def spin_doubts(question: Question, states: Sequence[Analysis]) -> Iterator[str]:
@@ -82,7 +86,7 @@ def spin_doubts(question: Question, states: Sequence[Analysis]) -> Iterator[str]
     if not (isinstance(system, Molecule) and (multiplicity := system.target.multiplicity)):
         return
     pure, to_next_spin = (multiplicity**2 - 1) / 4, multiplicity + 1 if len(states) == 1 else 2
-    for number, excess in enumerate(map(spin_excess, states)):
+    for number, excess in enumerate(spin_excess(question, state) for state in states):
         if excess and excess > TOLERATED_CONTAMINATION * to_next_spin:
             yield (
                 f"S^2{f' of state {number}' * (len(states) > 1)} is {pure + excess:.4g}, not "

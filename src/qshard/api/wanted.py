@@ -15,16 +15,12 @@ from qshard.chemistry.axial import (
     with_exact_axis,
 )
 from qshard.chemistry.constant_isym import require_one_reading
-from qshard.chemistry.states.guesses import lowest_guesses
 from qshard.chemistry.states.momenta import first_intruder
-from qshard.chemistry.states.rivals import levels_and_rivals
+from qshard.chemistry.states.rivals import levels_and_rivals, lowest_estimates
 from qshard.chemistry.states.survey import (
-    lowest_levels,
-    occupation_of,
     require_states,
     with_multiplicity,
 )
-from qshard.chemistry.symmetry import reference_irrep
 from qshard.errors import InputError
 
 
@@ -90,7 +86,9 @@ def resolve(
     require_states(molecule, count)
     if molecule.target.ignores_isym and molecule.point_group and any(molecule.point_group.orbitals):
         require_one_reading(
-            molecule, _estimates(molecule, count), lambda x: [e for _, e in _estimates(x, count)]
+            molecule,
+            lowest_estimates(molecule, count),
+            lambda x: [e for _, e in lowest_estimates(x, count)],
         )
     return Question(molecule, count, bool(chosen))
 
@@ -108,7 +106,7 @@ def _with_momentum_held(molecule: Molecule, count: int, is_search: bool) -> Mole
     """Make sure that a penalty can hold Lz, or that no state of another is among the lowest."""
     strict = with_exact_axis(molecule)
     if axial_momentum(strict) or (intruder := first_intruder(strict, count, is_search)) is None:
-        return molecule
+        return strict
     if averaged := molecule.averaging and molecule.averaging.of(molecule):
         molecule = averaged
         intruder = None if axial_momentum(molecule) else first_intruder(molecule, count, is_search)
@@ -124,14 +122,3 @@ def other_momentum(state: int) -> BrokenAxisError:
         "momentum than the irrep's. Ask for fewer --states, give the irrep together with the "
         "geometry, or leave out --irrep for the states of all symmetries"
     )
-
-
-def _estimates(molecule: Molecule, count: int) -> list[tuple[int, float]]:
-    """Estimate the irrep and the energy of each of the target's `count` lowest states."""
-    if count == 1 or molecule.is_complex:
-        level = lowest_levels(molecule)[0]
-        return [(reference_irrep(level.molecule), level.estimate)]
-    group, guesses = molecule.point_group, lowest_guesses(molecule, count, "blocked")[:count]
-    assert group
-    filled = (occupation_of(int(guess.states[0]), molecule.orbitals) for guess in guesses)
-    return [(group.irrep_of(*x), guess.estimate) for x, guess in zip(filled, guesses, strict=True)]

@@ -183,7 +183,10 @@ class Molecule(Struct, frozen=True, eq=False):
                 molecule = _turned(self)
             else:
                 irrep = None
-        target = Target(self.target.multiplicity, irrep, keeps_reference=True)
+        exact = self.target.needs_exact_axis
+        target = Target(
+            self.target.multiplicity, irrep, keeps_reference=True, needs_exact_axis=exact
+        )
         return structs.replace(molecule, electrons=electrons, occupied=occupied, target=target)
 
     def with_reference(self, alpha: Iterable[int], beta: Iterable[int]) -> "Molecule":

@@ -1,7 +1,7 @@
 """Electron number and spin, as observables and as penalties."""
 
 from functools import lru_cache
-from itertools import product
+from itertools import combinations, product
 
 from qshard.chemistry.axial import AxialMomentum
 from qshard.chemistry.mapping import from_ladder_terms
@@ -70,6 +70,26 @@ def state_penalty(
 def spin_weight(molecule: Molecule) -> float:
     """Of a penalty on S^2 that raises the next higher spin by 1."""
     return 1 / (abs(molecule.electrons[0] - molecule.electrons[1]) + 2)
+
+
+def spin_averaged(diagonal: PauliSum, orbitals: int, order: SpinOrder) -> PauliSum:
+    """Make each term the same for all spins of its orbitals, so that the sum commutes with S^2."""
+    pairs = (1 << qubit_map(orbitals, order)).sum(axis=0).tolist()
+    masks, weights = [], []
+    for mask, weight in zip(diagonal.z.tolist(), diagonal.coefficients.tolist(), strict=True):
+        images = [mask]
+        for both in (pair for pair in pairs if pair & mask):
+            images += [image ^ both for image in images if image & both != both]
+        masks += images
+        weights += [weight / len(images)] * len(images)
+    return PauliSum.from_masks([0] * len(masks), masks, weights, diagonal.constant)
+
+
+def spin_of_sites(sites: int) -> PauliSum:
+    """Return S^2 of qubits that are each a spin."""
+    pairs = combinations(range(sites), 2)
+    terms = ((0.5, f"{axis}{p} {axis}{q}") for p, q in pairs for axis in "XYZ")
+    return PauliSum.from_terms(terms) + 0.75 * sites
 
 
 def _counter(orbitals: int, spin_order: SpinOrder, weights: tuple[float, float]) -> PauliSum:

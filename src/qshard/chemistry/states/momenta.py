@@ -1,9 +1,11 @@
 """Tells whether a linear molecule's target needs something to hold its angular momentum."""
 
-from qshard.chemistry.axial import momentum_meter, with_any_momentum
+from qshard.chemistry.axial import momentum_meter, wanted_momentum, with_any_momentum
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.states.guesses import lowest_guesses
 from qshard.chemistry.states.survey import lowest_levels, momentum_squared
+from qshard.chemistry.symmetry import symmetry_labels
+from qshard.units import CHEMICAL_ACCURACY
 
 
 def momenta_by_energy(molecule: Molecule, count: int) -> list[bool]:
@@ -30,3 +32,19 @@ def first_intruder(molecule: Molecule, count: int, by_guesses: bool = False) -> 
         return 0
     wanted = momenta_by_energy(molecule, count)[:count] if by_guesses or count > 1 else []
     return wanted.index(False) if False in wanted else None
+
+
+def has_skipped_states(molecule: Molecule, count: int, ceiling: float) -> bool:
+    """Tell whether a run that expects this mean energy has passed over states of the target.
+
+    Releases up to 0.4.0 did so where Lz joins symmetries that H keeps apart.
+    """
+    if wanted_momentum(molecule) is None:
+        return False
+    if (symmetry_labels(molecule) == symmetry_labels(with_any_momentum(molecule))).all():
+        return False
+    if count == 1:  # No less than a new run could expect.
+        expected = max(level.space.roots[0].energy for level in lowest_levels(molecule))
+    else:
+        expected = sum(x.energy for x in lowest_guesses(molecule, count, "blocked")[:count]) / count
+    return ceiling - expected > CHEMICAL_ACCURACY * molecule.energy_unit

@@ -1,16 +1,20 @@
 """Surveys a target beside the states that it leaves out, and says if one of those lies lower."""
 
-import math
-
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.chemistry.axial import axial_momentum, with_any_momentum
-from qshard.chemistry.molecule import Molecule, SpinOrder, log
+from qshard.chemistry.axial import axial_momentum, momentum_meter, with_any_momentum
+from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.guesses import Guess, lowest_guesses
 from qshard.chemistry.states.start import CLEARANCE
-from qshard.chemistry.states.survey import Level, lowest_levels, state_name
+from qshard.chemistry.states.survey import (
+    Level,
+    lowest_levels,
+    momentum_squared,
+    occupation_of,
+    state_name,
+)
 from qshard.chemistry.symmetry import is_of_target, reference_irrep, symmetry_labels
 from qshard.model.symmetry import label_of
 
@@ -73,9 +77,7 @@ def _report_lower(lowest: Level, level: Level, wanted: Molecule, is_spin_chosen:
         log.warning("warning: a %s", message)
 
 
-def clearing_shifts(
-    molecule: Molecule, guesses: list[Guess], count: int, spin_order: SpinOrder
-) -> tuple[float, float]:
+def clearing_shifts(molecule: Molecule, guesses: list[Guess], count: int) -> tuple[float, float]:
     """Find how far other spins, and other momenta, must rise to clear the highest wanted state."""
     unit, target, (fewer, more) = molecule.energy_scale, molecule.target, sorted(molecule.electrons)
     abelian = replace(with_any_momentum(molecule), occupied=None)
@@ -88,19 +90,20 @@ def clearing_shifts(
     spin = momentum = 0.0
     if target.multiplicity and fewer > 0 and more < molecule.orbitals:
         higher = replace(abelian, electrons=(more + 1, fewer - 1), target=Target(irrep=irrep))
-        spin = shift(lowest_guesses(higher, 1, spin_order))
-    if axial_momentum(molecule):
+        spin = shift(lowest_guesses(higher, 1, "blocked"))
+    if axial_momentum(molecule) and (meter := momentum_meter(molecule)):
         alike = replace(abelian, target=Target(target.multiplicity, irrep))
-        found = lowest_guesses(alike, count, spin_order)
-        momentum = shift([rival for rival in found if _weight_in(guesses, rival) < 0.5])
+        found = lowest_guesses(alike, count, "blocked")
+        momentum = shift([x for x in found if not meter.is_wanted(momentum_squared(meter, *x[:2]))])
     return spin, momentum
 
 
-def _weight_in(guesses: list[Guess], other: Guess) -> float:
-    """Add up the squared overlaps of a state with orthogonal guesses."""
-    weight = 0.0
-    for guess in guesses:
-        _, own, others = np.intersect1d(guess.states, other.states, return_indices=True)
-        overlap = math.fsum(guess.amplitudes[own] * other.amplitudes[others])
-        weight += overlap * overlap
-    return weight
+def lowest_estimates(molecule: Molecule, count: int) -> list[tuple[int, float]]:
+    """Estimate the irrep and the energy of each of the target's `count` lowest states."""
+    if count == 1 or molecule.is_complex:
+        level = lowest_levels(molecule)[0]
+        return [(reference_irrep(level.molecule), level.estimate)]
+    group, guesses = molecule.point_group, lowest_guesses(molecule, count, "blocked")[:count]
+    assert group
+    filled = (occupation_of(int(guess.states[0]), molecule.orbitals) for guess in guesses)
+    return [(group.irrep_of(*x), guess.estimate) for x, guess in zip(filled, guesses, strict=True)]
