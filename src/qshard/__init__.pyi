@@ -31,11 +31,11 @@ from .api.planning import plan as plan
 from .api.probing import SiteProbe as SiteProbe
 from .api.probing import probe as probe
 from .api.run_states import RunState as RunState
+from .api.run_states import trained_circuit as trained_circuit
 from .api.runs import delete as delete
 from .api.runs import history as history
 from .api.runs import status as status
 from .api.runs import stop as stop
-from .api.runs import trained_circuit as trained_circuit
 from .api.runs import verify as verify
 from .api.runs import watch as watch
 from .api.solution import Solution as Solution

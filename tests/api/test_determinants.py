@@ -87,7 +87,7 @@ def test_solve_resumes_with_the_same_bits_and_refuses_another_start(
 
     run = tmp_path / "pieces"
     qshard.solve(LIH, run=run, steps=3, determinants=given, **options)
-    with pytest.raises(qshard.InputError, match="started from other determinants"):
+    with pytest.raises(qshard.InputError, match="started with other determinants"):
         qshard.solve(LIH, run=run, determinants=given[:-1], **options)
     again = [(-value * (1 + 1e-11 * k), *strings) for k, (value, *strings) in enumerate(given)]
     qshard.solve(LIH, run=run, steps=5, determinants=again, **options)

@@ -119,14 +119,15 @@ def test_train_adapts_a_warm_start_to_an_exported_circuit_and_resumes(cluster, t
     assert qshard.train(*inputs, steps=2, **options).step == 2
 
 
-def test_a_run_keeps_the_circuit_that_it_was_started_with(cluster, tmp_path, mocker, caplog):
+def test_a_run_keeps_the_circuit_that_it_was_started_with(cluster, tmp_path, mocker):
     screened = qshard.build_ansatz("uccsd", LIH, threshold=0.01)
     older = mocker.patch.object(chemistry, "build_ansatz", return_value=screened)
     qshard.solve(LIH, run=tmp_path / "run", steps=2, cluster=cluster)
     mocker.stop(older)
-    status = qshard.solve(LIH, run=tmp_path / "run", steps=3, cluster=cluster).status
+    with pytest.raises(qshard.InputError, match=r"another circuit.*qshard resume.*--warm-start"):
+        qshard.solve(LIH, run=tmp_path / "run", steps=3, cluster=cluster)
+    status = qshard.resume(tmp_path / "run", steps=3, cluster=cluster)
     assert (status.step, len(status.params)) == (3, len(screened.params))
-    assert "stored circuit" in caplog.text and "--warm-start" in caplog.text
 
 
 def test_solve_warns_of_spin_contamination_and_only_of_that(cluster, tmp_path, caplog):

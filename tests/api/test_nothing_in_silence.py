@@ -61,7 +61,7 @@ def test_a_model_in_small_units_keeps_its_integrals():
     assert chemistry.reference_energy(molecule) / unit == pytest.approx(-0.5, abs=1e-9)
 
 
-def test_solve_says_when_it_keeps_slightly_other_inputs(cluster, tmp_path, caplog):
+def test_solve_refuses_slightly_other_inputs(cluster, tmp_path, caplog):
     def solved(shift, second):
         molecule, start = replace(LIH, one_body=LIH.one_body + shift), {"200": 0.8, "020": second}
         qshard.solve(molecule, run=tmp_path / "run", steps=1, determinants=start, cluster=cluster)
@@ -69,8 +69,10 @@ def test_solve_says_when_it_keeps_slightly_other_inputs(cluster, tmp_path, caplo
     solved(0, -0.6)
     solved(1e-14, -0.6)
     assert "stored" not in caplog.text
-    solved(1e-8, -0.6 + 1e-8)
-    assert "stored integrals" in caplog.text and "stored determinants" in caplog.text
+    with pytest.raises(qshard.InputError, match="another molecule"):
+        solved(1e-8, -0.6)
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        solved(0, -0.6 + 1e-8)
 
 
 def test_solve_refuses_another_hamiltonian_in_small_units(cluster, tmp_path):

@@ -37,7 +37,7 @@ def test_a_rough_exact_energy_that_an_earlier_release_stored_is_replaced():
     lattice, stored = qshard.heisenberg(4, 1e-7), ChemistryNotes(exact_energy=-1.152e-7)
     found = (
         PendingYardstick(Mock(), None, stored.with_remarks([]), resolve(lattice), None)
-        .result()
+        .result(None)
         .exact_energy
     )
     assert found == pytest.approx(-1e-7 * (3 + 12**0.5) / 4, rel=1e-9, abs=0)

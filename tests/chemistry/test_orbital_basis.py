@@ -107,10 +107,10 @@ def test_the_same_call_resumes_with_or_without_stored_orbitals(
 
 
 def test_an_ion_that_was_moved_has_the_dipole_of_its_new_place(here, tmp_path):
-    first, moved = (
-        qshard.solve(f"1 1; units bohr; He {x} 0 0; H {x} 0 1.5", run=tmp_path / "run", **here)
-        for x in (0, 2)
-    )
+    ions = [f"1 1; units bohr; He {x} 0 0; H {x} 0 1.5" for x in (0, 2)]
+    first, moved = (qshard.solve(ion, run=tmp_path / str(k), **here) for k, ion in enumerate(ions))
+    with pytest.raises(qshard.InputError, match="other positions"):
+        qshard.solve(ions[1], run=first.run, **here)
     assert moved.dipole_au - first.dipole_au == close_to([2, 0, 0], 1e-7)
 
 

@@ -80,7 +80,7 @@ def test_ccsd_t_is_a_yardstick_only_where_it_is_near_full_ci(atoms, space, is_va
     client = SimpleNamespace(remark=lambda _, text: remarks.append(text))
     notes = PendingYardstick(
         client, None, ChemistryNotes(state=aim.state), resolve(molecule), False
-    ).result()
+    ).result(None)
     error = chemistry.ccsd_t_energy(molecule) - chemistry.exact_energy(molecule)
     assert bool(notes.yardstick) == bool(remarks) == (abs(error) < 1.6e-3) == is_valid
 

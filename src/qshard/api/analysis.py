@@ -7,7 +7,7 @@ from typing import Unpack
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.api.connection import Connection, Resources, RunLike, log, started
+from qshard.api.connection import Connection, Resources, RunLike, log, run_ref, started
 from qshard.api.correlations import (
     Correlations,
     SpinMeasurements,
@@ -111,9 +111,7 @@ def analyze(
             raise InputError("the variance needs a Hamiltonian")
         if (density_matrices or electrons) and not fermionic:
             raise InputError(f"the circuit's {qubits} qubits are not two for each orbital")
-        has_orbitals = fermionic and (
-            density_matrices or electrons or spin_order or ChemistryNotes.order_of(subject)
-        )
+        has_orbitals = fermionic and (electrons or spin_order or ChemistryNotes.order_of(subject))
         of_orbitals = bool(correlations and has_orbitals)
         if of_orbitals and (notes.spinors or not shares_orbitals(operator, notes)):
             raise InputError(
@@ -166,7 +164,7 @@ def analyze(
         correlated = None
         if pairs.queries:
             transverse = found[len(own + spins + dipole) :][: len(pairs.operators)]
-            correlated = pairs.correlations(transverse, rest)
+            correlated = pairs.correlations(transverse, rest[: len(pairs.queries)])
         elif of_orbitals and matrices:
             correlated = orbital_correlations(matrices)
             matrices = summed_over_spin(matrices) if density_matrices else None
@@ -257,7 +255,7 @@ def subject_of(
             "analyse either a circuit or a run. A run has its own Hamiltonian and parameters; "
             "give another operator as an observable"
         )
-    source = state_of(connection, options, run, state)
+    source = state_of(connection, options, connection.client.snapshot(run_ref(run)), state)
     if (stored := ChemistryNotes.order_of(source.problem)) and spin_order not in (None, stored):
         raise InputError(f"the run has {stored} spins, not {spin_order}")
     return source

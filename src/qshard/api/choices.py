@@ -55,8 +55,7 @@ def optimizer_for(
     """Complete the settings. The defaults are for a new run, and `energy_tolerance` for L-BFGS."""
     name = fields_in(given).get("name", stored.name if stored else default)
     if stored and stored.name == name:
-        chosen = completed(OptimizerSettings, given, asdict(stored))
-        return replace(chosen, history=chosen.history or stored.history)
+        return completed(OptimizerSettings, given, asdict(stored))
     base = {"name": name, "gradient_tolerance": 0.0 if name == "spsa" else gradient_tolerance}
     base["energy_tolerance"] = energy_tolerance if name == "lbfgs" else 0.0
     return completed(OptimizerSettings, given, base)

@@ -6,22 +6,24 @@ import shlex
 from typing import Any, Literal, Unpack, overload
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from qshard.api.connection import Connection, Resources, log, run_name, started
-from qshard.api.inputs import load_operator, read_operator
-from qshard.api.molecules import is_same_hamiltonian
+from qshard.api.connection import Connection, Resources, log, run_name, run_ref, started
+from qshard.api.inputs import read_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow
-from qshard.api.search_problem import System, Wanted, require_whole_search
+from qshard.api.sameness import require_same
+from qshard.api.search_problem import System, Wanted, require_whole_search, search_problem
 from qshard.api.search_results import measured_roots, momentum_of_state
 from qshard.api.search_runs import recipe_of, start_search
 from qshard.api.sources import load_system
-from qshard.api.wanted import other_momentum, resolve
+from qshard.api.wanted import Question, other_momentum, resolve
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
 from qshard.chemistry.molecule import electron_counts
 from qshard.chemistry.states.survey import state_name
+from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule, whole_number
@@ -57,9 +59,11 @@ class ExactStates(Struct, frozen=True, eq=False):
     """What was asked for, such as "singlet of symmetry A1"."""
     run: str
     status: RunStatus
+    snapshot: RunSnapshot | None = None
+    """The run at this step, where `found[k]` stays whatever becomes of its name."""
 
     def __getitem__(self, state: int) -> RunState:
-        return RunState(self.run, range(len(self.energies))[state])
+        return RunState(self.snapshot or self.run, range(len(self.energies))[state])
 
 
 @overload
@@ -143,7 +147,11 @@ def exact(  # type: ignore[misc]
             loaded = question.system
         if earlier:
             _require_alike(
-                run, earlier, loaded, electrons, (states, spin_order, vectors, tolerance)
+                run,
+                earlier,
+                question or loaded,
+                electrons,
+                (states, spin_order, vectors, tolerance),
             )
             if question:
                 require_whole_search(os.fspath(run), earlier, question)
@@ -151,11 +159,10 @@ def exact(  # type: ignore[misc]
         else:
             if warm_start is not None and not isinstance(warm_start, RunState):
                 warm_start = RunState(warm_start)
-            warm = (
-                state_of(connection, options, warm_start.run, warm_start.state)
-                if warm_start
-                else None
-            )
+            warm = None
+            if warm_start:
+                origin = client.snapshot(run_ref(warm_start.run))
+                warm = state_of(connection, options, origin, warm_start.state)
             order = spin_order or (warm and ChemistryNotes.order_of(warm.problem)) or "interleaved"
             wanted = Wanted(
                 states or 1, order, electrons, options.storage or "auto", vectors, tolerance
@@ -168,14 +175,12 @@ def exact(  # type: ignore[misc]
         if question:
             question.report_lower_state()  # Meanwhile the ranks start.
         status = follow(connection, events, on_step)
-        roots = measured_roots(connection, options, events.run)
+        roots = measured_roots(connection, options, end := client.snapshot(events.run))
         if meter := question.unheld_momentum if question else None:
             for index in range(len(roots) * status.converged):
-                if not meter.is_wanted(
-                    momentum_of_state(connection, options, events.run, index, meter)
-                ):
+                if not meter.is_wanted(momentum_of_state(connection, options, end, index, meter)):
                     raise other_momentum(index)
-        return _result(roots, os.fspath(run), loaded, status)
+        return replace(_result(roots, os.fspath(run), loaded, status), snapshot=end)
 
 
 def checked_counts(states: int | None, vectors: int | None) -> tuple[int | None, int | None]:
@@ -217,29 +222,30 @@ def _intact_problem(connection: Connection, run: RunRef) -> Problem | None:
 def _require_alike(
     run: FilePath,
     earlier: Problem,
-    system: System,
+    asked: Question | System,
     electrons: tuple[int, int] | None,
     given: tuple[int | None, SpinOrder | None, int | None, float | None],
 ) -> None:
-    """Refuse another system or setting. PySCF's last digits vary, so close integrals pass."""
-    assert earlier.search and earlier.space and earlier.hamiltonian
-    notes, (states, order, vectors, tolerance) = ChemistryNotes.of(earlier), given
-    differences = {
-        "Hamiltonian": not is_same_hamiltonian(
-            earlier.hamiltonian, load_operator(system, notes.spin_order)
-        ),
+    """Refuse another system or setting. One that is not given stays as the run has it."""
+    assert earlier.search and earlier.space
+    states, order, vectors, tolerance = given
+    own_order, count = ChemistryNotes.of(earlier).spin_order, earlier.search.count
+    problem = search_problem(
+        asked,
+        Wanted(count, own_order, electrons, tolerance=min(earlier.search.tolerances)),
+        earlier.circuit if earlier.search.is_warm and isinstance(asked, PauliSum) else None,
+    )
+    system = asked.system if isinstance(asked, Question) else asked
+    differs = {
         "filling, spin or symmetry": earlier.notes[KIND] != recipe_of(system, electrons),
-        "--states": states not in (None, earlier.search.count),
+        "--states": states not in (None, count),
         "--spin-order": order not in (None, ChemistryNotes.order_of(earlier) or order),
         "--vectors": vectors not in (None, earlier.space.vectors, earlier.space.vectors + 1),
         "--tolerance": tolerance is not None
         and earlier.search.tolerances != (tolerance, tolerance),
     }
-    if names := [name for name, differs in differences.items() if differs]:
-        raise InputError(
-            f"the run {run} was started with another {' and '.join(names)}. Go on with it as it "
-            f"is (qshard resume {shlex.quote(os.fspath(run))}), or choose another --run"
-        )
+    names = " and ".join(name for name in differs if differs[name])
+    require_same(run, earlier, problem, [f"another {names}"] if names else [])
 
 
 def _result(roots: list[Eigenvalue], name: str, system: System, status: RunStatus) -> ExactStates:

@@ -18,6 +18,7 @@ from qshard.chemistry.axial import (
 from qshard.chemistry.fci import determinant_count, target_energies
 from qshard.chemistry.states.momenta import momenta_by_energy
 from qshard.chemistry.yardsticks import is_exact_quick, is_exact_usual
+from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.client.session import PLANNED_ANEW
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed
@@ -40,19 +41,19 @@ class ExactYardstick:
     `exact` is the user's choice: True for always, False for never, and None for where it is cheap.
     """
 
-    def __init__(
-        self, connection: Connection, options: Options, run: RunRef, exact: bool | None
-    ) -> None:
+    def __init__(self, connection: Connection, options: Options, exact: bool | None) -> None:
         self._connection, self._exact = connection, exact
         self._options = replace(options, storage=None, layout=None)
-        self._run = RunRef(run.name, run.identity)
+        self._awaited: str | None = None
+        """The identity of the search whose result is still needed."""
 
-    def energies(self, question: Question, is_last_resort: bool = False) -> list[float] | None:
+    def energies(
+        self, run: RunSnapshot, question: Question, is_last_resort: bool = False
+    ) -> list[float] | None:
         """Find the target's lowest energies. Return None if that is too costly, or fails."""
         system = question.system
         try:
-            entry = self._connection.client.look_up(self._run)[1]
-            steps = entry.steps.length if entry else 0
+            steps = run.entry.steps.length
             size = (
                 system.state_count if isinstance(system, SpinLattice) else determinant_count(system)
             )
@@ -62,22 +63,38 @@ class ExactYardstick:
                 return None
             if isinstance(system, Molecule) and is_exact_quick(system):
                 return [*map(float, target_energies(system, question.states))]
-            return self._search(question, steps, shape_of(entry))
+            if self._connection.client.status(run).state != "done":
+                return None  # Whoever has stopped the run wants its machines.
+            return self._search(run, question)
         except QshardError as error:
             log.warning("warning: the exact energy is left out: %s", error)
             return None
 
-    def _search(self, question: Question, steps: int, like: Shape | None) -> list[float]:
+    def _search(self, run: RunSnapshot, question: Question) -> list[float]:
+        """Begin or join the search, and again if another command has ended and deleted it."""
+        client = self._connection.client
+        name = f"exact-{run.identity}-{run.entry.steps.length}"  # Orbitals may change in each step.
+        name = name if self._connection.cluster_file else str(Path(run.name, name))
+        while True:
+            self._awaited = (ref := client.look_up(name)[0]).identity
+            try:
+                return self._finished(name, ref, question, shape_of(run.entry))
+            except QshardError:
+                if not self._awaited or client.look_up(name)[0].identity == self._awaited:
+                    raise
+            client.find(RunRef(run.name, run.identity))  # The training may be gone too.
+
+    def _finished(
+        self, name: str, ref: RunRef, question: Question, like: Shape | None
+    ) -> list[float]:
         """Search with a plan `like` the training's, so that no bit depends on today's ranks."""
         from qshard.api.search_problem import Wanted  # They need Numba.
         from qshard.api.search_results import momentum_of_state
         from qshard.api.search_runs import start_search
 
         connection, client = self._connection, self._connection.client
-        name = f"exact-{self._run.identity}-{steps}"  # Optimised orbitals change with each step.
-        name = name if connection.cluster_file else str(Path(self._run.name, name))
-        (ref, entry), meter = client.look_up(name), question.unheld_momentum
-        if entry:
+        meter = question.unheld_momentum
+        if ref.identity:
             events = client.resume(ref, options=self._options)
         else:
             events = start_search(
@@ -89,6 +106,7 @@ class ExactYardstick:
                 save_state="final" if meter else ONLY_UNASKED,
                 like=like,
             )
+        self._awaited = events.run.identity
         try:
             status = follow(connection, events, _show_long_step)
         except RefusedError as refusal:
@@ -98,9 +116,11 @@ class ExactYardstick:
             status = follow(connection, events, _show_long_step)
             log.warning("warning: for the exact energy, %s.", PLANNED_ANEW)
         if not (status.converged and status.energies):
+            self._awaited = None
             raise QshardError(f"its run {name} is {status.state}")
-        measure = partial(momentum_of_state, connection, self._options, events.run)
+        measure = partial(momentum_of_state, connection, self._options, client.snapshot(events.run))
         momenta = [measure(index, meter) for index in range(len(status.energies))] if meter else []
+        self._awaited = None
         if connection.cluster_file:
             with suppress(QshardError):  # Another command for the same training may have done so.
                 client.delete(name)

@@ -19,7 +19,8 @@ from qshard.api.in_process.sector import SmallSector, mean_of
 from qshard.api.in_process.training import trained as trained_here
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.pools import with_pool
-from qshard.api.runs import follow, trained_circuit
+from qshard.api.run_states import trained_circuit
+from qshard.api.runs import follow
 from qshard.api.verdict import doubts
 from qshard.api.wanted import Question
 from qshard.arrays import Floats

@@ -1,7 +1,5 @@
 """From a description of a molecule to its integrals, a circuit, and a trained state."""
 
-import os
-import shlex
 from collections.abc import Iterable, Iterator
 from contextlib import closing
 from functools import partial
@@ -31,12 +29,12 @@ from qshard.api.pools import with_pool
 from qshard.api.relaxation import (
     RELAXING_TOLERANCES,
     all_orbitals_of,
-    require_same_surroundings,
     with_common_symmetry,
     with_relaxation,
 )
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
+from qshard.api.sameness import relaxation_differences, require_same
 from qshard.api.several_states import aim_at_several, state_count, with_starts
 from qshard.api.solution import Solution, analyses_of, solution_from
 from qshard.api.sources import load_system
@@ -45,10 +43,10 @@ from qshard.api.starts import start_of_system
 from qshard.api.targets import aim_at, aim_of_run, has_spins_of, is_same_state
 from qshard.api.wanted import resolve
 from qshard.api.warm_start import (
+    EarlierResult,
     continued_circuit,
     lowest_start,
     require_same_source,
-    source_of,
     warm_starts,
 )
 from qshard.api.yardsticks import PendingYardstick
@@ -69,9 +67,7 @@ from qshard.cluster.protocol.options import SaveState, check_schedule
 from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.adaptation import AdaptLimits
-from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.model.starts import without_starts
 from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.paths import FilePath
@@ -83,7 +79,6 @@ _TOLERANCES = 1e-5, 0.0
 """Of the gradient and of the energy."""
 _AVERAGED_ORBITALS_LIMITS = {"pool_gain": 4e-6}
 """They bring the mean energy within 0.1 mHa of state-averaged CASSCF's."""
-_INTEGRAL_NOISE, _ACCURACY = 1e-7, 1e-10
 
 
 class AnsatzSettings(Struct, frozen=True):
@@ -217,9 +212,7 @@ def solve(
         choice = chosen_ansatz(ansatz, {**defaults, **stored.ansatz}, determinants is not None)
         grows = choice.name == "adapt"
         first, system = start_of_system(determinants, loaded, choice.name, choice.spin_order)
-        if earlier and first:
-            _require_same_start(run, stored.determinants, first)
-        elif stored.determinants:
+        if stored.determinants and not first:
             system = _with_stored_start(system, stored.determinants, stored)
         if earlier and warm_start and stored.warm_start_source:
             require_same_source(connection, run, stored.warm_start_source, warm_start)
@@ -235,7 +228,10 @@ def solve(
             aim = aim_at(question, grows, choice.spin_order)
         if all_orbitals:
             aim, all_orbitals = with_common_symmetry(aim, all_orbitals, earlier)
-        weights = _weights(penalties, stored.penalties if earlier else aim.penalties)
+        usual_weights = stored.penalties if earlier else aim.penalties
+        if earlier and not is_same_state(system, stored.state):  # The run will be refused.
+            usual_weights = replace(usual_weights, lz=0.0)
+        weights = _weights(penalties, usual_weights)
         asked, loaded = _asked_of(loaded, aim.state is not None, stored), aim.system
         reference = _reference_of(loaded, aim.state, weights)
         built = choice.build(loaded)
@@ -258,36 +254,39 @@ def solve(
         notes = ChemistryNotes.of(problem)
         given = to_builtins(replace(notes, axial=None))  # New fields change a struct's bytes.
         recipes = [x for each in asked for x in _recipes(choice, optimizer, given, each, origin)]
-        notes = replace(notes, recipe=recipes[0], state=aim.state)
+        notes = replace(notes, recipe=recipes[0], state=aim.state, determinants=first)
         basis = loaded.orbital_basis if isinstance(loaded, Molecule) else None
         default_steps = UNLIMITED_STEPS if grows else DEFAULT_STEPS
         if earlier:
             is_same = is_same_state(system, stored.state) and has_spins_of(system, earlier.circuit)
-            _require_alike(run, earlier, problem, recipes * is_same)
-            require_same_surroundings(run, earlier, all_orbitals)
+            others = relaxation_differences(earlier, all_orbitals)
+            if not (is_same and stored.recipe in recipes):
+                others.append("another molecule, state, ansatz or optimizer")
+            problem = with_orbitals(replace(problem, notes=notes.stored()), basis)
+            require_same(run, earlier, problem, others)
             notes = stored.with_remarks(client.surviving_history(ref).events)
             total = steps or (None if entry and entry.activity.total_steps else default_steps)
             events = client.resume(ref, total, save_state, options)
         else:
+            warm = None if warm_start is None else EarlierResult.read(connection, warm_start)
             notes = replace(
                 notes,
                 reference_energy=reference,
                 is_judged_as_asked=True,
                 ansatz=asdict(choice),
                 warm_start=origin,
-                warm_start_source=source_of(connection, warm_start) if warm_start else None,
-                determinants=first,
+                warm_start_source=warm.source if warm else None,
                 optimizes_orbitals=bool(relaxes),
             )
             start = built.params
             as_trained = partial(with_starts, starts=aim.state.starts if aim.state else None)
-            if warm_start is not None and grows:
+            if warm and grows:
                 ways = partial(aim.ways_on_from, spin_order=choice.spin_order)
                 problem, start = continued_circuit(
-                    connection, options, warm_start, problem, start, ways, first, as_trained
+                    connection, options, warm, problem, start, ways, first, as_trained
                 )
-            elif warm_start is not None:
-                starts = warm_starts(connection, warm_start, problem, start)
+            elif warm:
+                starts = warm_starts(warm, problem, start)
                 starts = [as_trained(problem, each)[1] for each in starts]
                 problem, start = as_trained(problem, start)
                 start = lowest_start(connection, options, problem, starts, cold=start)
@@ -325,13 +324,15 @@ def solve(
         outcome = None
         if relaxes or count > 1:  # The yardstick needs the final orbitals.
             outcome = follow(connection, events, on_step)
-            question = in_final_orbitals(question, client.result(events.run)[0])
+            question = in_final_orbitals(question, client.result(client.snapshot(events.run))[0])
         basis, resources["cluster"] = None if relaxes else basis, connection
         resources["storage"] = resources["layout"] = None  # A resuming call may leave them out.
         if count > 1:
-            found = solution_of_several(connection, events.run, question, basis, exact, resources)
+            found = solution_of_several(
+                connection, client.snapshot(events.run), question, basis, exact, resources
+            )
             return with_nuclear_gradient(found, events.run, resources) if relaxes else found
-        on_ranks = ExactYardstick(connection, options, events.run, exact)
+        on_ranks = ExactYardstick(connection, options, exact)
         with closing(
             PendingYardstick(client, events.run, notes, question, exact, on_ranks)
         ) as pending:
@@ -339,10 +340,10 @@ def solve(
             (analysis,) = analyses_of(events.run, question, notes, resources)
             if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):
                 analysis = _in_orbitals(basis, analysis, events.run, notes, resources)
-            notes = pending.result(analysis.variance)
+            notes = pending.result(end := client.snapshot(events.run), analysis.variance)
         energies = None if notes.exact_energy is None else [notes.exact_energy]
         solution = solution_from(question, notes, outcome, [analysis], energies)
-        solution = replace(solution, run=events.run.name)
+        solution = replace(solution, run=end.name, snapshot=end)
         solution = with_nuclear_gradient(solution, events.run, resources) if relaxes else solution
         return as_one_of_several(solution) if states else solution
 
@@ -378,9 +379,9 @@ def usual_ansatz(system: Molecule | SpinLattice) -> AnsatzName:
 
 
 def _weights(given: Penalties | Fields | None, usual: Penalties) -> Penalties:
-    """A `Penalties` object cannot say that a weight is not given, so there 0 stands for that."""
+    """A weight that a `Penalties` object leaves out stays as usual, and one of 0 turns that off."""
     if isinstance(given, Penalties):
-        given = {name: weight for name, weight in asdict(given).items() if weight}
+        given = {name: x for name, x in given.stated.items() if x or getattr(usual, name)}
     return completed(Penalties, given, asdict(usual))
 
 
@@ -470,60 +471,3 @@ def _with_stored_start(
         return system
     molecule = system.with_occupation(*start.occupation(system.orbitals, stored.spin_order))
     return molecule if molecule.target.irrep == system.target.irrep else system
-
-
-def _require_same_start(run: FilePath, stored: Determinants | None, given: Determinants) -> None:
-    """PySCF's last digits and overall sign vary, so the run keeps its own start if it is close."""
-    if stored is None or stored.distance(given) >= _INTEGRAL_NOISE:
-        raise InputError(
-            f"the run {run} was started from other determinants. Go on with it as it is "
-            f"(qshard resume {shlex.quote(os.fspath(run))}), or choose another --run"
-        )
-    if (change := stored.distance(given)) > _ACCURACY:
-        log.warning(
-            "warning: the run goes on from its stored determinants, whose coefficients differ "
-            "from the given ones by up to %.1e.",
-            change,
-        )
-
-
-def is_same_hamiltonian(one: PauliSum, other: PauliSum) -> bool:
-    """But for the last digits of PySCF."""
-    change = one - other
-    largest = np.abs(change.coefficients).max(initial=abs(change.constant))
-    return bool(largest < _INTEGRAL_NOISE * tolerance_scale(one))
-
-
-def _require_alike(run: FilePath, earlier: Problem, problem: Problem, recipes: list[str]) -> None:
-    """PySCF's last digits vary, so the run keeps its own integrals if they are close.
-
-    It also keeps its own circuit, which an earlier release may have built with fewer excitations.
-    """
-    assert problem.hamiltonian is not None
-    quoted = shlex.quote(os.fspath(run))
-    anew = f"start a new run from its result with --warm-start {quoted}"
-    if (
-        ChemistryNotes.of(earlier).recipe not in recipes
-        or earlier.hamiltonian is None
-        or not is_same_hamiltonian(earlier.hamiltonian, problem.hamiltonian)
-    ):
-        raise InputError(
-            f"the run {run} was started with another molecule, state, ansatz or optimizer, or with "
-            "other orbitals by an earlier release. Go on with it as it is "
-            f"(qshard resume {quoted}), or {anew}"
-        )
-    change = earlier.hamiltonian - problem.hamiltonian
-    bound = abs(change.constant) + np.abs(change.coefficients).sum()
-    if bound > _ACCURACY * tolerance_scale(problem.hamiltonian):
-        log.warning(
-            "warning: the run goes on with its stored integrals, whose energies may differ from "
-            "those of the given ones by %.1e. To use the given ones, %s.",
-            *(bound, anew),
-        )
-    names = without_starts(earlier.circuit, earlier.starts).parameters
-    if not earlier.adaptation and names != problem.circuit.parameters:
-        log.warning(
-            "warning: the run goes on with its stored circuit of %s. To train this one, %s.",
-            counted(len(earlier.circuit.parameters), "parameter"),
-            anew,
-        )

@@ -1,6 +1,7 @@
 """What is known about a problem beyond its circuit and operator. A run keeps it."""
 
 from collections.abc import Iterable
+from functools import partial
 from typing import Any, Self
 
 import msgspec
@@ -36,6 +37,15 @@ class Penalties(Struct, frozen=True, omit_defaults=True):
 
     def __bool__(self) -> bool:
         return bool(self.number or self.sz or self.spin_squared or self.lz)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return partial(Penalties, **self.stated), ()
+
+    @property
+    def stated(self) -> dict[str, float]:
+        """The weights that were given, also as 0."""
+        weights = msgspec.structs.asdict(self).items()
+        return {name: x for name, x in weights if x is not getattr(Penalties(), name)}
 
     def operator(
         self, molecule: Molecule, spin_order: SpinOrder, axial: AxialMomentum | None = None

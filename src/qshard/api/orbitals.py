@@ -9,7 +9,6 @@ from qshard import codec
 from qshard.api.notes import ChemistryNotes
 from qshard.chemistry import OrbitalBasis, from_ladder_terms, qubit_map
 from qshard.chemistry.pyscf_integrals import cleaned
-from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
@@ -37,16 +36,6 @@ def orbitals_of(problem: Problem) -> OrbitalBasis | None:
 def noted_orbitals(problem: Problem, key: str) -> OrbitalBasis:
     """Decode the note with this key."""
     return codec.decode(base64.b64decode(problem.notes[key]), OrbitalBasis)
-
-
-def require_same_orbitals(first: Problem, second: Problem) -> None:
-    """Refuse to compare two runs' states, if one has optimised orbitals that the other lacks."""
-    checksums = {problem.orbitals and problem.orbitals.checksum for problem in (first, second)}
-    if len(checksums) > 1 and first.hamiltonian and second.hamiltonian:
-        raise InputError(
-            "a run with --optimize-orbitals has orbitals of its own, so the qubits of these two "
-            "states are different orbitals. Compare their ci_matrix and mo_coeff instead"
-        )
 
 
 def dipole_operators(basis: OrbitalBasis | None, notes: ChemistryNotes) -> list[PauliSum]:

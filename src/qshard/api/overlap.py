@@ -9,8 +9,9 @@ from qshard.api.ci_matrix import matrix_of
 from qshard.api.connection import Connection, Resources, RunLike, started
 from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import orbitals_of, require_same_orbitals
-from qshard.api.run_states import RunState, StateSource, finer_shape, state_of
+from qshard.api.orbitals import orbitals_of
+from qshard.api.run_states import RunState, StateSource, finer_shape, snapshots_of, state_of
+from qshard.api.sameness import same_orbitals
 from qshard.arrays import Numbers
 from qshard.chemistry.nonorthogonal import differ_comparably, overlap_and_dipole
 from qshard.cluster.protocol.calls import RunRef
@@ -33,7 +34,7 @@ def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> c
     sector that the gates of both conserve. Large molecules must be in the same orbitals.
     """
     with started(resources) as (connection, options):
-        left, right = (load_state(connection, options, state) for state in (bra, ket))
+        left, right = load_states(connection, options, bra, ket)
         if across := across_orbitals(connection, options, left, right):
             return across[0]
         check_alike(left.problem, right.problem)
@@ -82,17 +83,24 @@ def paired(bra: Circuit, ket: Circuit, *further: str) -> Problem:
     return Problem(empty.compose(ket, prefix="ket_"), bra=empty.compose(bra, prefix="bra_"))
 
 
-def load_state(connection: Connection, options: Options, state: StateLike) -> StateSource:
-    """Find the source of a state that a user has named."""
+def load_states(connection: Connection, options: Options, *states: StateLike) -> list[StateSource]:
+    """Find the sources of the states that a user has named, with each run at one step."""
+    named = [RunState(x) if isinstance(x, str | PathLike | RunRef) else x for x in states]
+    runs = iter(snapshots_of(connection, [x.run for x in named if isinstance(x, RunState)]))
+    return [
+        state_of(connection, options, next(runs), each.state)
+        if isinstance(each, RunState)
+        else _circuit_state(each)
+        for each in named
+    ]
+
+
+def _circuit_state(state: StateLike) -> StateSource:
     if isinstance(state, Circuit) and not state.parameters:
         state = state, None
     if isinstance(state, tuple) and len(state) == 2:
         circuit = load_circuit(state[0])
         return StateSource(Problem(circuit), load_params(state[1], circuit))
-    if isinstance(state, str | PathLike | RunRef):
-        state = RunState(state)
-    if isinstance(state, RunState):
-        return state_of(connection, options, state.run, state.state)
     raise InputError(
         f"a state is a run or a pair (circuit, parameters), and not a {type(state).__name__} alone"
     )
@@ -102,10 +110,20 @@ def check_alike(bra: Problem, ket: Problem) -> None:
     """Refuse two states whose qubits are known to mean different things."""
     if bra.circuit.qubits != ket.circuit.qubits:
         raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
-    require_same_orbitals(bra, ket)
     left, right = map(ChemistryNotes.order_of, (bra, ket))
     if left and right and left != right:
         raise InputError(
             f"one run has {left} spins and the other {right} ones, so their "
             "qubits are different spin orbitals. Compare their ci_matrix instead"
+        )
+    if not same_orbitals(bra, ket):
+        advice = "Solve both from one mean field or FCIDUMP, or together with --states"
+        if bra.orbitals or ket.orbitals:
+            advice = (
+                "A run with --optimize-orbitals has orbitals of its own. Compare their ci_matrix "
+                "and mo_coeff instead"
+            )
+        raise InputError(
+            "the two states are in different orbitals, so their qubits do not mean the same. "
+            + advice
         )

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, Unpack
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.api.choices import Fields, OptimizerChoice, completed, fields_in
 from qshard.api.connection import Connection, Resources, log, run_name, started
@@ -19,18 +20,19 @@ from qshard.api.inputs import (
     CircuitLike,
     ParamsLike,
     load_circuit,
-    load_operator,
     load_params,
+    load_problem,
     read_operator,
 )
 from qshard.api.molecules import (
     DEFAULT_STEPS,
     AnsatzSettings,
-    is_same_hamiltonian,
     solve,
     usual_ansatz,
 )
 from qshard.api.notes import ChemistryNotes, Penalties
+from qshard.api.orbitals import with_orbitals
+from qshard.api.sameness import system_differences
 from qshard.api.solution import Solution
 from qshard.api.sources import load_system
 from qshard.api.sweep_labels import Label, labelled, run_names
@@ -40,12 +42,14 @@ from qshard.arrays import Floats
 from qshard.chemistry import AnsatzName, Molecule, SpinLattice, SpinOrder
 from qshard.cluster.client.cancellation import cancelled
 from qshard.cluster.client.leader import UnreachableError
+from qshard.cluster.client.trouble import in_haste
 from qshard.cluster.node.resources import usable_cores
 from qshard.cluster.protocol.events import Committed, JobState, RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.storage.ledger import checked_name
 
@@ -237,7 +241,7 @@ class _Sweeping:
         self._prefix = f"{name}." if connection.cluster_file else f"{Path(name)}{os.sep}"
         self._is_standing = bool(connection.cluster_file)
         self._on_step, self._on_point = on_step, on_point
-        self._over = threading.Event()
+        self._over, self._heard = threading.Event(), dict[str, int]()
 
     @property
     def is_over(self) -> bool:
@@ -275,27 +279,29 @@ class _Sweeping:
         """A point keeps its run, although other points may have changed its label."""
 
         @lru_cache(1)
-        def operator_of(point: int, spin_order: SpinOrder) -> PauliSum:
-            return load_operator(tasks[point].operator, spin_order)
+        def problem_of(point: int, spin_order: SpinOrder, qubits: int) -> Problem:
+            system = tasks[point].operator
+            problem = load_problem(Circuit(qubits), system, spin_order, checks_fit=False)
+            return with_orbitals(problem, getattr(system, "orbital_basis", None))
 
         def holds(name: str, point: int) -> bool:
             with suppress(QshardError):
                 ref, entry = self._client.look_up(self._prefix + name)
-                problem, start = self._client.problem(ref), tasks[point].params
-                assert entry and problem.hamiltonian
-                notes = ChemistryNotes.of(problem)
-                system = tasks[point].operator
-                if isinstance(system, Molecule | SpinLattice) and not is_run_of(system, problem):
+                stored, start = self._client.problem(ref), tasks[point].params
+                assert entry
+                system, qubits = tasks[point].operator, stored.circuit.qubits
+                if isinstance(system, Molecule | SpinLattice) and not is_run_of(system, stored):
                     return False
-                stored = notes.without_penalties(problem.hamiltonian)
+                qubits = system.qubits if isinstance(system, SpinLattice) else qubits
+                given = problem_of(point, ChemistryNotes.of(stored).spin_order, qubits)
+                if isinstance(system, PauliSum):  # Its notes have at most the sweep's spin order.
+                    given = replace(given, notes=stored.notes)
                 is_start = (
                     start is None
                     or self._settings["warm_start"] is not None
                     or np.array_equal(entry.spec.initial_params, start)
                 )
-                return is_start and is_same_hamiltonian(
-                    stored, operator_of(point, notes.spin_order)
-                )
+                return is_start and not system_differences(stored, given)
             return False
 
         exists = cache(lambda name: self._exists(self._prefix + name))
@@ -305,10 +311,12 @@ class _Sweeping:
         _this_thread.label, _this_thread.sweeping = task.label, self
         cancelled.set(self._over)
         try:
-            found = task.call(run=run, on_step=partial(self._hear, task.label), **self._settings)
+            found = task.call(
+                run=run, on_step=partial(self._hear, task.label, run), **self._settings
+            )
         except QshardError as error:
             state: JobState = "refused" if isinstance(error, RefusedError) else "failed"
-            row = SweepPoint(task.label, run, state, message=str(error))
+            row = SweepPoint(task.label, run, state, self._step_of(run), message=str(error))
         else:
             status, solved = (found.status, found) if isinstance(found, Solution) else (found, None)
             row = SweepPoint(
@@ -329,7 +337,15 @@ class _Sweeping:
             self._on_point(row)
         return row
 
-    def _hear(self, label: str, step: Committed) -> None:
+    def _step_of(self, run: str) -> int:
+        """Find how far a failed point's run has got, without waiting for a cluster that is away."""
+        with suppress(QshardError), in_haste():
+            if entry := self._client.look_up(run)[1]:
+                return entry.steps.length
+        return self._heard.get(run, 0)
+
+    def _hear(self, label: str, run: str, step: Committed) -> None:
+        self._heard[run] = step.step
         if self.is_over:
             raise QshardError("the sweep was interrupted")
         if self._on_step:

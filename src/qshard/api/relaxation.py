@@ -3,10 +3,9 @@
 import numpy as np
 from msgspec.structs import replace
 
-from qshard import codec
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import ALL_ORBITALS, noted_orbitals, with_orbitals
+from qshard.api.orbitals import ALL_ORBITALS, with_orbitals
 from qshard.api.targets import Aim
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
@@ -14,12 +13,11 @@ from qshard.chemistry.active_space import surroundings_in
 from qshard.chemistry.molecule import LARGEST_ROUNDING, SYMMETRY_TOLERANCE
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
 from qshard.chemistry.symmetry import irreps_in
-from qshard.errors import InputError, RefusedError
+from qshard.errors import RefusedError
 from qshard.model.adaptation import EXCITATIONS
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.model.relaxation import OrbitalPairs, OrbitalSpace, PackedIntegrals, Relaxation
-from qshard.paths import FilePath
 from qshard.units import counted, size
 
 MOST_INTEGRAL_BYTES = 200 << 20
@@ -97,26 +95,6 @@ def with_relaxation(
         PackedIntegrals(irreps, found.constant, one_body, two_body),
     )
     return replace(with_orbitals(problem, found.basis, ALL_ORBITALS), orbital_space=space)
-
-
-def require_same_surroundings(run: FilePath, stored: Problem, found: AllOrbitals | None) -> None:
-    """Refuse a run that relaxes in another space. The orbitals' signs and order may differ."""
-    integrals = stored.orbital_space.integrals if stored.orbital_space else None
-    if bool(integrals) != bool(found):
-        how = "with" if integrals else "without"
-        raise InputError(
-            f"the run {run} was started {how} --optimize-orbitals; choose another --run"
-        )
-    if not (integrals and found):
-        return
-    before, now = map(np.linalg.eigvalsh, (integrals.one_body, found.one_body))
-    moles = map(codec.encode, (noted_orbitals(stored, ALL_ORBITALS).mole, found.basis.mole))
-    is_alike = len(set(moles)) == 1 and len(before) == len(now)
-    if not (is_alike and np.allclose(before, now, _INTEGRAL_NOISE, _INTEGRAL_NOISE)):
-        raise InputError(
-            f"the run {run} was started with other positions of the atoms, or other orbitals "
-            "outside the active space. Go on with qshard resume, or choose another --run"
-        )
 
 
 def _require_room(irreps: tuple[int, ...]) -> None:

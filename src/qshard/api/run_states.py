@@ -1,31 +1,36 @@
 """Names one of a run's states, and finds what ranks need in order to hold it."""
 
 import operator
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.api.connection import Connection, RunLike, run_ref
+from qshard.api.connection import Cluster, Connection, RunLike, connected, run_ref
+from qshard.api.runs import circuit_of
 from qshard.api.stored_states import stored_vector
 from qshard.api.subspace import subspace_of
 from qshard.arrays import Floats
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
+from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.model.search import basis_state_circuit
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, StoredVector
 from qshard.state.layout import Shape
-from qshard.storage.manifest import shape_of
 from qshard.units import counted
 
 
 @dataclass(frozen=True)
 class RunState:
-    """One of the states of a run that has several. They count from 0, by rising energy."""
+    """One of the states of a run that has several. They count from 0, by rising energy.
+
+    With a run's name it means the newest step. That of a result, `found[k]`, stays at its step.
+    """
 
     run: RunLike
     state: int = 0
@@ -46,21 +51,58 @@ class StateSource(NamedTuple):
         return Prepare(self.params, queries=queries, stored=self.stored)
 
 
-def state_of(connection: Connection, options: Options, run: RunLike, index: int = 0) -> StateSource:
+def snapshots_of(connection: Connection, runs: Iterable[RunLike]) -> list[RunSnapshot]:
+    """Fix the step of each run of a call. A run that is named twice is at one step."""
+    newest: dict[str, RunSnapshot] = {}
+    found = []
+    for run in runs:
+        snapshot = connection.client.snapshot(run_ref(run))
+        found.append(snapshot if snapshot is run else newest.setdefault(snapshot.name, snapshot))
+    return found
+
+
+def state_of(
+    connection: Connection, options: Options, run: RunSnapshot, index: int = 0
+) -> StateSource:
     """Find the source of a run's state with this number."""
-    found = run if isinstance(run, RunSnapshot) else connection.client.snapshot(run_ref(run))
-    (problem, params), entry = connection.client.result(found), found.found.entry
-    if entry and problem.search and problem.space:
-        require_state(found.name, index, problem.search.count)
-        stored = stored_vector(connection, found, entry, index, options)
-        circuit = basis_state_circuit(problem.circuit.qubits, problem.space.reference)
-        return StateSource(
-            replace(problem, circuit=circuit), np.zeros(0), stored, stored.state.shape
-        )
-    require_state(found.name, index, len(problem.starts) or 1)
-    if entry and problem.starts:
-        params = subspace_of(connection, options, entry, problem, params).points[index]
-    return StateSource(replace(problem, starts=()), params, shape=shape_of(entry))
+    problem, params = connection.client.result(run)
+    if not (problem.search and problem.space):
+        return _made_by_circuit(connection, options, run, problem, params, index)
+    require_state(run.name, index, problem.search.count)
+    stored = stored_vector(connection, run, index, options)
+    circuit = basis_state_circuit(problem.circuit.qubits, problem.space.reference)
+    return StateSource(replace(problem, circuit=circuit), np.zeros(0), stored, stored.state.shape)
+
+
+def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> StateSource:
+    """Find the circuit and parameters of a run's state, and refuse a run that has none."""
+    problem, params = connection.client.result(run)
+    circuit_of(problem)
+    return _made_by_circuit(connection, Options(), run, problem, params, index)
+
+
+def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, Floats]:
+    """The run's circuit, as far as it has grown, and the parameters of its lowest state so far."""
+    with connected(cluster) as connection:
+        source = trained_state(connection, connection.client.snapshot(run_ref(run)))
+        return source.problem.circuit, source.params
+
+
+def _made_by_circuit(
+    connection: Connection,
+    options: Options,
+    run: RunSnapshot,
+    problem: Problem,
+    params: Floats,
+    index: int,
+) -> StateSource:
+    """Diagonalise among a run's several states. Offline, ranks on this machine do that."""
+    require_state(run.name, index, len(problem.starts) or 1)
+    shape = connection.client.shape(run)
+    if problem.starts:
+        with connected(None if connection.client.is_offline else connection) as ranks:
+            params = subspace_of(ranks, options, shape, problem, params).points[index]
+    return StateSource(replace(problem, starts=()), params, shape=shape)
 
 
 def finer_shape(bra: StateSource, ket: StateSource) -> Shape | None:

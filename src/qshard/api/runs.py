@@ -14,7 +14,6 @@ from qshard.api.connection import (
     run_name,
     run_ref,
 )
-from qshard.arrays import Floats
 from qshard.cluster.client import RunEvents
 from qshard.cluster.protocol.events import Committed, Event, RunStatus, Verdict
 from qshard.errors import InputError, QshardError
@@ -29,13 +28,6 @@ def status(run: RunLike, *, cluster: Cluster = None) -> RunStatus:
     """Where a run stands: its state, last committed step, energy and parameters."""
     with connected(cluster) as connection:
         return connection.client.status(run_ref(run))
-
-
-def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, Floats]:
-    """The run's circuit, as far as it has grown, and the parameters of its result so far."""
-    with connected(cluster) as connection:
-        problem, params = connection.client.result(run_ref(run))
-        return circuit_of(problem), params
 
 
 def circuit_of(result: Problem) -> Circuit:

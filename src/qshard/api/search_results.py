@@ -10,7 +10,7 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource, state_of
 from qshard.api.search_space import leaving_weight, space_holding, span_of, within_counts
 from qshard.chemistry.axial import MomentumMeter
-from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
 from qshard.errors import RefusedError
 from qshard.model.problem import Problem
@@ -22,7 +22,7 @@ from qshard.rank.queries import Expectations, Values
 _UNSEEN = 1e-10
 
 
-def measured_roots(connection: Connection, options: Options, run: RunRef) -> list[Eigenvalue]:
+def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -> list[Eigenvalue]:
     """List what a search has found, and any bound on its next state.
 
     The solver's residuals lack the terms that leave its span. With several states or a penalty they
@@ -79,7 +79,7 @@ def measured_root(connection: Connection, options: Options, source: StateSource)
 
 
 def momentum_of_state(
-    connection: Connection, options: Options, run: RunRef, index: int, meter: MomentumMeter
+    connection: Connection, options: Options, run: RunSnapshot, index: int, meter: MomentumMeter
 ) -> float:
     """Measure Lz^2 in one of a search's states."""
     source = state_of(connection, options, run, index)

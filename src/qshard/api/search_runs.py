@@ -9,6 +9,7 @@ from qshard import codec
 from qshard.api.connection import Connection, log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource
+from qshard.api.sameness import same_orbitals
 from qshard.api.search_problem import System, Wanted, search_problem
 from qshard.api.wanted import Question
 from qshard.chemistry import Molecule, SpinLattice
@@ -44,6 +45,10 @@ def start_search(
     system = asked.system if isinstance(asked, Question) else asked
     problem = search_problem(asked, wanted, warm.problem.circuit if warm else None)
     problem = replace(problem, notes=problem.notes | {KIND: recipe_of(system, wanted.electrons)})
+    if warm and not same_orbitals(warm.problem, problem):
+        log.warning(
+            "warning: the warm start is in other orbitals, so its early estimate may be poor."
+        )
     assert problem.space
     is_lanczos = problem.space.vectors == LANCZOS_VECTORS
     log.info(

@@ -15,6 +15,7 @@ from qshard.api.wanted import Question
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, SpinLattice
 from qshard.chemistry.states.survey import state_name
+from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.errors import RefusedError
@@ -63,10 +64,13 @@ class Solution(Struct, frozen=True, eq=False):
 
     def __getitem__(self, state: int) -> RunState:
         """Name one of the states, for `transition` and `overlap`."""
-        return RunState(self.run, range(1 if self.energies is None else len(self.energies))[state])
+        count = 1 if self.energies is None else len(self.energies)
+        return RunState(self.snapshot or self.run, range(count)[state])
 
     nuclear_gradient: Floats | None = None
     """x, y and z for each atom, in hartree a bohr, once optimised orbitals have converged."""
+    snapshot: RunSnapshot | None = None
+    """The run at this step, where `solution[k]` stays whatever becomes of the run."""
 
     @property
     def orbital_basis(self) -> OrbitalBasis | None:

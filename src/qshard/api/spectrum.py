@@ -12,12 +12,12 @@ from qshard.api.subspace import subspace_of
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
 from qshard.chemistry import OrbitalBasis
-from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.client.client import RunSnapshot
 
 
 def solution_of_several(
     connection: Connection,
-    run: RunRef,
+    run: RunSnapshot,
     question: Question,
     basis: OrbitalBasis | None,
     exact: bool | None,
@@ -25,11 +25,10 @@ def solution_of_several(
 ) -> Solution:
     """Diagonalise among the states of a run that has ended, and analyse and judge each."""
     client = connection.client
-    (problem, params), entry = client.result(run), client.look_up(run)[1]
-    assert entry
+    problem, params = client.result(run)
     problem = with_orbitals(problem, basis)  # The run's may be of the molecule in another position.
     notes, options = ChemistryNotes.of(problem), options_of(resources)
-    subspace = subspace_of(connection, options, entry, problem, params)
+    subspace = subspace_of(connection, options, client.shape(run), problem, params)
     (energies, *others), basis = subspace.means, orbitals_of(problem)
     analyses = analyses_of(run, question, notes, resources)
     dipole = lengths = strengths = None
@@ -38,7 +37,7 @@ def solution_of_several(
         squares = (moments.real * moments.real + moments.imag * moments.imag).sum(axis=0)
         lengths, strengths = np.sqrt(squares), 2 / 3 * (energies[1:] - energies[0]) * squares
     lowest = replace(analyses[0], energy=float(energies[0]), dipole_au=dipole, orbital_basis=basis)
-    found = ExactYardstick(connection, options, run, exact).energies(question, is_last_resort=True)
+    found = ExactYardstick(connection, options, exact).energies(run, question, is_last_resort=True)
     variances = [analysis.variance for analysis in analyses]
     return replace(
         solution_from(question, notes, client.status(run), [lowest, *analyses[1:]], found),
@@ -49,6 +48,7 @@ def solution_of_several(
         transition_dipoles_au=lengths,
         oscillator_strengths=strengths,
         run=run.name,
+        snapshot=run,
     )
 
 

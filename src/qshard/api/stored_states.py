@@ -4,27 +4,31 @@ from msgspec.structs import replace
 
 from qshard.api.connection import Connection, log
 from qshard.api.runs import follow
+from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.procedures.exact import SearchRecord, stored_states
 from qshard.rank.requests import StoredVector
-from qshard.storage.manifest import RunEntry
-from qshard.units import UNLIMITED_STEPS
 
 
 def stored_vector(
-    connection: Connection, run: RunRef, entry: RunEntry, index: int, options: Options
+    connection: Connection, run: RunSnapshot, index: int, options: Options
 ) -> StoredVector:
     """Find the files of a finished search's state. A run that has none goes on to make them."""
-    record, run = SearchRecord.of(entry), RunRef(run.name, run.identity)
+    client, entry = connection.client, run.entry
+    record, ref = SearchRecord.of(entry), RunRef(run.name, run.identity)
     if (record.latest.is_finished or record.saved.is_finished) and not stored_states(entry):
-        log.info("The run has saved no state yet, and applies H as often again to make it.")
-        events = connection.client.resume(
-            run, UNLIMITED_STEPS, "final", replace(options, storage=None)
-        )
-        follow(connection, events, None)
-        entry = connection.client.look_up(events.run)[1] or entry
+        entry = client.snapshot(ref).entry
+        if entry.spec.plan == run.entry.spec.plan and not stored_states(entry):
+            log.info("The run has saved no state yet, and applies H as often again to make it.")
+            events = client.make_states(ref, replace(options, storage=None, layout=None))
+            follow(connection, events, None)
+            entry = client.snapshot(events.run).entry
+        if entry.spec.plan != run.entry.spec.plan:
+            raise InputError(
+                f"the run {run.name} has begun its search again. Ask again by its name"
+            )
     if not (states := stored_states(entry)):
         raise InputError(
             f"the run {run.name} has not found its states yet. Go on with qshard resume"

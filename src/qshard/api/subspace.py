@@ -11,6 +11,7 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from qshard import codec
 from qshard.api.connection import Connection
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
@@ -24,7 +25,7 @@ from qshard.model.starts import at_start
 from qshard.numerics.eigen import eigh, product
 from qshard.rank.queries import Expectations, Values
 from qshard.rank.requests import Prepare
-from qshard.storage.manifest import RunEntry, shape_of
+from qshard.state.layout import Shape
 
 
 class Subspace(NamedTuple):
@@ -42,11 +43,11 @@ class Subspace(NamedTuple):
 
 
 _last_measured: WeakKeyDictionary[Session, tuple[bytes, Subspace]] = WeakKeyDictionary()
-"""With its parameters, so that each state of a run is analysed without measuring it again."""
+"""With its parameters and starts, so that a run's states are analysed without measuring again."""
 
 
 def subspace_of(
-    connection: Connection, options: Options, entry: RunEntry, problem: Problem, params: Floats
+    connection: Connection, options: Options, shape: Shape, problem: Problem, params: Floats
 ) -> Subspace:
     """Diagonalise a run's result. The operators are H, any S^2, and any x, y and z of the dipole.
 
@@ -58,17 +59,17 @@ def subspace_of(
     dipole = dipole_operators(orbitals_of(problem), notes)
     operators = notes.without_penalties(problem.hamiltonian), *spins, *dipole
     measuring = Problem(problem.circuit, None, operators)
-    session = connection.session(measuring, options, shape_of(entry))
+    session = connection.session(measuring, options, shape)
 
     def means_at(point: Floats) -> Floats:
         (answer,) = session.request(Prepare(point, queries=(Expectations(),))).outcome.answers
         assert isinstance(answer, Values)
         return answer.values
 
-    last = _last_measured.get(session)
-    if last is None or last[0] != params.tobytes():
+    last, key = _last_measured.get(session), codec.encode((params, notes.state.starts))
+    if last is None or last[0] != key:
         found = diagonalised(means_at, params, notes.state.starts)
-        _last_measured[session] = last = params.tobytes(), found
+        _last_measured[session] = last = key, found
     return last[1]
 
 

@@ -49,17 +49,25 @@ def run_names(
     exists: Callable[[str], bool],
     holds: Callable[[str, int], bool],
 ) -> list[str]:
-    """For each point, the first of its names whose run `holds` it, or else a name that is left."""
+    """For each point, the first of its names whose run `holds` it, or else a name that is left.
+
+    No point takes a run that holds the point whose own name it has.
+    """
     found: dict[int, str] = {}
-    taken = set[str]()
+    taken, owns = set[str](), [next(names()) for names in candidates]
+    owners = {own: point for point, own in enumerate(owns)}
+
+    def is_for(name: str, point: int) -> bool:
+        owner = owners.get(name, point)
+        return holds(name, point) and (owner == point or not holds(name, owner))
+
     for point, names in enumerate(candidates):
         own, *others = dict.fromkeys(names())
         if others := [*filter(exists, others)]:
             free = (x for x in (own, *others) if x not in taken and exists(x))
-            if name := next((x for x in free if holds(x, point)), None):
+            if name := next((x for x in free if is_for(x, point)), None):
                 found[point] = name
                 taken.add(name)
-    owns = [next(names()) for names in candidates]
     found |= {k: own for k, own in enumerate(owns) if k not in found and own not in taken}
     taken.update(found.values())
     for point, names in enumerate(candidates):

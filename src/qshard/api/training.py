@@ -32,7 +32,13 @@ from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.starts import start_for
-from qshard.api.warm_start import inherited_order, is_among, lowest_start, warm_starts
+from qshard.api.warm_start import (
+    EarlierResult,
+    inherited_order,
+    is_among,
+    lowest_start,
+    warm_starts,
+)
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
@@ -87,10 +93,11 @@ def train(
         earlier = _stored(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         stated = spin_order or stored_order
-        if not (stated or entry) and warm_start is not None:
+        warm = None if warm_start is None else EarlierResult.read(connection, warm_start)
+        if warm and not (stated or entry):
             circuit = load_circuit(circuit)
             starting = partial(start_for, content, determinants, circuit, is_trial=True)
-            stated = inherited_order(connection, warm_start, circuit, starting)
+            stated = inherited_order(warm, circuit, starting)
         order, is_molecular = stated or "interleaved", isinstance(content, Molecule)
         notes = ChemistryNotes.of(earlier) if earlier and is_molecular else ChemistryNotes()
         weights = completed(Penalties, penalties, asdict(notes.penalties))
@@ -110,8 +117,8 @@ def train(
             if params is None and warm_start is not None:
                 params = [0.0] * len(problem.circuit.parameters)
             start = load_params(params, problem.circuit)
-        if warm_start is not None:
-            starts = warm_starts(connection, warm_start, problem, start)
+        if warm:
+            starts = warm_starts(warm, problem, start)
             if entry and is_among(entry.spec.initial_params, starts):
                 start = entry.spec.initial_params
             else:

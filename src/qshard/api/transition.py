@@ -13,18 +13,15 @@ from qshard.api.connection import Resources, started
 from qshard.api.inputs import OperatorLike, load_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
-from qshard.api.overlap import StateLike, across_orbitals, check_alike, load_state, paired
+from qshard.api.overlap import StateLike, across_orbitals, check_alike, load_states, paired
 from qshard.api.run_states import finer_shape
+from qshard.api.sameness import hamiltonian_of
 from qshard.arrays import Numbers
 from qshard.chemistry import OrbitalBasis, SpinOrder
 from qshard.errors import InputError
-from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank.queries import Answer, DensityMatrices, Expectations, Matrices, Query, Values
 from qshard.rank.requests import Prepare
-
-_SAME_ORBITALS = 1e-6
-"""Two runs of PySCF give coefficients and integrals that differ by less."""
 
 
 class Transition(Struct, frozen=True, eq=False):
@@ -61,13 +58,12 @@ def transition(
     have only an overlap and a dipole. `spin_order` is needed only if no run gives it.
     """
     with started(resources) as (connection, options):
-        left, right = (load_state(connection, options, state) for state in (bra, ket))
+        left, right = load_states(connection, options, bra, ket)
         operators = [*operators]
         is_plain = not (operators or density_matrices or spin_order)
         if is_plain and (across := across_orbitals(connection, options, left, right)):
             return Transition(across[0], np.zeros(0), across[1])
         check_alike(left.problem, right.problem)
-        _require_same_orbitals(left.problem, right.problem)
         known = max(right.problem, left.problem, key=lambda problem: len(problem.notes))
         if (stored := ChemistryNotes.order_of(known)) and spin_order not in (None, stored):
             raise InputError(f"the run has {stored} spins, not {spin_order}")
@@ -103,33 +99,7 @@ def transition(
         found = Transition(complex(overlap), elements, moment if dipole else None)
         if not density_matrices:
             return found
-        by_spin = not shares_orbitals(_hamiltonian_of(known), notes)
+        by_spin = not shares_orbitals(hamiltonian_of(known), notes)
         matrices = answer(replace(both, density_matrices=order), DensityMatrices(by_spin))
         assert isinstance(matrices, Matrices)
         return replace(found, one_rdm=matrices.one, two_rdm=matrices.two, orbital_basis=basis)
-
-
-def _hamiltonian_of(problem: Problem) -> PauliSum | None:
-    return problem.hamiltonian and ChemistryNotes.of(problem).without_penalties(problem.hamiltonian)
-
-
-def _require_same_orbitals(bra: Problem, ket: Problem) -> None:
-    """Compare the coefficients, or for runs without any the integrals that they gave."""
-    one, other = map(orbitals_of, (bra, ket))
-    first, second = map(_hamiltonian_of, (bra, ket))
-    notes = map(ChemistryNotes.of, (bra, ket))
-    if one and other:
-        is_same = (one.ncore, one.mo_coeff.shape) == (other.ncore, other.mo_coeff.shape)
-        compared = [(one.mo_coeff, other.mo_coeff)]
-        if one.dipole and other.dipole:
-            compared.append((one.dipole.integrals, other.dipole.integrals))
-        is_same = is_same and all(abs(a - b).max() < _SAME_ORBITALS for a, b in compared)
-    elif first and second and all(own.electrons and not own.on_sites for own in notes):
-        is_same = abs((first - second).coefficients).max(initial=0) < _SAME_ORBITALS
-    else:
-        return
-    if not is_same:
-        raise InputError(
-            "the two states are in different orbitals, so their qubits do not mean the same. "
-            "Solve both from one mean field or FCIDUMP, or together with --states"
-        )

@@ -8,6 +8,7 @@ lowest energy is taken.
 import os
 from collections.abc import Callable
 from itertools import dropwhile
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -41,11 +42,24 @@ _SAME_START = 1e-7
 _SAME_QUBITS = "orbitals", "electrons", "spin_order"
 
 
-def source_of(connection: Connection, run: FilePath) -> tuple[str, str]:
-    """The run as it is given, and a hash of its result."""
-    problem, params = connection.client.result(connection.client.find(run_name(run)))
-    result = problem.circuit.parameters, params.tolist(), ChemistryNotes.of(problem).recipe
-    return os.path.normpath(run), codec.content_hash(codec.encode(result))
+class EarlierResult(NamedTuple):
+    """Another run's result at one step."""
+
+    run: FilePath
+    problem: Problem
+    params: Floats
+
+    @classmethod
+    def read(cls, connection: Connection, run: FilePath) -> "EarlierResult":
+        """Take the run's newest step."""
+        return cls(run, *connection.client.result(connection.client.snapshot(run_name(run))))
+
+    @property
+    def source(self) -> tuple[str, str]:
+        """The run as it is given, and a hash of its result."""
+        names, recipe = self.problem.circuit.parameters, ChemistryNotes.of(self.problem).recipe
+        result = codec.encode((names, self.params.tolist(), recipe))
+        return os.path.normpath(self.run), codec.content_hash(result)
 
 
 def require_same_source(
@@ -53,7 +67,7 @@ def require_same_source(
 ) -> None:
     """A warm start that has been deleted since is known by its name."""
     if connection.client.look_up(run_name(given))[1]:
-        is_same = source_of(connection, given)[1] == stored[1]
+        is_same = EarlierResult.read(connection, given).source[1] == stored[1]
     else:
         is_same = os.path.normpath(given) == stored[0]
     if not is_same:
@@ -64,19 +78,18 @@ def require_same_source(
 
 
 def inherited_order(
-    connection: Connection,
-    run: FilePath,
+    warm: EarlierResult,
     circuit: Circuit,
     circuit_in: Callable[[SpinOrder], Circuit],
 ) -> SpinOrder | None:
-    """That of `run`, if the new circuit starts by filling the same qubits, or has its gates.
+    """That of `warm`, if the new circuit starts by filling the same qubits, or has its gates.
 
     `circuit_in` gives it with its start. A start of determinants fills the same qubits whatever the
     gates' order is, and so may a reference, so other gates must not keep the other order's spins.
     """
     from qshard.api.circuit_fit import may_have_other_order  # It needs Numba.
 
-    earlier = connection.client.result(connection.client.find(run_name(run)))[0]
+    run, earlier, _ = warm
     if (order := ChemistryNotes.order_of(earlier)) is None:
         return None
     old, new = earlier.circuit, circuit_in(order)
@@ -95,15 +108,13 @@ def inherited_order(
     return order
 
 
-def warm_starts(
-    connection: Connection, run: FilePath, problem: Problem, cold: Floats
-) -> list[Floats]:
-    """The ways to start `problem` from `run`'s result, all different.
+def warm_starts(warm: EarlierResult, problem: Problem, cold: Floats) -> list[Floats]:
+    """The ways to start `problem` from another run's result, all different.
 
     The first takes the values of equal names, and fills the rest from `cold`.
     """
-    origin, names = connection.client.find(run_name(run)), problem.circuit.parameters
-    earlier, params = _as_one_state(*connection.client.result(origin))
+    run, names = warm.run, problem.circuit.parameters
+    earlier, params = _as_one_state(warm.problem, warm.params)
     trained = dict(zip(earlier.circuit.parameters, params.tolist(), strict=True))
     starts = _transferred_starts(earlier, params, problem)
     # What the earlier run lacked, such as excitations to further orbitals, may start cold.
@@ -146,18 +157,18 @@ def lowest_start(
 def continued_circuit(
     connection: Connection,
     options: Options,
-    run: FilePath,
+    warm: EarlierResult,
     problem: Problem,
     cold: Floats,
     ways_on_from: Callable[[Circuit], list[Circuit]],
     start: Determinants | None,
     as_trained: Callable[[Problem, Floats], tuple[Problem, Floats]],
 ) -> tuple[Problem, Floats]:
-    """For ADAPT-VQE: `problem` with the trained circuit of `run`, if that is lower than its own.
+    """For ADAPT-VQE: `problem` with the trained circuit of `warm`, if that is lower than its own.
 
     A `start` takes the place of the run's. `as_trained` adds the starts of several states.
     """
-    earlier, params = _as_one_state(*connection.client.result(run_name(run)))
+    run, (earlier, params) = warm.run, _as_one_state(warm.problem, warm.params)
     before, now = (ChemistryNotes.of(each) for each in (earlier, problem))
     if any(getattr(before, key) != getattr(now, key) for key in _SAME_QUBITS):
         raise InputError(

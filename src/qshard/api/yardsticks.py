@@ -14,6 +14,7 @@ from qshard.api.wanted import Question
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.yardsticks import is_exact_quick, is_exact_usual, yardstick
 from qshard.cluster.client import Client
+from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import QshardError
 from qshard.units import CHEMICAL_ACCURACY
@@ -57,14 +58,16 @@ class PendingYardstick:
                 target=self._compute, args=(self._found, system, exact), daemon=True
             ).start()
 
-    def result(self, variance: float | None = None) -> ChemistryNotes:
+    def result(self, end: RunSnapshot, variance: float | None = None) -> ChemistryNotes:
         """Wait for the yardstick, and send it again, since an ending job may have missed it.
 
         The trained state's `variance` tells whether it is worth a costly full CI.
         """
         notes = self._found.result() if self._found else self._notes
         is_last_resort = not notes.yardstick and (variance or 0.0) < _HOPELESS_VARIANCE
-        if self._on_ranks and (found := self._on_ranks.energies(self._question, is_last_resort)):
+        if self._on_ranks and (
+            found := self._on_ranks.energies(end, self._question, is_last_resort)
+        ):
             notes = replace(notes, exact_energy=found[0], ccsd_t_energy=None)
         else:
             for complaint in self._complaints:

@@ -41,11 +41,13 @@ def status(
         if watch:
             with StepDisplay(current.steps, json) as display:
                 current = qshard.watch(found, display, after_step=current.step, cluster=connection)
-    if params and not json:
-        from qshard.formats import write_params
+        if params and not json:
+            from qshard.formats import write_params
 
-        print(write_params(current.params), end="")
-    else:
+            is_trained = current.optimizer is not None
+            values = qshard.trained_circuit(found, cluster=connection)[1] if is_trained else None
+            print(write_params(current.params if values is None else values), end="")
+    if json or not params:
         _show_status(current, json)
         if shards and not json and current.manifest:
             print()
@@ -125,18 +127,13 @@ def export(
     """Write a run's circuit as far as it has grown, its parameters and its Hamiltonian."""
     from qshard import formats
     from qshard.api.notes import ChemistryNotes
-    from qshard.api.run_states import state_of
-    from qshard.api.runs import circuit_of
-    from qshard.cluster.protocol.options import Options
+    from qshard.api.run_states import trained_state
 
     with _found(run, cluster, offline) as (connection, found):
-        problem, params = connection.client.result(found)
-        if state is not None or (problem.starts and not offline):
-            params = state_of(connection, Options(), found, state or 0).params
-        elif problem.starts:
-            say("Without ranks, params.txt is that of the first start, and not of an eigenstate.")
+        source = trained_state(connection, connection.client.snapshot(found), state or 0)
+    problem, params = source.problem, source.params
     files = {
-        output / "circuit.qasm": formats.write_qasm(circuit_of(problem)).encode(),
+        output / "circuit.qasm": formats.write_qasm(problem.circuit).encode(),
         output / "params.txt": formats.write_params(params).encode(),
     }
     notes = ChemistryNotes.of(problem)

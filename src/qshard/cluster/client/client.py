@@ -37,8 +37,9 @@ from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
-from qshard.storage.manifest import RunEntry, identity_of, params_of
+from qshard.storage.manifest import RunEntry, identity_of, params_of, shape_of
 from qshard.storage.view import NoSuchRunError
+from qshard.units import UNLIMITED_STEPS
 from qshard.wire.cluster_file import Timeouts, read_cluster_file
 
 _Starting = TypeVar("_Starting", calls.Submit, calls.Simulate)
@@ -49,6 +50,14 @@ class RunSnapshot(RunRef, frozen=True, kw_only=True):
     """A run at one entry. `status` and `result` answer from that, so their answers agree."""
 
     found: calls.Description
+
+    @property
+    def entry(self) -> RunEntry:
+        """The run's newest entry at that time."""
+        return _required(self, self.found.entry)
+
+    def __repr__(self) -> str:
+        return f"<the run {self.name} at step {self.entry.steps.length}>"
 
 
 class Client:
@@ -87,6 +96,11 @@ class Client:
     def close(self) -> None:
         """End the private cluster. Runs on a standing one go on."""
         self._backend.close()
+
+    @property
+    def is_offline(self) -> bool:
+        """Whether it can only read."""
+        return isinstance(self._backend, OfflineBackend)
 
     @property
     def doubt(self) -> str:
@@ -169,6 +183,13 @@ class Client:
             submission.require_storage(entry, options)
         return self._submit(calls.Submit(run, goal, calls.Creation(entry.spec), new_plan))
 
+    def make_states(self, run: RunRef, options: Options) -> RunEvents:
+        """Have a finished search make and save its states. It keeps its own length and options."""
+        run, entry = self._existing(run)
+        submission.require_current_plan(entry, partial(self._stored_object, run), UNLIMITED_STEPS)
+        goal = calls.GivenGoal(reader=options)
+        return self._submit(calls.Submit(run, goal, calls.Creation(entry.spec)))
+
     def watch(self, run: str | RunRef, after_step: int | None = None) -> RunEvents:
         """Follow a run to its end, from now or from the step after `after_step`."""
         run, entry = self._existing(run)
@@ -191,11 +212,16 @@ class Client:
         self._backend.delete(name)
 
     def status(self, run: str | RunRef) -> RunStatus:
-        run = run if isinstance(run, RunSnapshot) else self.snapshot(run)
-        return records.status_of(_required(run, run.found.entry), run.found)
+        run = self.snapshot(run)
+        return records.status_of(run.entry, run.found)
 
     def snapshot(self, run: str | RunRef, last_entry: RunEntry | None = None) -> "RunSnapshot":
-        """The run as it is now, or as it was when it ended with `last_entry`."""
+        """The run as it is now, or as it was when it ended with `last_entry`.
+
+        A snapshot stays as it is.
+        """
+        if isinstance(run, RunSnapshot):
+            return run
         run = self._ref(run)
         asked = calls.Describe(run, with_figures=True)
         found = self._backend.describe(asked, is_patient=last_entry is not None)
@@ -220,15 +246,22 @@ class Client:
         """As it was given. `result` has the circuit that it has grown to."""
         return codec.decode(self._stored_object(run, "problem"), Problem)
 
-    def result(self, run: str | RunRef) -> tuple[Problem, Floats]:
+    def result(self, run: RunSnapshot) -> tuple[Problem, Floats]:
         """Return the problem with the run's present circuit and orbitals, and its parameters."""
-        run, entry = self._existing(run)
-        problem = self._grown_problem(run, entry)
+        problem = self._grown_problem(run, entry := run.entry)
         if entry.spec.relaxes:
             from qshard.chemistry.relaxed_problem import in_orbitals  # Few commands need chemistry.
 
             problem = in_orbitals(problem, entry.manifest.orbitals if entry.manifest else None)
         return problem, params_of(entry)
+
+    def shape(self, run: RunSnapshot) -> Shape:
+        """Find the run's storage and split, which before its first step only its plan has."""
+        if shape := shape_of(run.entry):
+            return shape
+        from qshard.arithmetic.plan import Plan  # Few commands need its many types.
+
+        return codec.decode(self._stored_object(run, "plan"), Plan).shape
 
     def verify(self, run: str | RunRef, repair: bool = False) -> Verdict:
         """Check the stored state. `resume` also repairs it."""

@@ -49,7 +49,16 @@ class Computations:
         load = self._plans[call.plan_hash] = load or orders.Load(call.plan_hash, call.plan)
         if not self._context.store.is_shared and _vectors_of(call.request):
             return await self._read_from_own_disks(call, load, tell)
-        call = replace(call, request=await self._with_present_files(call.request))
+        request = await self._with_present_files(call.request)
+        while True:
+            try:
+                return await self._in_turn(replace(call, request=request), load, tell)
+            except QshardError:  # While it waited, its run may have been deleted or repaired.
+                tried, request = request, await self._with_present_files(request)
+                if codec.encode(_vectors_of(tried)) == codec.encode(_vectors_of(request)):
+                    raise
+
+    async def _in_turn(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
         if not self._context.is_private:
             return await self._runs.result_of(ComputeJob(call, load), tell)
         # A second copy of the state on the one machine would gain nothing.

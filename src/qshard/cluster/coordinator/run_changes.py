@@ -3,6 +3,8 @@
 import asyncio
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from qshard import codec
 from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.failure import Failure, NotYetError
@@ -128,6 +130,8 @@ class RunChanges:
         if old and not call.new_plan:
             if goal.repair_only:
                 raise InputError(f"{name} is {old.state}. Stop it before repairing it")
+            if goal.reader or old.goal.reader:  # Whoever came first keeps its ranks.
+                goal = replace(goal, reader=old.goal.reader or old.goal.options)
             if old.goal == goal:
                 await old.annotate(call.request)
                 self._scheduler.forget_limits(old)

@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple, TypeAlias, TypeVar
 
+from msgspec.structs import replace
+
 from qshard import codec
 from qshard.arithmetic.planner_version import planner_version_of, require_planner
 from qshard.cluster.coordinator.job import Job
@@ -26,6 +28,7 @@ from qshard.storage.retention import POSITION
 from qshard.storage.run import Run
 from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
+from qshard.units import UNLIMITED_STEPS
 from qshard.wire import clock
 from qshard.wire.timeouts import scaled_timeout_s
 
@@ -50,9 +53,10 @@ class RunJob(Job):
     """A job's hold on its run's log: the goal, the epochs, the notices and the files."""
 
     def __init__(self, name: str, goal: Goal, run: Run, context: RunContext) -> None:
-        super().__init__(name, goal.options)
+        super().__init__(name, goal.reader or goal.options)
         self.goal, kind = goal, procedure_of(run.spec.kind)
-        self.procedure = kind(run.entry, goal.steps, goal.save_state, goal.repair_only)
+        aim = replace(goal, steps=UNLIMITED_STEPS, save_state="final") if goal.reader else goal
+        self.procedure = kind(run.entry, aim.steps, aim.save_state, aim.repair_only)
         self.last_commit_at: float | None = None
         self.has_committed = self.has_new_plan = False
         self.context, self._run, self.identity = context, run, run.identity
@@ -89,7 +93,7 @@ class RunJob(Job):
     @property
     def steps_left(self) -> int:
         """Beyond the one that is about to be committed."""
-        return self.goal.steps - self.step - 1
+        return self.procedure.steps - self.step - 1
 
     @property
     def outlives_refusal(self) -> bool:

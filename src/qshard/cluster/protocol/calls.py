@@ -42,6 +42,8 @@ class Goal(Struct, frozen=True):
     save_state: SaveState = field(name="save_state")
     options: JobOptions = field(name="options")
     repair_only: bool = field(name="repair_only", default=False)
+    reader: JobOptions | None = field(name="reader", default=None)
+    """If a finished search makes its states for a reader, the options of that job alone."""
 
 
 class GivenGoal(Struct, frozen=True):
@@ -53,6 +55,7 @@ class GivenGoal(Struct, frozen=True):
     repair_only: bool = False
     planned_with: JobOptions | None = None
     """The options that a new plan was made for."""
+    reader: Options | None = None
 
 
 class Creation(Struct, frozen=True, eq=False):

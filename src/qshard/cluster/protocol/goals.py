@@ -38,4 +38,5 @@ def goal_for(entry: RunEntry, given: calls.GivenGoal, is_private: bool) -> calls
             "another command has changed the run's --storage or --layout while this one planned. "
             "Give this command again"
         )
-    return calls.Goal(steps, save_state or "final", options, given.repair_only)
+    reader = None if given.reader is None else job_options_for(entry, given.reader, is_private)
+    return calls.Goal(steps, save_state or "final", options, given.repair_only, reader)

@@ -1,0 +1,157 @@
+"""Problems whose terms are equal or nearly so: which are the same question, and which are not."""
+
+import pickle
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from pyscf import gto, qmmm
+from scipy.linalg import expm
+
+import qshard
+from qshard.api.inputs import load_operator
+from qshard.chemistry import qubit_map
+from qshard.chemistry.hamiltonian_parts import mean_field_of, repulsion_of
+
+WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
+COMMANDS = pytest.mark.parametrize("command", [qshard.solve, qshard.exact])
+
+
+def water(noise=0.0, field=0.0, kind="RHF"):
+    """Water in orbitals that `noise` has turned, as another machine's rounding does."""
+    mean_field = getattr(gto.M(atom=WATER, verbose=0), kind)().run(conv_tol=1e-12)
+    generator = noise * np.random.default_rng(0).normal(size=(7, 7))
+    mean_field.mo_coeff = mean_field.mo_coeff @ expm(generator - generator.T)
+    one_body = mean_field.get_hcore() + field * mean_field.mol.intor("int1e_r")[2]
+    mean_field.get_hcore = lambda *_: one_body
+    return qshard.load_molecule(mean_field, active_space=(6, 5))
+
+
+@COMMANDS
+@pytest.mark.parametrize("kind", ["RHF", "UHF"])
+def test_orbitals_that_round_otherwise_go_on_but_a_weak_field_does_not(
+    cluster, tmp_path, caplog, command, kind
+):
+    same = {"run": tmp_path / "run", "cluster": cluster}
+    command(water(kind=kind), steps=1, **same)
+    command(water(noise=3e-9, kind=kind), steps=2, **same)
+    assert "rounded otherwise" in caplog.text
+    with pytest.raises(qshard.InputError, match="another Hamiltonian"):
+        command(water(noise=3e-9, field=2e-8, kind=kind), steps=2, **same)
+
+
+@COMMANDS
+def test_sites_without_a_bond_make_another_lattice(cluster, tmp_path, command):
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
+    command("heisenberg 4 bonds=0-1,1-2,2-3 down=3", **same)
+    with pytest.raises(qshard.InputError, match="another number of sites"):
+        command("heisenberg 6 bonds=0-1,1-2,2-3 down=3", **same)
+
+
+@COMMANDS
+def test_an_irrep_of_another_group_is_another_state(cluster, tmp_path, command):
+    def imidogen(symmetry):
+        system = gto.M(atom="N 0 0 0; H 0 0 1.04", spin=2, symmetry=symmetry, verbose=0)
+        return qshard.load_molecule(system.ROHF().run(), multiplicity=1, irrep="A2")
+
+    command(imidogen(True), run=tmp_path / "run", steps=1, cluster=cluster)
+    with pytest.raises(qshard.InputError, match="was started with"):
+        command(imidogen("C2v"), run=tmp_path / "run", steps=1, cluster=cluster)
+
+
+def test_many_tiny_terms_make_another_operator(cluster, tmp_path):
+    terms = [(-1.0, "Z0 Z1"), (-0.1, "X0"), (-0.1, "X1")]
+    qshard.exact(qshard.PauliSum.from_terms(terms), run=tmp_path / "run", cluster=cluster)
+    changed = qshard.PauliSum.from_terms([*terms, (8e-11, "Z0"), (8e-11, "Z1")])
+    with pytest.raises(qshard.InputError, match="Hamiltonian"):
+        qshard.exact(changed, run=tmp_path / "run", cluster=cluster)
+
+
+@pytest.mark.parametrize(
+    ("command", "options"),
+    [(qshard.solve, {}), (qshard.solve, {"optimize_orbitals": True}), (qshard.exact, {})],
+)
+def test_a_mirrored_charge_is_another_problem(cluster, tmp_path, command, options):
+    def hydrogen(side):
+        system = gto.M(atom="H 0 0 -0.37; H 0 0 0.37", verbose=0)
+        return qmmm.mm_charge(system.RHF(), [(0, 0, 3 * side)], [1.0]).run(conv_tol=1e-12)
+
+    one, other = map(hydrogen, (1, -1))
+    other.mo_coeff = one.mo_coeff[::-1].copy()
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster, **options}
+    for _ in range(2):
+        command(one.CASCI(2, 2), **same)
+    with pytest.raises(qshard.InputError, match="mirror image"):
+        command(other.CASCI(2, 2), **same)
+
+
+def test_a_radical_whose_orbitals_came_out_turned_goes_on(cluster, tmp_path):
+    mean_field = gto.M(atom="O 0 0 0; H 0 0 0.97", spin=1, verbose=0).ROHF().run(conv_tol=1e-12)
+    same = {"run": tmp_path / "run", "cluster": cluster}
+    qshard.solve(mean_field.CASCI(4, 5), steps=1, **same)
+    mean_field.mo_coeff[2:4] = np.array([[0.6, 0.8], [-0.8, 0.6]]) @ mean_field.mo_coeff[2:4]
+    assert qshard.solve(mean_field.CASCI(4, 5), steps=2, **same).status.step == 2
+
+
+@pytest.mark.parametrize("compare", [qshard.overlap, qshard.transition])
+@pytest.mark.parametrize("has_orbitals", [True, False])
+def test_states_are_compared_in_a_field_but_not_across_geometries(
+    cluster, tmp_path, compare, has_orbitals
+):
+    near, far = (qshard.load_molecule(f"H 0 0 0; H 0 0 {length}") for length in (0.7, 1.4))
+    in_field = replace(near, one_body=near.one_body + 0.01 * (1 - np.eye(2)), point_group=None)
+    for name, molecule in {"near": near, "far": far, "field": in_field}.items():
+        given = molecule if has_orbitals else replace(molecule, orbital_basis=None)
+        qshard.exact(given, run=tmp_path / name, cluster=cluster)
+    found = compare(tmp_path / "near", tmp_path / "field", cluster=cluster)
+    assert 0.99 < abs(getattr(found, "overlap", found)) < 1 - 1e-6
+    with pytest.raises(qshard.InputError, match="different orbitals"):
+        compare(tmp_path / "near", tmp_path / "far", cluster=cluster)
+
+
+def test_the_one_electron_part_is_read_back_from_the_qubits():
+    parts = np.random.default_rng(1).normal(size=(2, 4, 4))
+    one_body = parts[0] + parts[0].T + 1j * (parts[1] - parts[1].T)
+    molecule = qshard.Molecule.from_integrals(0.0, one_body, np.zeros((4,) * 4), (1, 1))
+    operator, up = load_operator(molecule, "interleaved"), qubit_map(4, "interleaved")[0]
+    found = mean_field_of(operator, 8)[np.ix_(up, up)]
+    np.testing.assert_allclose(found, one_body, rtol=0, atol=1e-14)
+    assert not len(repulsion_of(operator).coefficients)
+
+
+def test_a_settings_object_sets_the_history_too(cluster, tmp_path):
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
+    qshard.solve("lih", optimizer=qshard.OptimizerSettings("lbfgs", history=3), **same)
+    with pytest.raises(qshard.InputError, match="optimizer"):
+        qshard.solve("lih", optimizer=qshard.OptimizerSettings("lbfgs"), **same)
+
+
+@pytest.mark.parametrize("name", ["number", "sz", "spin_squared"])
+def test_a_penalty_of_zero_differs_from_none_given(cluster, tmp_path, name):
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
+    qshard.solve("lih", penalties=qshard.Penalties(**{name: 1.0}), **same)
+    qshard.solve("lih", penalties=pickle.loads(pickle.dumps(qshard.Penalties())), **same)
+    with pytest.raises(qshard.InputError, match="other penalties"):
+        qshard.solve("lih", penalties=qshard.Penalties(**{name: 0.0}), **same)
+
+
+@pytest.mark.parametrize("is_molecule", [True, False])
+def test_an_added_point_leaves_the_first_its_run(cluster, tmp_path, is_molecule):
+    same = {"run": tmp_path, "steps": 2, "cluster": cluster}
+    points = [qshard.load_molecule("H 0 0 0; H 0 0 1", irrep=irrep) for irrep in (None, "A1g")]
+    if not is_molecule:
+        builder = qshard.CircuitBuilder(2)
+        same["circuit"] = builder.ry(builder.parameter("a"), 0).build()
+        points = [qshard.PauliSum.from_terms([(1.0, "Z0"), (x, "X0")]) for x in (0.0, 1e-8)]
+    (before,) = qshard.sweep(points[:1], **same)
+    old, new = qshard.sweep(points, **same)
+    assert (old.run, old.state, new.state) == (before.run, "done", "done")
+    (refused,) = qshard.sweep(points[:1], optimizer="sgd", **same)
+    assert (refused.state, refused.step) == ("failed", before.step)
+
+
+def test_density_matrices_leave_a_bare_circuits_qubits_spins(cluster):
+    circuit = qshard.CircuitBuilder(4).h(0).x(1).cx(0, 1).z(0).x(2).build()
+    found = qshard.analyze(circuit, correlations=True, density_matrices=True, cluster=cluster)
+    assert found.correlations.spin_spin[0, 1] == pytest.approx(-0.75, abs=1e-12)
+    assert found.one_rdm.trace() == pytest.approx(2, abs=1e-12)
