@@ -177,6 +177,7 @@ def test_a_client_that_offers_kernels_is_refused_and_never_named(tmp_path):
         assert not _find_peers(file, request)
         address = LOOPBACK, file.coordinators[0].port
         with closing(_dial(address, file, dict, 50)) as client:
+            client.preface = [calls.Greeting(__version__)]
             assert reply_to(calls.CountDrains(), client) == "DrainCount"
             assert reply_to(hello, client) == reply_to(offer, client) == "Error"
             assert not _find_peers(file, request)

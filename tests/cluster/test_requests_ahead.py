@@ -14,7 +14,7 @@ from tests.support.runs import begun_run
 
 
 class EchoingRanks:
-    def begin(self, request):
+    def begin(self, request, is_like_last):
         return request
 
     async def finish(self, request):

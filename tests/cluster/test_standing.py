@@ -107,7 +107,7 @@ def test_a_spare_stands_in_for_a_silent_machine_which_later_wakes(standing):
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 3)
     events = train(cluster.client, "a", ENDLESS, ranks="all", spares=1, min_ranks=4)
     seen = until_step(events)
-    assert {each.host for each in cluster.client.status("a").ranks} == {"n0", "n1", "n2"}
+    assert {each.host for each in cluster.client.status("a").ranks} == {"n0", "n1"}
     cluster.signal(1, signal.SIGSTOP)
     seen += until_notice(events, "started") + until_step(events)
     assert {each.host for each in cluster.client.status("a").ranks} == {"n0", "n2"}
