@@ -1,0 +1,14 @@
+# Of two `solve` commands for one run, the slower lost its exact energy
+
+State: fixed
+
+**Found by** checking a record of clients' requests, by a model.
+
+**How it showed.** A command that was paused while the other ended gave null, with "the run exact-... has been deleted".
+
+**Cause.** They share one search, and the first to see it end deletes it.
+
+**Fix.** A command whose search is gone searches again, unless the training is gone too. The first reproduction, of H8, no longer starts a search,
+since the client now diagonalises a space that small.
+
+**Test.** `test_a_search_that_another_solve_has_ended_is_made_again` in `tests/api/test_one_step.py`
