@@ -13,6 +13,7 @@ from qshard.api import exact_yardstick
 from qshard.cli import runs as commands
 from qshard.cluster.client.private import PrivateBackend
 from qshard.cluster.protocol.records import goal_of
+from tests.support.clusters import until_step
 
 LIH, LONGER = (
     qshard.load_molecule(f"Li 0 0 0; H 0 0 {length}", active_space=(2, 3)) for length in (2.0, 2.6)
@@ -222,3 +223,19 @@ def test_a_search_that_another_solve_has_ended_is_made_again(cluster, tmp_path, 
     found, following = [], mocker.patch.object(exact_yardstick, "follow", side_effect=overtaken)
     same = {"run": tmp_path / "run", "states": 2, "steps": 2, "exact": True, "cluster": cluster}
     assert qshard.solve(LIH, **same).exact_energies.tolist() == found[0].exact_energies.tolist()
+
+
+def test_a_search_that_a_reader_left_beyond_its_length_still_converges(cluster, tmp_path, mocker):
+    def interrupted(connection, events, on_step):
+        until_step(events)
+        events.close()
+        raise KeyboardInterrupt
+
+    same = {"run": tmp_path / "run", "vectors": 2, "cluster": cluster}
+    first = qshard.exact("heisenberg 14", **same)
+    qshard.exact("heisenberg 14", steps=first.applications, **same)
+    mocker.patch("qshard.api.stored_states.follow", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        qshard.analyze(run=first.run, cluster=cluster)
+    again = qshard.exact("heisenberg 14", **same)
+    assert again.converged and again.status.steps == first.applications

@@ -155,3 +155,15 @@ def test_density_matrices_leave_a_bare_circuits_qubits_spins(cluster):
     found = qshard.analyze(circuit, correlations=True, density_matrices=True, cluster=cluster)
     assert found.correlations.spin_spin[0, 1] == pytest.approx(-0.75, abs=1e-12)
     assert found.one_rdm.trace() == pytest.approx(2, abs=1e-12)
+
+
+def test_a_warm_start_that_has_moved_a_little_is_refused(cluster, tmp_path):
+    builder = qshard.CircuitBuilder(2)
+    inputs = builder.ry(builder.parameter("a"), 0).build(), qshard.PauliSum.from_terms([(1, "X0")])
+    same = {"optimizer": {"name": "sgd", "learning_rate": 1e-8}, "cluster": cluster}
+    warm = {"run": tmp_path / "run", "warm_start": tmp_path / "source", "steps": 1}
+    qshard.train(*inputs, run=tmp_path / "source", steps=1, **same)
+    qshard.train(*inputs, **warm, **same)
+    qshard.resume(tmp_path / "source", steps=3, cluster=cluster)
+    with pytest.raises(qshard.InputError, match="other inputs"):
+        qshard.train(*inputs, **warm, **same)

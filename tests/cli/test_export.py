@@ -1,9 +1,13 @@
 """`export` writes the molecule's Hamiltonian, whatever the run was trained with."""
 
+import errno
+from pathlib import Path
+
 import numpy as np
 import pytest
 
 from qshard import chemistry, formats, load_molecule
+from qshard.cli.output import write_files
 from tests.support.commands import qshard
 
 CHAIN = "H 0 0 0; H 0 0 2.5; H 0 0 5; H 0 0 7.5"
@@ -19,3 +23,17 @@ def test_the_penalties_are_left_out(tmp_path, given):
     error = found - chemistry.jordan_wigner(molecule, "blocked" if given else "interleaved")
     assert abs(error.constant) + np.abs(error.coefficients).sum() < 1e-12
     assert "penalties" in done.stderr
+
+
+def test_a_full_disk_leaves_the_earlier_files_whole(tmp_path, mocker):
+    def fill_up(path, content):
+        write(path, content[:3])
+        if len(content) > 3:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    write = Path.write_bytes
+    write_files(before := {tmp_path / "a": b"old", tmp_path / "b": b"older"}, force=False)
+    mocker.patch.object(Path, "write_bytes", fill_up)
+    with pytest.raises(OSError, match="No space"):
+        write_files({tmp_path / "a": b"new", tmp_path / "b": b"newer"}, force=True)
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before

@@ -7,6 +7,7 @@ from qshard.api.runs import follow
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
+from qshard.cluster.protocol.records import goal_of
 from qshard.errors import InputError
 from qshard.procedures.exact import SearchRecord, stored_states
 from qshard.rank.requests import StoredVector
@@ -18,7 +19,9 @@ def stored_vector(
     """Find the files of a finished search's state. A run that has none goes on to make them."""
     client, entry = connection.client, run.entry
     record, ref = SearchRecord.of(entry), RunRef(run.name, run.identity)
-    if (record.latest.is_finished or record.saved.is_finished) and not stored_states(entry):
+    is_being_read = (goal := goal_of(entry)) and goal.reader
+    has_ended = record.latest.is_finished or record.saved.is_finished or is_being_read
+    if has_ended and not stored_states(entry):
         entry = client.snapshot(ref).entry
         if entry.spec.plan == run.entry.spec.plan and not stored_states(entry):
             log.info("The run has saved no state yet, and applies H as often again to make it.")

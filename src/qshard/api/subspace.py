@@ -47,7 +47,7 @@ _last_measured: WeakKeyDictionary[Session, tuple[bytes, Subspace]] = WeakKeyDict
 
 
 def subspace_of(
-    connection: Connection, options: Options, shape: Shape, problem: Problem, params: Floats
+    connection: Connection, options: Options, shape: Shape | None, problem: Problem, params: Floats
 ) -> Subspace:
     """Diagonalise a run's result. The operators are H, any S^2, and any x, y and z of the dipole.
 

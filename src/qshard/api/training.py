@@ -35,7 +35,7 @@ from qshard.api.starts import start_for
 from qshard.api.warm_start import (
     EarlierResult,
     inherited_order,
-    is_among,
+    is_start_of,
     lowest_start,
     warm_starts,
 )
@@ -119,7 +119,7 @@ def train(
             start = load_params(params, problem.circuit)
         if warm:
             starts = warm_starts(warm, problem, start)
-            if entry and is_among(entry.spec.initial_params, starts):
+            if entry and is_start_of(entry.spec.initial_params, starts):
                 start = entry.spec.initial_params
             else:
                 start = lowest_start(connection, options, problem, starts)

@@ -38,7 +38,7 @@ from qshard.units import counted
 
 _SMALLEST_GAIN = 1e-8
 """Far above rounding, so that the choice does not depend on the ranks."""
-_SAME_START = 1e-7
+_SAME_START, _UNCHANGED = 1e-7, 1e-12
 _SAME_QUBITS = "orbitals", "electrons", "spin_order"
 
 
@@ -124,7 +124,7 @@ def warm_starts(warm: EarlierResult, problem: Problem, cold: Floats) -> list[Flo
         starts.insert(0, np.array([*map(trained.get, names, cold.tolist())], np.float64))
     if not starts:
         raise InputError(f"no parameter of the run {run} has the name of one of this circuit's")
-    return [each for place, each in enumerate(starts) if not is_among(each, starts[:place])]
+    return [each for place, each in enumerate(starts) if not _is_among(each, starts[:place])]
 
 
 def lowest_start(
@@ -215,7 +215,14 @@ def _as_one_state(problem: Problem, params: Floats) -> tuple[Problem, Floats]:
     ]
 
 
-def is_among(start: Floats, others: list[Floats]) -> bool:
+def is_start_of(stored: Floats, starts: list[Floats]) -> bool:
+    """Tell whether a run began at one of these. Only adapted ones can round otherwise."""
+    if _is_among(stored, starts[:1]):
+        return bool(abs(stored - starts[0]).max(initial=0) <= _UNCHANGED)
+    return _is_among(stored, starts)
+
+
+def _is_among(start: Floats, others: list[Floats]) -> bool:
     return any(
         start.shape == each.shape and np.allclose(start, each, rtol=0, atol=_SAME_START)
         for each in others

@@ -2,6 +2,7 @@
 
 import csv
 import logging
+import os
 import re
 import sys
 from collections.abc import Iterable, Sequence
@@ -72,10 +73,17 @@ def _harmless(text: str) -> str:
 
 
 def write_files(files: dict[Path, bytes], force: bool) -> None:
-    """None is written if one would replace other content, unless that is forced."""
+    """None is written if one does not fit, or would replace other content without `force`."""
     for path, content in files.items():
         if not force and path.exists() and path.read_bytes() != content:
             raise InputError(f"{path} exists and differs; choose another folder, or add --force")
-    for path, content in files.items():
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(content)
+    drafts = {path: Path(f"{path.resolve()}.{os.getpid()}.part") for path in files}
+    try:
+        for path, draft in drafts.items():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            draft.write_bytes(files[path])
+        for path, draft in drafts.items():
+            draft.replace(path.resolve())
+    finally:
+        for draft in filter(os.path.exists, drafts.values()):
+            draft.unlink()

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Literal, Self, TypeVar
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard import codec
@@ -37,6 +38,7 @@ from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
+from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry, identity_of, params_of, shape_of
 from qshard.storage.view import NoSuchRunError
 from qshard.units import UNLIMITED_STEPS
@@ -58,6 +60,12 @@ class RunSnapshot(RunRef, frozen=True, kw_only=True):
 
     def __repr__(self) -> str:
         return f"<the run {self.name} at step {self.entry.steps.length}>"
+
+
+class _PlanShape(Struct):
+    """All that a reader needs of a stored plan."""
+
+    shape: Shape
 
 
 class Client:
@@ -255,13 +263,13 @@ class Client:
             problem = in_orbitals(problem, entry.manifest.orbitals if entry.manifest else None)
         return problem, params_of(entry)
 
-    def shape(self, run: RunSnapshot) -> Shape:
+    def shape(self, run: RunSnapshot) -> Shape | None:
         """Find the run's storage and split, which before its first step only its plan has."""
         if shape := shape_of(run.entry):
             return shape
-        from qshard.arithmetic.plan import Plan  # Few commands need its many types.
-
-        return codec.decode(self._stored_object(run, "plan"), Plan).shape
+        with suppress(DamagedError):
+            return codec.decode(self._stored_object(run, "plan"), _PlanShape).shape
+        return None
 
     def verify(self, run: str | RunRef, repair: bool = False) -> Verdict:
         """Check the stored state. `resume` also repairs it."""

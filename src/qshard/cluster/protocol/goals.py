@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.options import DEFAULTS, JobOptions, Options
 from qshard.errors import InputError, RefusedError
+from qshard.procedures.kinds import procedure_at
 from qshard.storage.manifest import RunEntry
 
 
@@ -39,4 +40,6 @@ def goal_for(entry: RunEntry, given: calls.GivenGoal, is_private: bool) -> calls
             "Give this command again"
         )
     reader = None if given.reader is None else job_options_for(entry, given.reader, is_private)
+    if stored and stored.reader and not (planned or procedure_at(entry).has_converged):
+        reader = reader or options  # A reader has left it halfway, perhaps beyond its length.
     return calls.Goal(steps, save_state or "final", options, given.repair_only, reader)
