@@ -8,17 +8,46 @@ import pytest
 from pennylane import numpy as pnp
 from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter
+from qiskit.circuit.library import PauliEvolutionGate
 from qiskit.quantum_info import SparsePauliOp
 
 from qshard.adapters.pennylane import FixedHamiltonian, convert, to_pauli_sum
-from qshard.adapters.qiskit import Estimator, EstimatorGradient, Sampler
+from qshard.adapters.qiskit import Estimator, EstimatorGradient, Sampler, jobs
 from tests.support.qnodes import close, on_both
+
+
+def held_jobs(monkeypatch):
+    """Return an event before which no job of a primitive starts."""
+    changed, run = threading.Event(), jobs._result_of
+    monkeypatch.setattr(jobs, "_result_of", lambda *given: changed.wait() and run(*given))
+    return changed
+
+
+@pytest.mark.parametrize("kind", [Estimator, Sampler, EstimatorGradient])
+def test_a_job_that_starts_after_the_operator_of_its_gate_changed(kind, monkeypatch):
+    changed, generator, circuit = held_jobs(monkeypatch), SparsePauliOp("Y"), QuantumCircuit(1, 1)
+    circuit.append(PauliEvolutionGate(generator, np.pi / 2), [0])
+    circuit.ry(Parameter("a"), 0)
+    if kind is Estimator:
+        job = kind(ranks=1).run([(circuit, "Z", [1.0])])
+    elif kind is Sampler:
+        circuit.measure(0, 0)
+        job = kind(ranks=1).run([(circuit, [0.0])], shots=3)
+    else:
+        job = kind(ranks=1).run([circuit], [SparsePauliOp("Z")], [[1.0]])
+    generator.coeffs[0] = 0
+    changed.set()
+    if kind is Estimator:
+        close(job.result()[0].data.evs, -np.cos(1))
+    elif kind is Sampler:
+        assert job.result()[0].data.c.get_counts() == {"1": 3}
+    else:
+        close(job.result().gradients, [[np.sin(1)]])
 
 
 @pytest.mark.parametrize("kind", [Estimator, Sampler, EstimatorGradient])
 def test_a_job_that_starts_after_its_inputs_changed(kind, monkeypatch):
-    changed, run = threading.Event(), kind._run
-    monkeypatch.setattr(kind, "_run", lambda *a, **k: changed.wait() and run(*a, **k))
+    changed = held_jobs(monkeypatch)
     circuit, operator, values = QuantumCircuit(1, 1), SparsePauliOp("Z"), np.array([[1.0]])
     circuit.ry(Parameter("a"), 0)
     if kind is Estimator:

@@ -123,8 +123,9 @@ def test_a_wide_evolution_is_exact_or_refused():
     with pytest.raises(InputError, match=r"10 qubits.*decompose"):
         Estimator().run([(circuit, field)]).result()
     assert_same_estimates(circuit.decompose())
-    with pytest.warns(UserWarning, match="Trotter"):
-        trotterised = to_circuit(circuit)
+    with pytest.raises(InputError, match=r"do not commute.*decompose"):
+        to_circuit(circuit)
+    trotterised = to_circuit(circuit.decompose())
     close(reference.state(trotterised, []), Statevector(circuit.decompose()).data)
 
 

@@ -1,6 +1,5 @@
 """A `QuantumCircuit` as a `Circuit`, with its parameters in the order of `circuit.parameters`."""
 
-import warnings
 from collections.abc import Sequence
 from typing import Any
 
@@ -142,10 +141,10 @@ class CircuitConversion:
                 self._act_on(gate.qubits, op.name)
             return gates
         if not terms_commute(op.operator):
-            warnings.warn(
-                "a PauliEvolutionGate whose terms do not commute becomes its Trotter product, "
-                "where Qiskit's Statevector takes the exact exponential; decompose() it to agree",
-                stacklevel=1,
+            raise InputError(
+                "the terms of a PauliEvolutionGate do not commute, so it may mean its product "
+                "formula or, as in Qiskit's Statevector, the exact exponential. decompose() it for "
+                "the formula, or use a HamiltonianGate for the exponential"
             )
         return self._body(op.definition, qubits, [])
 

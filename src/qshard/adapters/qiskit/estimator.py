@@ -9,9 +9,9 @@ from qiskit.primitives import BaseEstimatorV2, DataBin, PrimitiveResult, PubResu
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
 from qshard.adapters.backend import AdapterBackend
-from qshard.adapters.qiskit.jobs import copied_inputs, started_job
+from qshard.adapters.qiskit.jobs import started_job
 from qshard.adapters.qiskit.observables import as_terms, flattened, restricted
-from qshard.adapters.qiskit.simulation import circuits_and_values
+from qshard.adapters.qiskit.simulation import ConvertedPub
 from qshard.api.connection import Resources
 from qshard.model.pauli import PauliSum
 
@@ -19,8 +19,10 @@ from qshard.model.pauli import PauliSum
 class _CheckedPub(NamedTuple):
     """A pub that Qiskit has checked, and its observables in order, with no term dropped."""
 
-    pub: Any
+    pub: ConvertedPub
     observables: list[Any]
+    observables_shape: tuple[int, ...]
+    precision: float
 
 
 class Estimator(BaseEstimatorV2):  # type: ignore[misc]
@@ -38,21 +40,21 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> Any:
         """Compute each pub's expectation values, as `BaseEstimatorV2.run` does."""
         precision = self.default_precision if precision is None else precision
-        return started_job(self._run, [_checked(pub, precision) for pub in pubs])
+        return started_job(self._run, [_checked(pub, precision, self.backend) for pub in pubs])
 
     def _run(self, pubs: list[_CheckedPub]) -> Any:
-        return PrimitiveResult([self._run_pub(*pub) for pub in pubs], metadata={"version": 2})
+        return PrimitiveResult([self._run_pub(pub) for pub in pubs], metadata={"version": 2})
 
-    def _run_pub(self, pub: Any, observables: list[Any]) -> Any:
+    def _run_pub(self, checked: _CheckedPub) -> Any:
         """One forward pass for each set of values, whatever observables it is paired with."""
-        bindings = pub.parameter_values
+        pub, observables, shape, precision = checked
         point_numbers, observable_numbers = np.broadcast_arrays(
-            np.arange(bindings.size).reshape(bindings.shape),
-            np.arange(len(observables)).reshape(pub.observables.shape),
+            np.arange(pub.size).reshape(pub.shape),
+            np.arange(len(observables)).reshape(shape),
         )
-        values = np.zeros(pub.shape)
+        values = np.zeros(point_numbers.shape)
         operators: dict[tuple[int, ...], list[PauliSum]] = {}
-        for compact, points in circuits_and_values(pub, self.backend):
+        for compact, points in pub.parts:
             if (qubits := tuple(compact.qubits)) not in operators:
                 operators[qubits] = [restricted(each, qubits) for each in observables]
             alike: dict[tuple[int, ...], list[int]] = {}
@@ -67,11 +69,11 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
                     for number, row in zip(numbers, rows, strict=True):
                         values[point_numbers == number] = row
         data = DataBin(evs=values, stds=np.zeros_like(values), shape=values.shape)
-        metadata = {"target_precision": pub.precision, "circuit_metadata": pub.circuit.metadata}
+        metadata = {"target_precision": precision, "circuit_metadata": pub.metadata}
         return PubResult(data, metadata=metadata)
 
 
-def _checked(pub: Any, precision: float) -> _CheckedPub:
+def _checked(pub: Any, precision: float, backend: AdapterBackend) -> _CheckedPub:
     """Qiskit checks the pub with identities in place of the observables."""
     if isinstance(pub, EstimatorPub | QuantumCircuit) or len(pub) < 2:
         pub = EstimatorPub.coerce(pub, precision)
@@ -81,6 +83,5 @@ def _checked(pub: Any, precision: float) -> _CheckedPub:
         shape, observables = flattened(nested)
         identities = np.full(shape, "I" * circuit.num_qubits, object)
         pub = EstimatorPub.coerce((circuit, identities, *rest), precision)
-    circuit, values = copied_inputs(pub)
-    own = EstimatorPub(circuit, pub.observables, values, pub.precision, validate=False)
-    return _CheckedPub(own, [as_terms(each, circuit.num_qubits) for each in observables])
+    terms = [as_terms(each, pub.circuit.num_qubits) for each in observables]
+    return _CheckedPub(ConvertedPub(pub, backend), terms, pub.observables.shape, pub.precision)

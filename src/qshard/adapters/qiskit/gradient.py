@@ -1,8 +1,8 @@
 """Adjoint gradients for `qiskit_algorithms`."""
 
-from collections.abc import Mapping, Sequence
-from copy import copy, deepcopy
-from typing import Any, Unpack
+from collections.abc import Sequence
+from copy import copy
+from typing import Any, NamedTuple, Unpack
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from qiskit_algorithms.gradients import (
 )
 
 from qshard.adapters.qiskit.estimator import Estimator
+from qshard.adapters.qiskit.jobs import started_job
 from qshard.adapters.qiskit.observables import as_terms, restricted
 from qshard.adapters.qiskit.simulation import CompactCircuit
 from qshard.api.connection import Resources
@@ -23,6 +24,21 @@ from qshard.model.expression import Expression, parameter, substitute
 from qshard.model.gates import modified
 from qshard.model.pauli import PauliSum
 from qshard.rank.requests import Evaluate
+
+
+class _Conversion(NamedTuple):
+    """A circuit with its observable, and the values of its parameters in order."""
+
+    circuit: Circuit
+    operator: PauliSum
+    values: dict[Any, float]
+
+
+class _Task(NamedTuple):
+    """The conversions of one circuit, best first, and the parameters to differentiate by."""
+
+    conversions: list[_Conversion]
+    chosen: Any
 
 
 class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
@@ -56,10 +72,9 @@ class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
         parameters: Any = None,
         **options: Any,
     ) -> Any:
-        """As `BaseEstimatorGradient.run`, on copies, since the job outlives this call."""
-        inputs = deepcopy((circuits, observables, parameter_values))
-        chosen = parameters if parameters is None else list(map(copy, parameters))
-        return super().run(*inputs, chosen, **options)
+        """Start a job as `BaseEstimatorGradient.run` does, once its inputs are converted."""
+        tasks = super().run(circuits, observables, parameter_values, parameters, **options).result()
+        return started_job(copy(self)._differentiate, tasks)
 
     def _run(
         self,
@@ -69,32 +84,48 @@ class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
         parameters: Sequence[Sequence[Any]],
         *,
         precision: Any,
-    ) -> Any:
+    ) -> list[_Task]:
+        """Convert the arguments that the base class has checked and completed."""
+        jobs = zip(circuits, observables, parameter_values, parameters, strict=True)
+        return [self._task(*job) for job in jobs]
+
+    def _task(self, source: Any, observable: Any, values: Sequence[float], chosen: Any) -> _Task:
+        point = dict(zip(source.parameters, map(float, values), strict=True))
+
+        def converted(circuit: Any) -> _Conversion:
+            compact = CompactCircuit(circuit, self._backend)
+            operator = restricted(as_terms(observable), compact.qubits)
+            return _Conversion(compact.circuit, operator, {p: point[p] for p in circuit.parameters})
+
+        # Binding costs a new plan for each value, so it is the second choice.
+        others = {each: point[each] for each in point.keys() - set(chosen)}
+        bound = [converted(source.assign_parameters(others))] if others else []
+        try:
+            return _Task([converted(source), *bound], copy(chosen))
+        except InputError:
+            if not bound:
+                raise
+            return _Task(bound, copy(chosen))
+
+    def _differentiate(self, tasks: list[_Task]) -> Any:
         gradients: list[Any] = []
         metadata: list[dict[str, Any]] = []
-        jobs = zip(circuits, observables, parameter_values, parameters, strict=True)
-        for source, observable, values, chosen in jobs:
-            point = dict(zip(source.parameters, values, strict=True))
+        for (best, *others), chosen in tasks:
             try:
-                slopes, found = self._slopes(source, observable, point)
+                slopes, found = self._slopes(best)
             except InputError:
-                # Binding costs a new plan for each value, so it is the second choice.
-                wanted = set(chosen)
-                if not (others := {p: x for p, x in point.items() if p not in wanted}):
+                if not others:
                     raise
-                slopes, found = self._slopes(source.assign_parameters(others), observable, point)
+                slopes, found = self._slopes(others[0])
             # A parameter is gone from the bound circuit if its factor was 0.
             gradients.append(np.array([slopes.get(each, 0.0) for each in chosen]))
             metadata.append({"parameters": chosen, **found})
         return EstimatorGradientResult(gradients, metadata, precision=0.0)
 
-    def _slopes(
-        self, source: Any, observable: Any, values: Mapping[Any, float]
-    ) -> tuple[dict[Any, complex], dict[str, Any]]:
+    def _slopes(self, conversion: _Conversion) -> tuple[dict[Any, complex], dict[str, Any]]:
         """The derivative by each of the circuit's parameters, and the metadata."""
-        compact = CompactCircuit(source, self._backend)
-        circuit, point = compact.circuit, np.array([values[p] for p in source.parameters], float)
-        operator, metadata = restricted(as_terms(observable), compact.qubits), {}
+        circuit, operator, values = conversion
+        point, metadata = np.array([*values.values()], float), {}
         if self.derivative_type == DerivativeType.IMAG:
             gradient = self._imaginary_part(circuit, operator, point)
         else:
@@ -102,7 +133,7 @@ class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
             gradient, metadata["energy"] = outcome.gradient, outcome.energy
         if self.derivative_type == DerivativeType.COMPLEX:
             gradient = gradient + 1j * self._imaginary_part(circuit, operator, point)
-        return dict(zip(source.parameters, gradient, strict=True)), metadata
+        return dict(zip(values, gradient, strict=True)), metadata
 
     def _imaginary_part(self, circuit: Circuit, operator: PauliSum, point: Floats) -> Any:
         """One adjoint sweep of a Hadamard test, whose mean is 2 Im <psi(b)|H|psi(a)>.

@@ -10,17 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from typing import Any
 
-from qiskit.primitives import BindingsArray, PrimitiveJob
+from qiskit.primitives import PrimitiveJob
 
 _threads = cache(ThreadPoolExecutor)
 os.register_at_fork(after_in_child=_threads.cache_clear)
-
-
-def copied_inputs(pub: Any) -> tuple[Any, Any]:
-    """A pub's circuit and values. The caller may change its own as soon as `run` returns."""
-    values = pub.parameter_values
-    copies = {names: array.copy() for names, array in values.data.items()}
-    return pub.circuit.copy(), BindingsArray(copies, values.shape)
 
 
 def started_job(function: Callable[..., Any], *arguments: object) -> Any:

@@ -15,8 +15,8 @@ from qiskit.primitives import (
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 
 from qshard.adapters.backend import AdapterBackend
-from qshard.adapters.qiskit.jobs import copied_inputs, started_job
-from qshard.adapters.qiskit.simulation import circuits_and_values
+from qshard.adapters.qiskit.jobs import started_job
+from qshard.adapters.qiskit.simulation import ConvertedPub
 from qshard.api.connection import Resources
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import extract_bits
@@ -39,23 +39,23 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
         """Sample each pub's final measurements, as `BaseSamplerV2.run` does."""
         shots = self.default_shots if shots is None else shots
         coerced = [SamplerPub.coerce(pub, shots) for pub in pubs]
-        own = [SamplerPub(*copied_inputs(pub), pub.shots, validate=False) for pub in coerced]
+        own = [(ConvertedPub(pub, self._backend), pub.shots) for pub in coerced]
         # A generator is advanced now, so that jobs that run side by side do not race for it.
         seed = self.seed.spawn(1)[0] if isinstance(self.seed, np.random.Generator) else self.seed
         return started_job(self._run, own, seed)
 
-    def _run(self, pubs: list[Any], seed: Any) -> Any:
-        return PrimitiveResult([self._run_pub(pub, seed) for pub in pubs], metadata={"version": 2})
+    def _run(self, pubs: list[tuple[ConvertedPub, int]], seed: Any) -> Any:
+        return PrimitiveResult([self._run_pub(*pub, seed) for pub in pubs], metadata={"version": 2})
 
-    def _run_pub(self, pub: Any, seed: Any) -> Any:
+    def _run_pub(self, pub: ConvertedPub, shots: int, seed: Any) -> Any:
         arrays = {
-            register: np.zeros((pub.size, pub.shots, (len(register) + 7) // 8), np.uint8)
-            for register in pub.circuit.cregs
+            register: np.zeros((pub.size, shots, (len(register) + 7) // 8), np.uint8)
+            for register in pub.registers
         }
-        for compact, points in circuits_and_values(pub, self._backend):
+        for compact, points in pub.parts:
             seeds = (int(np.random.default_rng(seed).integers(1 << 63)) for _ in points)
             draws = list(zip(points.values(), seeds, strict=True))
-            samples = self._backend.samples(compact.circuit, draws, pub.shots)
+            samples = self._backend.samples(compact.circuit, draws, shots)
             for number, states in zip(points, samples, strict=True):
                 for register, array in arrays.items():
                     qubits = [compact.measured.get(bit, -1) for bit in register]
@@ -66,7 +66,7 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
             )
             for register, array in arrays.items()
         }
-        metadata = {"shots": pub.shots, "circuit_metadata": pub.circuit.metadata}
+        metadata = {"shots": shots, "circuit_metadata": pub.metadata}
         return SamplerPubResult(DataBin(**registers, shape=pub.shape), metadata=metadata)
 
 

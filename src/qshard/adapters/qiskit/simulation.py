@@ -1,6 +1,6 @@
 """What a primitive simulates for a circuit: only the qubits that its gates use."""
 
-from collections.abc import Iterator
+from copy import deepcopy
 from typing import Any
 
 import numpy as np
@@ -50,19 +50,25 @@ class CompactCircuit:
         self.circuit = Circuit(max(len(new), 1), whole.parameters, gates)
 
 
-def circuits_and_values(
-    pub: Any, backend: AdapterBackend
-) -> Iterator[tuple[CompactCircuit, dict[int, Floats]]]:
-    """Circuits with a pub's sets of parameter values, numbered in the order of `np.ndindex`.
+class ConvertedPub:
+    """A pub's circuit and values, apart from the caller's objects, which may change after `run`.
 
-    One circuit serves them all, unless it can be converted only with its parameters bound.
+    `parts` has circuits with their sets of values, numbered in the order of `np.ndindex`. One
+    circuit serves them all, unless it can be converted only with its parameters bound.
     """
-    source, bindings = pub.circuit, pub.parameter_values
-    points = bindings.as_array(source.parameters).reshape(bindings.size, source.num_parameters)
-    try:
-        shared = CompactCircuit(source, backend)
-    except UnboundParameterError:
-        for number, point in enumerate(points):
-            yield CompactCircuit(source.assign_parameters(point), backend), {number: np.zeros(0)}
-    else:
-        yield shared, dict(enumerate(points))
+
+    def __init__(self, pub: Any, backend: AdapterBackend) -> None:
+        source, bindings = pub.circuit, pub.parameter_values
+        self.shape: tuple[int, ...] = bindings.shape
+        self.size: int = bindings.size
+        self.registers, self.metadata = list(source.cregs), deepcopy(source.metadata)
+        points = np.array(bindings.as_array(source.parameters))
+        points = points.reshape(bindings.size, source.num_parameters)
+        self.parts: list[tuple[CompactCircuit, dict[int, Floats]]]
+        try:
+            self.parts = [(CompactCircuit(source, backend), dict(enumerate(points)))]
+        except UnboundParameterError:
+            self.parts = [
+                (CompactCircuit(source.assign_parameters(point), backend), {number: np.zeros(0)})
+                for number, point in enumerate(points)
+            ]
