@@ -9,12 +9,15 @@ from qshard.api.analysis import analyze
 from qshard.api.ci_matrix import ci_matrix
 from qshard.api.connection import Connection, Resources, RunLike, run_ref, started
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import orbitals_of
+from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, noted_orbitals, orbitals_of
 from qshard.arrays import Floats
 from qshard.chemistry.pyscf_gradient import (
+    GIVE_MEAN_FIELD,
     casscf_in,
+    has_own_terms,
     nuclear_gradient_of,
     require_known_derivatives,
+    require_same_field,
 )
 from qshard.cluster.client.client import RunSnapshot
 from qshard.errors import InputError, RefusedError
@@ -106,6 +109,13 @@ def _without_vector(connection: Connection, run: RunSnapshot, mean_field: Any) -
     if not (problem.orbitals and basis and electrons):
         raise InputError(f"the run {run.name} has no step with --optimize-orbitals")
     cas = casscf_in(basis, problem.orbitals.integrals, electrons, mean_field)
+    if (space := connection.client.problem(run).orbital_space) and space.integrals:
+        require_same_field(cas, noted_orbitals(problem, ALL_ORBITALS), space.integrals)
+    if OWN_TERMS in problem.notes and not has_own_terms(cas._scf):
+        raise InputError(
+            "the run began with point charges, a field or another term that the bare molecule "
+            f"lacks. {GIVE_MEAN_FIELD}"
+        )
     is_stationary = problem.orbitals.gradient_norm < STATIONARY_ORBITALS
     cas.converged = is_stationary and connection.client.status(run).converged
     return cas, len(problem.starts) or 1

@@ -9,12 +9,15 @@ from qshard import codec
 from qshard.api.notes import ChemistryNotes
 from qshard.chemistry import OrbitalBasis, from_ladder_terms, qubit_map
 from qshard.chemistry.pyscf_integrals import cleaned
+from qshard.chemistry.pyscf_orbitals import with_dipole_about_zero
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
 _KEY = "orbital_basis"
 ALL_ORBITALS = "all_orbitals"
 """The note with all the orbitals that a run began with, if it optimises them."""
+OWN_TERMS = "own_terms"
+"""The note that such a run has if its mean field added terms to those of the bare molecule."""
 
 
 def with_orbitals(problem: Problem, basis: OrbitalBasis | None, key: str = _KEY) -> Problem:
@@ -35,7 +38,7 @@ def orbitals_of(problem: Problem) -> OrbitalBasis | None:
 
 def noted_orbitals(problem: Problem, key: str) -> OrbitalBasis:
     """Decode the note with this key."""
-    return codec.decode(base64.b64decode(problem.notes[key]), OrbitalBasis)
+    return with_dipole_about_zero(codec.decode(base64.b64decode(problem.notes[key]), OrbitalBasis))
 
 
 def dipole_operators(basis: OrbitalBasis | None, notes: ChemistryNotes) -> list[PauliSum]:

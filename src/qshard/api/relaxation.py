@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import ALL_ORBITALS, with_orbitals
+from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, with_orbitals
 from qshard.api.targets import Aim
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
@@ -94,6 +94,8 @@ def with_relaxation(
         notes.penalties.operator(molecule, notes.spin_order),
         PackedIntegrals(irreps, found.constant, one_body, two_body),
     )
+    if found.has_own_terms:
+        problem = replace(problem, notes={**problem.notes, OWN_TERMS: "true"})
     return replace(with_orbitals(problem, found.basis, ALL_ORBITALS), orbital_space=space)
 
 

@@ -11,7 +11,76 @@ from qshard.errors import InputError
 from qshard.model.relaxation import PackedIntegrals
 
 _SAME_INTEGRALS = 1e-7
-_STEP_BOHR, _SAME_SLOPE = 2e-4, 1e-5
+_SAME_TERMS = 1e-10
+_STEP_BOHR, _SAME_SLOPE = 2e-3, 2e-7
+_DIFFERENCE = {-2: 1 / 12, -1: -2 / 3, 1: 2 / 3, 2: -1 / 12}
+"""The weight of each multiple of the step, in a central difference of fourth order."""
+GIVE_MEAN_FIELD = (
+    "Give qshard.nuclear_gradient or qshard.to_casscf the mean_field that the run began from"
+)
+
+
+def has_own_terms(mean_field: Any) -> bool:
+    """Tell whether a mean field adds to its `Mole`'s one-electron or nuclear energy.
+
+    Symmetry may hide a term at this geometry, so the values at a moved one count too.
+    """
+    system = mean_field.mol
+    with single_threaded_pyscf("a PySCF molecule") as pyscf:
+        bare = pyscf.scf.hf.SCF
+        names = "get_hcore", "energy_nuc"
+        if all(
+            getattr(getattr(mean_field, x), "__func__", None) is getattr(bare, x) for x in names
+        ):
+            return False
+        if not system.natm or np.shape(mean_field.get_hcore()) != (system.nao, system.nao):
+            return True
+
+        def is_that_of(mole: Any, name: str, value: Any) -> bool:
+            return bool(np.abs(value - getattr(pyscf.scf.hf.RHF(mole), name)()).max() < _SAME_TERMS)
+
+        moved = _moved(system, 0.1 * _direction(system))
+        field = mean_field.copy().set(mol=moved)
+        # A stored array cannot follow the atoms. Only in s functions can it hide a uniform field.
+        shows_fields = any(map(system.bas_angular, range(system.nbas)))
+        for name in names:
+            here, there = getattr(mean_field, name)(), getattr(field, name)()
+            is_stored = shows_fields and is_that_of(system, name, there)
+            if not (
+                is_that_of(system, name, here) and (is_stored or is_that_of(moved, name, there))
+            ):
+                return True
+    return False
+
+
+def _direction(system: Any) -> Floats:
+    """Return a displacement of all atoms that has length 1, and no symmetry."""
+    direction = np.random.default_rng(0).normal(size=(system.natm, 3))
+    return direction / np.linalg.norm(direction)
+
+
+def _moved(system: Any, displacement_bohr: Floats) -> Any:
+    moved = system.copy().set(symmetry=False, verbose=0)
+    return moved.set_geom_(system.atom_coords() + displacement_bohr, unit="bohr")
+
+
+def require_same_field(cas: Any, first: OrbitalBasis, integrals: PackedIntegrals) -> None:
+    """Refuse an object with other one-electron `integrals` over all the orbitals of a run's start.
+
+    A field can change those in first order, and the active ones only in second.
+    """
+    with single_threaded_pyscf("a CASSCF object"):
+        one_body, _ = cas.get_h1eff(first.mo_coeff, len(integrals.irreps), first.ncore)
+    allowed = np.equal.outer(integrals.irreps, integrals.irreps)
+    _require_small(float(np.abs(one_body - integrals.one_body)[allowed].max()))
+
+
+def _require_small(difference: float) -> None:
+    if not difference < _SAME_INTEGRALS:
+        raise InputError(
+            f"the run's integrals differ from this molecule's by {difference:.1e}, as density "
+            f"fitting, X2C or a field would make them. {GIVE_MEAN_FIELD}"
+        )
 
 
 def casscf_in(
@@ -36,12 +105,7 @@ def casscf_in(
         mean_field = _without_symmetry(mean_field)
         cas = pyscf.mcscf.CASSCF(mean_field, len(integrals.irreps), electrons, ncore=basis.ncore)
         cas.mo_coeff = coefficients
-        if not (difference := _largest_difference(pyscf, cas, integrals)) < _SAME_INTEGRALS:
-            raise InputError(
-                f"the run's integrals differ from this molecule's by {difference:.1e}, as density "
-                "fitting, X2C or a field would make them. Give qshard.nuclear_gradient or "
-                "qshard.to_casscf the mean_field that the run began from"
-            )
+        _require_small(_largest_difference(pyscf, cas, integrals))
     return cas
 
 
@@ -73,12 +137,10 @@ def require_known_derivatives(cas: Any, one_rdm: Floats) -> None:
     system = cas.mol
     core, active, _ = np.split(cas.mo_coeff, [cas.ncore, cas.ncore + cas.ncas], axis=1)
     density = 2 * core @ core.T + active @ one_rdm @ active.T
-    direction = np.random.default_rng(0).normal(size=(system.natm, 3))
-    direction /= np.linalg.norm(direction)
+    direction = _direction(system)
 
     def energy_at(step: float) -> float:
-        moved = system.copy().set(symmetry=False, verbose=0)
-        moved.set_geom_(system.atom_coords() + step * direction, unit="bohr")
+        moved = _moved(system, step * direction)
         field = cas._scf.copy().set(mol=moved)
         return float(np.sum(field.get_hcore(moved) * density) + field.energy_nuc())
 
@@ -86,7 +148,7 @@ def require_known_derivatives(cas: Any, one_rdm: Floats) -> None:
         method = cas.nuc_grad_method()
         by_atom = map(method.hcore_generator(system), range(system.natm))
         analytic = method.grad_nuc() + [np.tensordot(terms, density) for terms in by_atom]
-        slope = (energy_at(_STEP_BOHR) - energy_at(-_STEP_BOHR)) / (2 * _STEP_BOHR)
+        slope = sum(w * energy_at(k * _STEP_BOHR) for k, w in _DIFFERENCE.items()) / _STEP_BOHR
         plain = cas._scf.copy().set(_eri=None)
         change = np.abs(plain.get_j(system, density) - cas._scf.get_j(system, density)).max()
     if not (abs(slope - np.sum(analytic * direction)) < _SAME_SLOPE and change < _SAME_INTEGRALS):

@@ -1,6 +1,7 @@
 """Molecules from a geometry or from a PySCF object. What cannot be represented is refused here."""
 
 import warnings
+from math import comb
 from typing import Any
 
 from msgspec.structs import replace
@@ -22,6 +23,9 @@ from qshard.chemistry.pyscf_integrals import molecule_from_cas, molecule_from_me
 from qshard.chemistry.pyscf_periodic import molecule_from_k_points
 from qshard.chemistry.pyscf_spinors import molecule_from_two_components
 from qshard.errors import InputError
+
+_OTHER_SPIN = 0.1
+"""A difference in S^2 that no solver's tolerance explains."""
 
 
 def molecule_from_geometry(
@@ -99,7 +103,9 @@ def molecule_from_pyscf(
         if isinstance(system, pyscf.mcscf.casci.CASBase):
             _check_cas(pyscf, system, active_space)
             roots = int(getattr(system.fcisolver, "nroots", 1))
-            return replace(molecule_from_cas(pyscf, system), roots=roots)
+            molecule = replace(molecule_from_cas(pyscf, system), roots=roots)
+            unmet = _other_states(pyscf, system, molecule) or molecule.target.unmet
+            return replace(molecule, target=replace(molecule.target, unmet=unmet))
         is_mole, may_be_linear = isinstance(system, pyscf.gto.MoleBase), False
         if is_mole:
             system = system if system._built else system.copy().build()
@@ -203,3 +209,25 @@ def _check_cas(pyscf: Any, cas: Any, active_space: OrbitalChoice) -> None:
     optimises_orbitals = isinstance(cas, pyscf.mcscf.mc1step.CASSCF | pyscf.mcscf.umc1step.UCASSCF)
     if optimises_orbitals and not cas.converged:
         log.warning("warning: CASSCF has not converged. Its orbitals are used anyway.")
+
+
+def _other_states(pyscf: Any, cas: Any, molecule: Molecule) -> str | None:
+    """Say why a CAS object's several roots are not the lowest states of the molecule's target."""
+    if len(getattr(cas.fcisolver, "fcisolvers", ())) > 1:
+        return (
+            "the CAS object mixes several solvers, and a run has one spin and symmetry. Ask for "
+            "each solver's states, in the same orbitals, with mcscf.CASCI(cas._scf, cas.ncas, "
+            "cas.nelecas).set(mo_coeff=cas.mo_coeff, fcisolver=solver)"
+        )
+    if molecule.target.multiplicity or not (molecule.restricted and isinstance(cas.ci, list)):
+        return None
+    alpha, beta = molecule.electrons
+    spin, size = abs(alpha - beta) / 2, comb(cas.ncas, alpha) * comb(cas.ncas, beta)
+    for vector in (each for each in cas.ci if getattr(each, "size", 0) == size):
+        found, _ = pyscf.fci.spin_op.spin_square0(vector, cas.ncas, (alpha, beta))
+        if abs(found - spin * (spin + 1)) > _OTHER_SPIN:
+            return (
+                f"a root of the CAS object has S^2 = {found:.2f}, and the states of a run have "
+                "one spin. Choose it with fix_spin_(ss=...)"
+            )
+    return None

@@ -4,9 +4,13 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arrays import Numbers
 from qshard.chemistry.orbital_basis import Dipole, OrbitalBasis
+from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
+
+_SAME_ORIGIN_BOHR = 1e-9
 
 
 def orbital_basis(mean_field: Any, core: Numbers, active: Numbers) -> OrbitalBasis:
@@ -16,7 +20,7 @@ def orbital_basis(mean_field: Any, core: Numbers, active: Numbers) -> OrbitalBas
     basis = OrbitalBasis(coefficients[0] if is_restricted else coefficients, core.shape[-1])
     if hasattr(system, "lattice_vectors") or not _has_atomic_basis(mean_field):
         return basis
-    return _with_dipole(basis, system, system.intor("int1e_r"), 2 if is_restricted else 1)
+    return _with_dipole(basis, system, _positions(system), 2 if is_restricted else 1)
 
 
 def spinor_basis(mean_field: Any, core: Numbers, active: Numbers) -> OrbitalBasis:
@@ -24,9 +28,41 @@ def spinor_basis(mean_field: Any, core: Numbers, active: Numbers) -> OrbitalBasi
     system, basis = mean_field.mol, OrbitalBasis(np.hstack([core, active]), core.shape[-1])
     if not system.natm or len(active) != 2 * system.nao:
         return basis
-    if mean_field.istype("GHF"):
-        return _with_dipole(basis, system, np.kron(np.eye(2), system.intor("int1e_r")), 1)
-    return _with_dipole(basis, system, system.intor("int1e_r_spinor"), 1)
+    by_spin, by_spinor = _two_component_positions(system)
+    return _with_dipole(basis, system, by_spin if mean_field.istype("GHF") else by_spinor, 1)
+
+
+def with_dipole_about_zero(basis: OrbitalBasis) -> OrbitalBasis:
+    """Mend a stored dipole whose electrons are about another origin than its nuclei.
+
+    Releases up to 0.4.0 stored that after `set_common_orig_`. A sound dipole keeps its bits.
+    """
+    if not (basis.mole and (stored := basis.dipole) and has_pyscf()):
+        return basis
+    with single_threaded_pyscf("a dipole") as pyscf:
+        system = pyscf.M(**basis.mole, verbose=0)
+        if basis.mo_coeff.shape[-2] == system.nao:
+            kinds = [(_positions(system), 2 if basis.mo_coeff.ndim == 2 else 1)]
+        else:
+            kinds = [(positions, 1) for positions in _two_component_positions(system)]
+    for positions, filling in kinds:
+        sound = _dipole(basis, system, positions, filling)
+        shift = stored.integrals - sound.integrals
+        distance = abs(origin := shift[..., :1, :1]).max()
+        unexplained = abs(shift - origin * np.eye(shift.shape[-1])).max()
+        if distance > _SAME_ORIGIN_BOHR and unexplained < 1e-3 * distance:
+            return replace(basis, dipole=sound)
+    return basis
+
+
+def _positions(system: Any, integral: str = "int1e_r") -> Numbers:
+    """Integrate r about 0, as the nuclei's positions are, whatever the `Mole`'s common origin."""
+    return np.asarray(system.copy().set_common_orig_((0, 0, 0)).intor(integral))
+
+
+def _two_component_positions(system: Any) -> tuple[Numbers, Numbers]:
+    """Integrate r over spin orbitals, as GHF has them, and over spinors."""
+    return np.kron(np.eye(2), _positions(system)), _positions(system, "int1e_r_spinor")
 
 
 def _has_atomic_basis(mean_field: Any) -> bool:
@@ -37,14 +73,19 @@ def _has_atomic_basis(mean_field: Any) -> bool:
     return bool(np.allclose(overlap, system.intor("int1e_ovlp"), rtol=0, atol=1e-8))
 
 
-def _with_dipole(
-    basis: OrbitalBasis, system: Any, positions: Numbers, filling: int
-) -> OrbitalBasis:
-    """Add the `Mole` and the dipole. Each frozen orbital holds `filling` electrons."""
+def _dipole(basis: OrbitalBasis, system: Any, positions: Numbers, filling: int) -> Dipole:
+    """Compute the dipole operator. Each frozen orbital holds `filling` electrons."""
     core, active = basis.core[..., None, :, :], basis.active[..., None, :, :]
     frozen = (core.conj() * (positions @ core)).real.sum(axis=(-1, -2)).reshape(-1, 3).sum(axis=0)
     nuclei = system.atom_charges() @ system.atom_coords()
-    dipole = Dipole(nuclei - filling * frozen, -active.conj().mT @ positions @ active)
+    return Dipole(nuclei - filling * frozen, -active.conj().mT @ positions @ active)
+
+
+def _with_dipole(
+    basis: OrbitalBasis, system: Any, positions: Numbers, filling: int
+) -> OrbitalBasis:
+    """Add the `Mole` and the dipole."""
+    dipole = _dipole(basis, system, positions, filling)
     keywords = {
         "atom": system._atom,
         "unit": "bohr",

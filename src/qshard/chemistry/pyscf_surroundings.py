@@ -1,27 +1,34 @@
 """The Hamiltonian of a PySCF object over all its orbitals, for `solve` to optimise them."""
 
 from contextlib import suppress
-from typing import Any
+from functools import partial
+from typing import Any, NoReturn
 
 import numpy as np
 
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry.active_space import real_array
+from qshard.chemistry.pyscf_gradient import has_own_terms
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.chemistry.pyscf_orbitals import orbital_basis
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError, Surroundings
 
 _MOST_KEPT_BYTES = 16 << 20
+_ROUNDED_WEIGHT = 1e-9
 
 
 def surroundings_of(
     mean_field: Any, orbitals: Numbers, core: int, dispersion: float = 0.0, cas: Any = None
 ) -> Surroundings:
-    """Keep what gives the integrals over the `orbitals`: the core, the active, then the empty."""
-    obstacle, orbitals = _obstacle(mean_field, cas), np.array(orbitals)
-    field = mean_field.copy()
-    if field.mol.natm and np.asarray(field._eri).nbytes > _MOST_KEPT_BYTES:
-        field._eri = None
+    """Keep what gives the integrals over the `orbitals`: the core, the active, then the empty.
+
+    All of it is copied, since the caller may change its objects before those are needed.
+    """
+    if obstacle := _obstacle(mean_field, cas):
+        return Surroundings(partial(_refuse, obstacle))
+    orbitals, field = np.array(orbitals), _detached(mean_field)
+    core_hamiltonian, constant = np.array(field.get_hcore()), float(field.energy_nuc() + dispersion)
+    own_terms = has_own_terms(field)
 
     def pair_integrals() -> Floats:
         with single_threaded_pyscf("optimised orbitals") as pyscf:
@@ -32,17 +39,31 @@ def surroundings_of(
             return np.asarray(pyscf.ao2mo.restore(4, found, orbitals.shape[1]))
 
     def find() -> AllOrbitals:
-        if obstacle:
-            raise FixedOrbitalsError(obstacle)
         with single_threaded_pyscf("optimised orbitals") as pyscf:
             real = real_array(orbitals, "orbitals")
             basis = orbital_basis(field, real[None, :, :0], real[None])
-            one_body = real_array(real.T @ field.get_hcore() @ real, "one-electron integrals")
-            constant = float(field.energy_nuc() + dispersion)
+            one_body = real_array(real.T @ core_hamiltonian @ real, "one-electron integrals")
             irreps = _irreps(pyscf, field.mol, real)
-        return AllOrbitals(basis, int(core), irreps, constant, one_body, pair_integrals)
+        return AllOrbitals(basis, int(core), irreps, constant, one_body, pair_integrals, own_terms)
 
     return Surroundings(find)
+
+
+def _refuse(obstacle: str) -> NoReturn:
+    raise FixedOrbitalsError(obstacle)
+
+
+def _detached(mean_field: Any) -> Any:
+    """Copy a mean field with its `Mole` and its source of two-electron integrals."""
+    field = mean_field.copy()
+    field.mol = field.mol.copy()
+    if field._eri is not None:
+        is_large = field.mol.natm and np.asarray(field._eri).nbytes > _MOST_KEPT_BYTES
+        field._eri = None if is_large else np.array(field._eri)
+    if fitted := getattr(field, "with_df", None):
+        field.with_df = fitted.copy()
+        field.with_df.mol = field.mol
+    return field
 
 
 def _obstacle(mean_field: Any, cas: Any) -> str | None:
@@ -55,6 +76,12 @@ def _obstacle(mean_field: Any, cas: Any) -> str | None:
     frozen = np.asarray(getattr(cas, "frozen", None))  # A count, or a list of orbitals.
     if getattr(cas, "extrasym", None) is not None or (frozen.size if frozen.ndim else frozen):
         return "qshard relaxes all of them, so the CAS object must have no `frozen` or `extrasym`"
+    solver = getattr(cas, "fcisolver", None)
+    if np.ptp(getattr(solver, "weights", 1)) > _ROUNDED_WEIGHT:
+        return (
+            "qshard gives all states the same weight, and the CAS object does not. Make its "
+            "weights equal, or use FciSolver in PySCF's CASSCF"
+        )
     return None
 
 

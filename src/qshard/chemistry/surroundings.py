@@ -23,6 +23,8 @@ class AllOrbitals(NamedTuple):
     one_body: Floats
     pair_integrals: Callable[[], Floats]
     """Computes the matrix (pq|rs) over the pairs p >= q, in PySCF's order."""
+    has_own_terms: bool = False
+    """Whether the source adds to the bare molecule's one-electron or nuclear energy."""
 
     def reordered(self, active: list[int], frozen: int) -> "AllOrbitals":
         """Put the active orbitals in this order, and add the first `frozen` to the core."""
@@ -37,6 +39,7 @@ class AllOrbitals(NamedTuple):
             self.constant,
             self.one_body[np.ix_(order, order)],
             lambda: self.pair_integrals()[np.ix_(pairs, pairs)],
+            self.has_own_terms,
         )
 
 
