@@ -1,7 +1,9 @@
 import pytest
+from msgspec.structs import replace
 
 import qshard
 from qshard.api.circuit_fit import check_circuit_fits
+from qshard.chemistry import reference_energy
 from qshard.model.circuit import Circuit, Gate
 
 LIH, WATER = qshard.bundled_molecule("lih"), qshard.bundled_molecule("h2o")
@@ -50,3 +52,24 @@ def test_another_width_is_told_with_both_sizes(cluster, caplog):
     assert "14 qubits, but the molecule's 6 orbitals need 12" in caplog.text
     with pytest.raises(qshard.InputError, match=r"10 qubits, but .* need 12"):
         qshard.evaluate(determinant(10, range(4)), LIH, cluster=cluster)
+
+
+@pytest.mark.parametrize("kind", ["plain", "ancillas", "ion"])
+@pytest.mark.parametrize("call", ["evaluate", "analyze", "train"])
+def test_a_blocked_circuit_needs_its_order_stated(call, kind, cluster, tmp_path):
+    molecule = replace(LIH, electrons=(2, 1), occupied=None) if kind == "ion" else LIH
+    circuit = qshard.build_ansatz("givens", molecule, "blocked").circuit
+    circuit = replace(circuit, qubits=13) if kind == "ancillas" else circuit
+    options = {"run": tmp_path, "steps": 1} if call == "train" else {}
+    with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
+        getattr(qshard, call)(circuit, LIH, cluster=cluster, **options)
+
+
+def test_a_stated_order_is_obeyed(cluster):
+    circuit = determinant(12, [0, 1, 6, 7])
+    for order, filled in ("blocked", [0, 1]), ("interleaved", [0, 3]):
+        wanted = reference_energy(LIH.with_occupation(filled, filled))
+        found = qshard.evaluate(circuit, LIH, spin_order=order, cluster=cluster)
+        assert found.energy == pytest.approx(wanted, abs=1e-10)
+    with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
+        qshard.evaluate(circuit, LIH, determinants={"220000": 1}, cluster=cluster)

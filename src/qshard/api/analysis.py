@@ -248,7 +248,7 @@ def subject_of(
         if hamiltonian is None:
             problem = Problem(load_circuit(circuit))
         else:
-            problem = load_problem(circuit, hamiltonian, spin_order or "interleaved")
+            problem = load_problem(circuit, hamiltonian, spin_order)
         return StateSource(problem, load_params(params, problem.circuit))
     if run is None or any(each is not None for each in (circuit, hamiltonian, params)):
         raise InputError(

@@ -1,4 +1,4 @@
-"""Warns when a circuit was evidently not written for the molecule that it is given."""
+"""Notices a circuit that was evidently not written for the molecule that it is given."""
 
 from typing import get_args
 
@@ -14,11 +14,15 @@ from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 
 
-def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrder) -> None:
-    """Looks at the circuit's width, its first determinant and the counts that it conserves.
+def check_circuit_fits(circuit: Circuit, molecule: Molecule, stated: SpinOrder | None) -> None:
+    """Look at the circuit's width, its first determinant and the counts that it conserves.
 
-    These are warnings, since ancillas and ions are legitimate. Nothing is simulated.
+    One that seems blocked is refused unless an order is `stated`. Ancillas and ions are legitimate,
+    and get a warning. Nothing is simulated.
     """
+    spin_order = stated or "interleaved"
+    [other_order] = set(get_args(SpinOrder)) - {spin_order}
+    reference, other_reference = (_reference(molecule, x) for x in (spin_order, other_order))
     if circuit.qubits != molecule.qubits:
         sizes = (
             f"the circuit has {circuit.qubits} qubits, but the molecule's {molecule.orbitals} "
@@ -27,20 +31,26 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
         if circuit.qubits < molecule.qubits:
             raise InputError(sizes)
         log.warning("warning: %s. Only the first %d are measured.", sizes, molecule.qubits)
-        return
-    [other_order] = set(get_args(SpinOrder)) - {spin_order}
-    reference, other_reference = (_reference(molecule, x) for x in (spin_order, other_order))
     if molecule.spinors or _first_determinant(circuit) == reference != other_reference:
         return  # The usual case, which needs no compiling.
     lowered = lower(circuit)
     counts = {mask: (lowered.initial & mask).bit_count() for mask in lowered.conserved}
-    ranges, other_ranges = (_spin_ranges(lowered, order) for order in (spin_order, other_order))
+    ranges, other_ranges = (
+        _spin_ranges(lowered, order, molecule.qubits) for order in (spin_order, other_order)
+    )
     wanted = [range(count, count + 1) for count in molecule.electrons]
     if ranges == wanted != other_ranges:
         return
     starts = lowered.initial, _first_determinant(circuit)
-    if (other_ranges == wanted != ranges) or (reference != other_reference in starts):
-        _warn_of(other_order, spin_order)
+    keeps_own, keeps_other = (max(map(len, each)) == 1 for each in (ranges, other_ranges))
+    if (
+        other_ranges == wanted != ranges
+        or reference != other_reference in starts
+        or keeps_other > keeps_own
+    ):
+        _doubt_order(other_order, stated)
+    elif circuit.qubits > molecule.qubits:
+        return
     elif sum(molecule.electrons) not in _count_range(counts, (1 << circuit.qubits) - 1) or any(
         count not in possible for count, possible in zip(molecule.electrons, ranges, strict=True)
     ):
@@ -51,8 +61,11 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
         )
 
 
-def check_order_without_start(circuit: Circuit, molecule: Molecule, spin_order: SpinOrder) -> None:
-    """Determinants are placed in `spin_order`, so they would hide that the circuit has another."""
+def check_order_without_start(
+    circuit: Circuit, molecule: Molecule, stated: SpinOrder | None
+) -> None:
+    """Check the spin order of a circuit before determinants, which would hide it, are placed."""
+    spin_order = stated or "interleaved"
     if molecule.spinors or circuit.qubits != molecule.qubits:
         return
     [other_order] = set(get_args(SpinOrder)) - {spin_order}
@@ -62,21 +75,22 @@ def check_order_without_start(circuit: Circuit, molecule: Molecule, spin_order: 
     lowered = lower(circuit)
     keeps_own, keeps_other = (_keeps_spins(lowered, order) for order in (spin_order, other_order))
     if keeps_other > keeps_own or (keeps_other == keeps_own and first == other != own):
-        _warn_of(other_order, spin_order)
+        _doubt_order(other_order, stated)
 
 
 def _reference(molecule: Molecule, order: SpinOrder) -> int:
     return sum(1 << qubit for qubit in reference_qubits(molecule, order))
 
 
-def _warn_of(other_order: str, spin_order: SpinOrder) -> None:
-    log.warning(
-        "warning: the circuit seems to be in %s spin order, but the molecule is read as %s, so "
-        "the energy is not that of the intended state. Give --spin-order %s (spin_order=).",
-        other_order,
-        spin_order,
-        other_order,
-    )
+def _doubt_order(other_order: str, stated: SpinOrder | None) -> None:
+    """Refuse a circuit that seems to have `other_order`, unless the user has stated its order."""
+    seems = f"the circuit seems to be in {other_order} spin order"
+    if stated is None:
+        raise InputError(
+            f"{seems}, as Qiskit and ffsim write it, but the default is interleaved. Give "
+            "--spin-order blocked or --spin-order interleaved (spin_order=)"
+        )
+    log.warning("warning: %s, but is read as stated. Is --spin-order %s meant?", seems, other_order)
 
 
 def may_have_other_order(circuit: Circuit, order: SpinOrder, filled: set[int]) -> bool:
@@ -105,16 +119,16 @@ def _spin_masks(qubits: int, order: SpinOrder) -> list[int]:
     return [sum(1 << qubit for qubit in row) for row in qubit_map(qubits // 2, order).tolist()]
 
 
-def _keeps_spins(lowered: LoweredCircuit, order: SpinOrder) -> bool:
+def _keeps_spins(lowered: LoweredCircuit, order: SpinOrder, qubits: int | None = None) -> bool:
     """Pair excitations may keep them in both orders, of which `conserved` shows only one."""
-    spins = _spin_masks(lowered.qubits, order)
+    spins = _spin_masks(qubits or lowered.qubits, order)
     return all(conserves(each, spins) for each in lowered.operations)
 
 
-def _spin_ranges(lowered: LoweredCircuit, order: SpinOrder) -> list[range]:
-    """How many electrons of each spin the state can have."""
-    spins = _spin_masks(lowered.qubits, order)
-    masks = spins if _keeps_spins(lowered, order) else lowered.conserved
+def _spin_ranges(lowered: LoweredCircuit, order: SpinOrder, qubits: int) -> list[range]:
+    """How many electrons of each spin the first `qubits` can have."""
+    spins = _spin_masks(qubits, order)
+    masks = spins if _keeps_spins(lowered, order, qubits) else lowered.conserved
     counts = {mask: (lowered.initial & mask).bit_count() for mask in masks}
     return [_count_range(counts, each) for each in spins]
 

@@ -68,12 +68,13 @@ def evaluate(
     *,
     gradient: bool = False,
     determinants: DeterminantsLike | None = None,
-    spin_order: SpinOrder = "interleaved",
+    spin_order: SpinOrder | None = None,
     **resources: Unpack[Resources],
 ) -> Evaluation:
     """The energy, and if asked its adjoint gradient, which needs twice the memory.
 
-    `determinants` replace the circuit's reference, as in `start_from`.
+    `determinants` replace the circuit's reference, as in `start_from`. Without a `spin_order`,
+    spins are interleaved, and a circuit that seems to have them blocked is refused.
     """
     began = time.perf_counter()
     with started(resources) as (connection, options):

@@ -72,12 +72,13 @@ def read_operator(source: OperatorLike) -> PauliSum | Molecule:
 def load_problem(
     circuit: CircuitLike,
     hamiltonian: OperatorLike,
-    spin_order: SpinOrder,
+    stated_order: SpinOrder | None,
     penalties: Penalties | None = None,
     *,
     checks_fit: bool = True,
 ) -> Problem:
     """A molecule's electrons and spin order go into the problem's notes."""
+    spin_order = stated_order or "interleaved"
     loaded, content = load_circuit(circuit), read_operator(hamiltonian)
     operator = load_operator(content, spin_order)
     if not isinstance(content, Molecule):
@@ -92,7 +93,7 @@ def load_problem(
     if checks_fit:
         from qshard.api.circuit_fit import check_circuit_fits  # It needs Numba.
 
-        check_circuit_fits(loaded, content, spin_order)
+        check_circuit_fits(loaded, content, stated_order)
     if penalties:
         operator += penalties.operator(content, spin_order)
     sector = content.orbitals, content.electrons, spin_order, content.restricted

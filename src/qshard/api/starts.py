@@ -43,19 +43,19 @@ def start_for(
     hamiltonian: PauliSum | Molecule | None,
     determinants: DeterminantsLike | None,
     circuit: CircuitLike,
-    spin_order: SpinOrder,
+    spin_order: SpinOrder | None,
     *,
     is_trial: bool = False,
 ) -> Circuit:
     """As `start_from`, but qubits beyond those of a molecule are no orbitals.
 
-    Unless the order `is_trial`, a circuit that has the other one gets a warning.
+    Unless the order `is_trial`, it is checked against the circuit.
     """
     loaded = load_circuit(circuit)
     if determinants is None:
         return loaded
     orbitals = hamiltonian.orbitals if isinstance(hamiltonian, Molecule) else None
-    start = load_determinants(determinants, loaded.qubits, spin_order, orbitals)
+    start = load_determinants(determinants, loaded.qubits, spin_order or "interleaved", orbitals)
     if not reference_flips(loaded):
         _refuse_a_hidden_reference(loaded, start.states[0].bit_count())
     elif _begins_with_superposition(loaded.gates):

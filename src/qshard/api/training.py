@@ -98,13 +98,13 @@ def train(
             circuit = load_circuit(circuit)
             starting = partial(start_for, content, determinants, circuit, is_trial=True)
             stated = inherited_order(warm, circuit, starting)
-        order, is_molecular = stated or "interleaved", isinstance(content, Molecule)
+        is_molecular = isinstance(content, Molecule)
         notes = ChemistryNotes.of(earlier) if earlier and is_molecular else ChemistryNotes()
         weights = completed(Penalties, penalties, asdict(notes.penalties))
         problem = load_problem(
-            start_for(content, determinants, circuit, order),
+            start_for(content, determinants, circuit, stated),
             hamiltonian if isinstance(hamiltonian, SpinLattice) else content,
-            order,
+            stated,
             weights,
         )
         if isinstance(content, Molecule):

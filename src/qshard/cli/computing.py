@@ -12,7 +12,7 @@ from qshard.cli.options import (
     Json,
     ParamsFile,
     ResourceOptions,
-    SpinOrderOption,
+    RunSpinOrder,
 )
 from qshard.cli.output import print_json, print_table, say
 from qshard.cli.states import StateOptions, print_state
@@ -29,7 +29,7 @@ def evaluate(
     params: ParamsFile = None,
     determinants: DeterminantsFile = None,
     gradient: Annotated[bool, Option("--gradient", help="Also every derivative.")] = False,
-    spin_order: SpinOrderOption = "interleaved",
+    spin_order: RunSpinOrder = None,
     json: Json = False,
     resources: ResourceOptions,
 ) -> None:
