@@ -39,7 +39,7 @@ def test_orbitals_that_differ_only_in_phase(cluster, storage, phases):
     one, two, turn = same.one_body[0], same.two_body[0], np.outer(z.conj(), z)
     blocks = [two, two * turn, two * np.multiply.outer(turn, turn)]
     molecule = qshard.Molecule.from_integrals(0.0, [one, one * turn], blocks, (2, 2))
-    circuit = qshard.start_from({"220": 0.8, "2ud": 0.36j, "u2d": 0.48}, qshard.Circuit(6))
+    circuit = qshard.start_from({"220": 0.8, "2ab": 0.36j, "a2b": 0.48}, qshard.Circuit(6))
     asked = {"density_matrices": True, "storage": storage, "cluster": cluster}
     found = qshard.analyze(circuit, molecule, **asked)
     assert found.two_rdm.shape == molecule.two_body.shape

@@ -85,6 +85,11 @@ def test_a_truncated_vector_is_normalised_and_that_is_said(tmp_path, caplog):
         ("Orbital 0 first, interleaved signs\n1 220", "line 1: write 'orbital 0 first'"),
         ("a b 2 0.3\n0.9 220", "line 1: expected a coefficient and a determinant"),
         ("nan 220\n1 202", "line 1: .*not a finite number"),
+        ("0.9,220\n#REF!,202", "line 2: '#REF!' is not a number"),
+        ("#WERT!;202\n0.9;220", "line 1: '#WERT!' is not a number"),
+        ("determinant weight\n220 0.8\n202 0.1", "may hold weights"),
+        ("# det CI^2\n220 0.8\n202 0.1", "may hold weights"),
+        ("220 0.8\n202 0.2", "may hold weights"),
         ("# nothing", "has no line with a coefficient"),
         ({}, "1 to 100,000 determinants"),
         ({"220": "much"}, "determinant 0: expected a determinant and a finite coefficient"),
@@ -99,7 +104,7 @@ def test_bad_input_is_refused_with_its_cause(source, cause, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("source", "warning"),
+    ("source", "cause"),
     [
         ("0.8 220\n0.6 2ud", "configuration state functions"),
         ("0.8 110 110\n0.6 101 110", "orbital 0 first"),
@@ -108,7 +113,9 @@ def test_bad_input_is_refused_with_its_cause(source, cause, tmp_path):
         ("0.8 011 011\n0.6 101 011", None),
     ],
 )
-def test_what_other_programs_mean_otherwise_is_warned_of(source, warning, tmp_path, caplog):
-    loaded(tmp_path, source)
-    found = [each.message for each in caplog.records if each.levelname == "WARNING"]
-    assert [warning in each for each in found] == [True] * bool(warning)
+def test_what_other_programs_mean_otherwise_is_refused(source, cause, tmp_path):
+    if cause is None:
+        assert sorted(map(abs, loaded(tmp_path, source).values())) == [0.6, 0.8]
+        return
+    with pytest.raises(InputError, match=cause):
+        loaded(tmp_path, source)

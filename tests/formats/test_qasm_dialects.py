@@ -132,14 +132,33 @@ def test_only_unknown_pragmas_are_reported(caplog):
         (STANDARD + f"gate g(a) r {{ U(a, {B}, {C}) r; }}", f"ctrl @ g({A})", A / 2),
         (STANDARD + f"gate g r, s {{ ctrl @ U({A}, {B}, {C}) r, s; }}", "g", A / 2),
         (STANDARD, f"ctrl @ u3({A}, {B}, {C})", -(B + C) / 2),
-        ("gate braket r { v r; }", f"ctrl @ U({A}, {B}, {C})", 0),
     ],
 )
-def test_a_controlled_u_has_the_phase_of_the_files_dialect(header, gate, phase, caplog):
-    assert_allclose(
-        matrix(gate, 2, header), matrix(f"cu({A}, {B}, {C}, {phase})", 2), atol=1e-14, rtol=0
-    )
-    assert "phase" in caplog.text
+def test_a_controlled_u_with_two_readings_is_refused(header, gate, phase):
+    with pytest.raises(InputError, match="the phase of U"):
+        matrix(gate, 2, header)
+    advised = STANDARD + f"gate meant r {{ u({A}, {B}, {C}) r; gphase({phase}); }}"
+    wanted = matrix(f"cu({A}, {B}, {C}, {phase})", 2)
+    assert_allclose(matrix("ctrl @ meant", 2, advised), wanted, atol=1e-14, rtol=0)
+
+
+@pytest.mark.parametrize(
+    ("header", "phase"),
+    [
+        ("gate braket r { v r; }", 0),
+        ("gate x a { U(pi, 0, pi) a; }", 0),
+        ("gate x a { U(pi, 0, pi) a; gphase(-pi / 2); }", A / 2),
+    ],
+)
+def test_a_controlled_u_has_the_phase_of_the_files_dialect(header, phase):
+    found = matrix(f"ctrl @ U({A}, {B}, {C})", 2, header)
+    assert_allclose(found, matrix(f"cu({A}, {B}, {C}, {phase})", 2), atol=1e-14, rtol=0)
+
+
+@pytest.mark.parametrize("header", ["OPENQASM 3.0;", STANDARD])
+def test_the_cx_that_qiskit_defines_is_a_cnot(header):
+    header += "gate cx c, t { ctrl @ U(pi, 0, pi) c, t; }"
+    assert_allclose(matrix("cx", 2, header), MATRICES["cnot"], atol=1e-15, rtol=0)
 
 
 def test_the_specifications_own_definition_of_x_can_be_controlled():

@@ -60,7 +60,10 @@ def orbital_order(molecule: Molecule, window: range | None = None) -> OrbitalOrd
     if is_plausible and (not window or _is_confirmed(molecule, window, stated)):
         return OrbitalOrder(given)
     if mixing < min(_NEARLY_CANONICAL, _MIXING_PER_PAIR * np.triu(same_irrep, 1).sum()):
-        return OrbitalOrder(order)
+        # CASSCF may mix orbitals as little as density fitting does, and its order is meant.
+        may_be_meant = fills_first and (is_plausible or bool((filled == first).all()))
+        has_rival = window and may_be_meant and not _have_same_parts(order, given, window)
+        return OrbitalOrder(order, is_estimate=bool(has_rival))
     if is_plausible:
         return OrbitalOrder(given, is_estimate=True)
     if stated is not None:
@@ -108,6 +111,12 @@ def _is_confirmed(molecule: Molecule, window: range, stated: Floats | None) -> b
     if molecule.orbital_basis or (stated is not None and separates(molecule, stated[0], window)):
         return True
     return ranking_confirms(molecule, window)
+
+
+def _have_same_parts(order: Ints, other: Ints, window: range) -> bool:
+    """Tell whether two orders put the same orbitals before, in and after the window."""
+    parts = np.digitize(np.argsort([order, other]), [window.start, window.stop])
+    return bool((parts[0] == parts[1]).all())
 
 
 def _ranked(molecule: Molecule, levels: Floats, filled: Floats) -> Ints:

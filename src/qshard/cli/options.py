@@ -24,7 +24,7 @@ ParamsFile: TypeAlias = Annotated[
     Option(help="Text, JSON or .npy, in the order of the circuit's inputs. Zeros if not given."),
 ]
 DeterminantsFile: TypeAlias = Annotated[
-    Path | None, Option(help="Start from these, not from one determinant. Lines like 0.9 2ud0.")
+    Path | None, Option(help="Start from these, not from one determinant. Lines like 0.9 2ab0.")
 ]
 _SPIN_HELP = "How spin orbitals are numbered as qubits: alternating, or all up first."
 SpinOrderOption: TypeAlias = Annotated[Literal["interleaved", "blocked"], Option(help=_SPIN_HELP)]

@@ -1,51 +1,26 @@
-"""Reads a lattice's bonds from a table."""
+"""Reads a lattice's bonds from a table, and refuses one that has two readings."""
 
-import csv
 import re
-from collections.abc import Iterator
 from contextlib import suppress
-from itertools import combinations
-from statistics import mode
-from typing import NamedTuple
 
 from qshard.chemistry.bonds import BondStrengths, add_bond
 from qshard.errors import InputError
+from qshard.formats.bond_columns import (
+    ADVICE,
+    Columns,
+    begins_with_sites,
+    is_phrase,
+    mentioned_columns,
+    stated_columns,
+)
+from qshard.formats.tables import VALUE, Row, counted, is_index, parse_table
 from qshard.formats.text import located, parse_float, read_text
 from qshard.paths import FilePath
 
 _MOST_BYTES = 1 << 20
-_COMMENT = re.compile(r'#(?!(?:N/A|[A-Z/0]+[!?])(?:[\s,;"]|$))')
-"""Its start. A spreadsheet's error, such as #DIV/0!, is a cell."""
-_VALUE = re.compile(r"(?i)[-+\N{MINUS SIGN}]?\.?\d[-+\d.,de]*|nan|inf|n/?a|#.*")
-_PRINTED = re.compile(r"\s*[(\[]+[^()]*[\d.][\s,]+\d[^()]*[)\]]+,?\s*|[\d\s,;]+\{.*\}\s*")
-"""A bond as Python, NumPy or NetworkX prints it. Its brackets show that no strength is missing."""
-_WRAPPING = re.compile(r"'weight':|[,;()\[\]{}]")
-_SPACED_VALUES = re.compile(r'\s*"?[\d.e+]+"?\s+"?\d')
 _DECIMAL_COMMA = re.compile(r"(?!\W?[1-9]\d{0,2},\d{3}$)\W?\d+,\d+([eE][-+]?\d+)?")
 """Not one that may separate thousands."""
-_UNIT = re.compile(r" *(\(.*?\)|\[.*?\])")
-_SPACED_NAME = re.compile(r"(?i)\b(site|node|spin|atom) (?=\w\b)")
-_SITE_NAMES = re.compile("i j|p q|u v|a b|m n|col row|from to|source target|dst src|0 1")
-"""Pairs, each in alphabetical order."""
-_STRENGTH_NAME = re.compile(
-    r"(?i)2|[jtw]_?(ij|\d)?|.*(strength|weight|coupling|hopping|exchange|amplitude|value)s?"
-    r"([ _/]*(constant|integral|parameter|energy|interaction|term|[jtw]|ij|\d"
-    r"|in|m?ev|[mgt]?hz|k|cm-1|hartree|ha|au))*"
-)
-"""A symbol or a unit may follow the word. With anything else, as in coupling_type, it is none."""
-_IDLE_NAME = re.compile(r"(?i)|id|index|bond|edge|unnamed.*|(note|comment|remark)s?|label|name")
-_HEADER_LABEL = re.compile(r"(?i)\W*(columns?|fields|format|header)?\s*")
-_ADVICE = "Name the columns like 'i j strength', and begin any other text with #"
-
-
-class _Columns(NamedTuple):
-    width: int
-    used: list[int]
-    """Those of the two sites, and of any strength."""
-
-    @property
-    def has_sites_first(self) -> bool:
-        return self.used[:2] == [0, 1]
+_NAME_THEM = "Name the columns in a line of their own, like 'i j strength' or 'index i j'"
 
 
 def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
@@ -54,149 +29,153 @@ def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
     Each line has two sites, counted from 0, and then a strength, unless no line has one. A header
     may give the columns another order, by names such as `i`, `j` and `strength`.
     """
-    written = read_text(path, _MOST_BYTES).split("\n")
-    lines = {k: _COMMENT.split(line)[0] for k, line in enumerate(written, 1)}
-    lines = {k: line for k, line in lines.items() if line.strip(' \t,;"[]')}
-    separator = mode([_separator_of(x) for x in lines.values() if re.match(r"\W*\d", x)] or [","])
-    rows = {k: _cells(line, separator) for k, line in lines.items()}
-    first = next((k for k in rows if _is_bond(lines[k], separator, k == min(rows))), None)
-    if first is None:
-        raise InputError(f"{path} has no bonds. Write one on each line, like '0 1' or '0 1 0.5'")
+    return _BondFile(path).read()
 
-    def read(columns: _Columns) -> BondStrengths:
-        strengths: BondStrengths = {}
-        for k in (k for k in rows if k >= first):
-            is_whole = columns.has_sites_first and _PRINTED.fullmatch(lines[k])
+
+class _BondFile:
+    """A file's rows and text. Text that does not name the columns must leave them in no doubt."""
+
+    def __init__(self, path: FilePath) -> None:
+        self._path = path
+        self._rows, self._texts, self._separator = parse_table(read_text(path, _MOST_BYTES), path)
+        if not self._rows:
+            raise InputError(
+                f"{path} has no bonds. Write one on each line, like '0 1' or '0 1 0.5'"
+            )
+        self._width = max(2, *(len(row.cells) for row in self._rows))
+
+    def read(self) -> BondStrengths:
+        header = self._numbered_header() or self._header()
+        columns = header or Columns(min(self._width, 3), [0, 1, 2][: self._width])
+        self._refuse_other_orders(columns, has_header=bool(header))
+        bonds = self._bonds(columns)
+        if header:
+            self._require_idle_rest(header)
+        else:
+            self._refuse_other_sites()
+            self._refuse_header_of_numbers(bonds)
+        return bonds
+
+    def _numbered_header(self) -> Columns | None:
+        """Take away a first row in which pandas has numbered the columns beside its index."""
+        cells = self._rows[0].cells
+        if len(self._rows) < 2 or cells not in (["", *counted(2)], ["", *counted(3)]):
+            return None
+        del self._rows[0]
+        return Columns(len(cells), [*range(1, len(cells))])
+
+    def _header(self) -> Columns | None:
+        """Find the last line above the bonds that names the columns, or else the last comment."""
+        above = [text for text in self._texts if text.line <= self._rows[0].line]
+        for text in sorted(above, key=lambda text: (text.is_comment, -text.line)):
             try:
-                values = rows[k] if is_whole else _chosen(rows[k], columns, separator)
-                add_bond(strengths, [*map(_number, values)])
+                columns = stated_columns(text, self._separator, self._width)
             except InputError as error:
-                raise located(path, k, error) from None
+                raise located(self._path, text.line, error) from None
+            if columns is None:
+                continue
+            for line, words, is_comment in above[above.index(text) + 1 :]:
+                if not (is_comment or text.is_comment) and re.search(r"\d", words):
+                    raise located(self._path, line, f"this line is no bond. {ADVICE}")
+            if columns.used[2:] and columns.width == self._width - 1 and self._counts_rows(0):
+                return Columns(self._width, [k + 1 for k in columns.used])
+            return columns
+        return None
+
+    def _refuse_other_orders(self, columns: Columns, has_header: bool) -> None:
+        """Refuse a title that mentions other columns, unless a header below it settles them."""
+        for text in self._texts:
+            is_above = text.line <= self._rows[0].line
+            hints = [*mentioned_columns(text, self._width)]
+            if columns in hints or (has_header and is_above):
+                continue
+            if any(map(self._fitting, hints)) if is_above else hints:
+                cause = f"this text may give the columns another order. {_NAME_THEM}"
+                raise located(self._path, text.line, cause)
+            if is_above and self._width > 2 and begins_with_sites(text):
+                cause = f"it is not clear what the third column is. {_NAME_THEM}"
+                raise located(self._path, text.line, cause)
+
+    def _refuse_other_sites(self) -> None:
+        """Refuse unnamed columns of which two others are a lattice, if anything points to those."""
+        has_names = any(
+            len(re.findall(r"\w+", text.words)) > 2 and not is_phrase(text) for text in self._texts
+        )
+        for sites in [1, 2], [0, 2]:
+            used = {site for bond in self._fitting(Columns(3, sites)) for site in bond}
+            is_lattice = len(self._rows) > 1 and used and max(used) < len(used)
+            if is_lattice and (has_names or (sites == [1, 2] and self._counts_rows(0))):
+                cause = f"the sites may also be in columns {sites[0] + 1} and 3. {_NAME_THEM}"
+                raise located(self._path, self._rows[0].line, cause)
+
+    def _refuse_header_of_numbers(self, bonds: BondStrengths) -> None:
+        """Refuse a first row that may number the columns, or count the sites and the bonds."""
+        (first, *rows), (pair, *others) = self._rows, bonds
+        if first.is_printed or not rows:
+            return
+        strengths = [row.cells[-1] for row in rows]
+        if first.cells == counted(3) and "2" not in strengths:
+            meaning = "the numbers of the columns, as pandas writes them"
+        elif sorted(pair) == sorted((len(others), 1 + max(map(max, others)))) and len(rows) > 2:
+            if any(site in pair for bond in others for site in bond):
+                return
+            meaning = "the numbers of sites and bonds"
+        else:
+            return
+        cause = f"this may be a bond, or {meaning}. Remove it, or put a header like 'i j J' above"
+        raise located(self._path, first.line, cause)
+
+    def _require_idle_rest(self, columns: Columns) -> None:
+        """Refuse a skipped column of numbers that may be the strengths, since no other is."""
+        if columns.used[2:]:
+            return
+        for k in sorted({*range(columns.width)} - {*columns.used}):
+            cells = self._column(k)
+            are_labels = all(map(str.isdigit, cells)) and len({*cells}) == len(cells)
+            is_idle = is_index(cells) or (are_labels and k < min(columns.used))
+            if any(map(VALUE.fullmatch, cells)) and not is_idle:
+                cause = f"column {k + 1} may hold strengths. Name it 'strength', or remove it"
+                raise located(self._path, self._rows[0].line, cause)
+
+    def _column(self, place: int) -> list[str]:
+        """Return a column's cells, with whole numbers spelled as such."""
+        cells = ["".join(row.cells[place : place + 1]) for row in self._rows]
+        with suppress(InputError):
+            return [repr(_number(cell)).removesuffix(".0") for cell in cells]
+        return cells
+
+    def _counts_rows(self, place: int) -> bool:
+        return is_index(self._column(place))
+
+    def _fitting(self, columns: Columns) -> BondStrengths:
+        """Return the bonds that these columns hold, or none if they cannot be read so."""
+        with suppress(InputError):
+            return self._bonds(columns)
+        return {}
+
+    def _bonds(self, columns: Columns) -> BondStrengths:
+        strengths: BondStrengths = {}
+        for row in self._rows:
+            try:
+                add_bond(strengths, [*map(_number, self._chosen(row, columns))])
+            except InputError as error:
+                raise located(self._path, row.line, error) from None
         return strengths
 
-    def fits(columns: _Columns) -> bool:
-        with suppress(InputError):
-            return bool(read(columns))
-        return False
-
-    comments, width = written[: first - 1], max(2, *map(len, rows.values()))
-    if number := max((k for k in rows if k < first), default=0):
-        names = _names(lines[number], separator)
-    else:
-        number, names = _commented_header(comments, separator, width)
-    if number:
-        try:
-            columns = _named_columns(names)
-        except InputError as error:
-            raise located(path, number, error) from None
-        return read(columns)
-    in_order = _Columns(min(width, 3), [0, 1, 2][:width])
-    for number, comment in enumerate(comments, 1):
-        hints = [*_mentioned_columns(comment, width)]
-        if in_order not in hints and any(map(fits, hints)):
-            doubt = (
-                "this comment may give the columns another order. Name them in a line of their "
-                "own, like 'i j strength'"
+    def _chosen(self, row: Row, columns: Columns) -> list[str]:
+        """Pick a row's two sites and any strength."""
+        cells = row.cells
+        if row.is_printed and columns.has_sites_first:
+            return cells
+        if len(cells) > columns.width:
+            raise InputError(
+                f"there are {len(cells)} values, for {columns.width} columns. {ADVICE}"
             )
-            raise located(path, number, InputError(doubt))
-    return read(in_order)
-
-
-def _separator_of(line: str) -> str:
-    """Return the semicolon or comma between a bond's values, or nothing for spaces and tabs."""
-    if _SPACED_VALUES.match(line) or _PRINTED.fullmatch(line):
-        return ""
-    return next((mark for mark in ";," if mark in line), "")
-
-
-def _cells(line: str, separator: str) -> list[str]:
-    """Split a line, and drop the empty cells at its end."""
-    if _PRINTED.fullmatch(line):
-        return _WRAPPING.sub(" ", line).split()
-    line = line.rstrip(",; \t")
-    if not separator:
-        return [cell.strip('"') for cell in line.split()]
-    cells = [cell.strip() for cell in next(csv.reader([line], delimiter=separator))]
-    while cells and not cells[-1]:
-        cells.pop()
-    return cells
-
-
-def _names(line: str, separator: str) -> list[str]:
-    """Split a header. pandas' index has no name, and units are dropped."""
-    line = _SPACED_NAME.sub(r"\1", _UNIT.sub("", line))
-    return _cells(line, separator or "\t" * ("\t" in line.strip()))
-
-
-def _is_bond(line: str, separator: str, is_first: bool) -> bool:
-    """Tell a bond from a title or a header, which may be the numbers of pandas' columns."""
-    if is_first and separator and _cells(line, separator) in (["", "0", "1"], ["", "0", "1", "2"]):
-        return False
-    if _PRINTED.fullmatch(line) or _SPACED_VALUES.match(line):
-        return True
-    return any(map(_VALUE.fullmatch, _names(line, separator)))
-
-
-def _site_columns(names: list[str]) -> list[int]:
-    """Find two names such as `i` and `j`, or `site1` and `site2`. In "i j J", J is no site."""
-    coupling = ("j" if "I" in names else "J") if {"j", "J"} <= {*names} else None
-    plain = ["" if name == coupling else name.lower() for name in names]
-    for (p, one), (q, other) in combinations(enumerate(plain), 2):
-        are_numbered = one != other and one[:-1] == other[:-1] != ""
-        are_known = _SITE_NAMES.fullmatch(" ".join(sorted((one, other))))
-        if are_known or (are_numbered and not _STRENGTH_NAME.fullmatch(one)):
-            return [p, q]
-    return []
-
-
-def _named_columns(names: list[str]) -> _Columns:
-    """Refuse a column that may be a strength, or may change one, unless its name says which."""
-    named = [k for k, name in enumerate(names) if not _IDLE_NAME.fullmatch(name)]
-    sites = _site_columns(names) or named[:2]
-    rest = [k for k in named if k not in sites]
-    if len(sites) < 2:
-        raise InputError(f"the header does not name two sites. {_ADVICE}")
-    if odd := [k for k in rest if not _STRENGTH_NAME.fullmatch(names[k])] or rest[1:]:
-        raise InputError(f"it is not clear what the column {names[odd[0]][:40]!r} is. {_ADVICE}")
-    return _Columns(len(names), sites + rest)
-
-
-def _commented_header(comments: list[str], separator: str, width: int) -> tuple[int, list[str]]:
-    """Find the last comment that names the columns, as `numpy.savetxt` writes it, and its line.
-
-    After another label than "columns:", as in "Hubbard model: t U V", names do not move the sites.
-    """
-    for number in range(len(comments), 0, -1):
-        label, _, text = comments[number - 1].rstrip(": \t").rpartition(":")
-        for mark in ",", separator, "":
-            names = _names(text.lstrip("# \t"), mark)
-            if len(names) != width or any(map(_VALUE.fullmatch, names)):
-                continue
-            sites = _site_columns(names)
-            if sites == [0, 1] or (sites and _HEADER_LABEL.fullmatch(label)):
-                return number, names
-    return 0, []
-
-
-def _mentioned_columns(comment: str, width: int) -> Iterator[_Columns]:
-    """Yield the columns of each run of words in a comment that would pass for a header."""
-    for text in comment, _UNIT.sub("", comment):
-        words = re.findall(r"\w+", _SPACED_NAME.sub(r"\1", text))
-        for names in (words[k : k + width] for k in range(len(words) - width + 1)):
-            if not any(map(_VALUE.fullmatch, names)) and _site_columns(names):
-                with suppress(InputError):
-                    yield _named_columns(names)
-
-
-def _chosen(cells: list[str], columns: _Columns, separator: str) -> list[str]:
-    """Pick a row's two sites and any strength."""
-    if len(cells) > columns.width:
-        raise InputError(f"there are {len(cells)} values, for {columns.width} columns. {_ADVICE}")
-    is_shifted = not separator and len(cells) < columns.width  # Spaces hide which cell is empty.
-    if is_shifted or not all(k < len(cells) and cells[k] for k in columns.used):
-        wanted = "two sites and a strength" if columns.used[2:] else "two sites"
-        raise InputError(f"a value is missing: every bond of this file needs {wanted}")
-    return [cells[k] for k in columns.used]
+        is_shifted = not self._separator and len(cells) < columns.width  # Spaces hide empty cells.
+        if is_shifted or not all(k < len(cells) and cells[k] for k in columns.used):
+            wanted = "two sites and a strength" if columns.used[2:] else "two sites"
+            raise InputError(f"a value is missing: every bond of this file needs {wanted}")
+        return [cells[k] for k in columns.used]
 
 
 def _number(cell: str) -> float:

@@ -27,6 +27,8 @@ _BRACKETED = re.compile(r"(?<!\w)\(\d*\.\d+\)")
 _AT_MOST_ONE = re.compile(r"[+-]?(?:0?\.\d|1\.00|1(?:\.0?)?(?![\d.])|0[+-]|[\d.]+[eEdD]-)")
 _PRINTED_WEIGHT = 0.015
 """How far a weight may be from its coefficient's square, if both have two decimals."""
+_WEIGHTS = re.compile(r"(?i)weight|\bwg?t?\b|\bprob|popul|contrib|squar|(?:\^|\*\*) ?2|²|\bci?2\b")
+_AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
 _NAME = re.compile(r"[^\W\d][^\d.]*")
 
 
@@ -49,7 +51,7 @@ class DeterminantList(NamedTuple):
 def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     """Titles and column names may stand above the first determinant."""
     rows, settings, titles = list[GivenDeterminant](), {}, {}
-    for number, line in enumerate(without_comments(text).split("\n"), 1):
+    for number, line in enumerate(without_comments(text, source).split("\n"), 1):
         if (words := " ".join(line.lower().strip(" \t,;:.\"'").split())) in _SETTINGS:
             settings[_SETTINGS[words]] = True
             continue
@@ -63,18 +65,34 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
         if not rows:
             titles[number] = line
     if not rows:
-        raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ud0")
+        raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ab0")
     for number, line in titles.items():
         if _may_be_determinant(line, rows[0].determinant):
             cause = "this may be a title or a determinant; put # before a title or a remark"
             raise located(source, number, cause)
-    values = sorted((row.coefficient for row in rows), key=abs, reverse=True)
-    if all(z.imag and abs(z.imag - z.real * z.real) < _PRINTED_WEIGHT for z in values[:2]):
+    remarks = [*titles.values(), *re.findall("#.*", text)]
+    _refuse_weights([row.coefficient for row in rows], " ".join(remarks), source)
+    return DeterminantList(rows, **settings)
+
+
+def _refuse_weights(values: list[complex], remarks: str, source: FilePath) -> None:
+    """Refuse numbers that may be squared coefficients, by their values and the file's words."""
+    largest = sorted(values, key=abs, reverse=True)[:2]
+    if all(z.imag and abs(z.imag - z.real * z.real) < _PRINTED_WEIGHT for z in largest):
         raise InputError(
             f"{source} seems to have weights beside its coefficients. A second number is an "
             "imaginary part, so leave that column out"
         )
-    return DeterminantList(rows, **settings)
+    total = sum(z.real for z in values)
+    are_positive = all(z.real >= 0 and not z.imag for z in values)
+    if not are_positive or total > 1 + _PRINTED_WEIGHT or sum(map(bool, values)) < 2:
+        return
+    sums_to_one = abs(total - 1) < min(_PRINTED_WEIGHT, abs(sum(z.real**2 for z in values) - 1))
+    if _WEIGHTS.search(remarks) or (sums_to_one and not _AMPLITUDES.search(remarks)):
+        raise InputError(
+            f"{source} may hold weights, which have lost their signs. Give amplitudes, not "
+            "weights. If these are amplitudes, let their only title be 'coefficient'"
+        )
 
 
 def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant]:
@@ -100,7 +118,7 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant
         is_product = sum(map(_has_number, factors)) > 1
         if is_product or not (0 < len(determinant) <= 2 and 0 < len(numbers) <= 2):
             raise InputError(
-                f"expected a coefficient and a determinant, such as 0.9 2ud0 or 0.9 0b11 0b101, "
+                f"expected a coefficient and a determinant, such as 0.9 2ab0 or 0.9 0b11 0b101, "
                 f"not {entry.strip()[:60]!r}"
             )
         real, *imaginary = map(parse_complex, numbers)

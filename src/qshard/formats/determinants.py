@@ -51,7 +51,7 @@ def load_determinants(
         raise InputError(f"a start has 1 to {MOST_DETERMINANTS:,} determinants, not {len(rows):,}")
     masks = _checked_masks(listing, qubits)
     amplitudes = np.array([row.coefficient for row in rows]) * (1 / math.sqrt(_weight(rows)))
-    _warn_of_other_meanings(listing)
+    _refuse_other_meanings(listing)
     states = masks[:, 0]
     if masks.shape[1] == 2:
         count = min(orbitals or qubits, qubits // 2)
@@ -148,7 +148,7 @@ def _mask(given: str | list[int], width: int, unit: str, is_reversed: bool) -> i
         return sum(1 << each for each in given)
     digits = given.removeprefix("0b")
     if not digits or digits.strip("01"):
-        raise InputError(f"{given[:60]!r} is not a determinant such as 2ud0, 0b0111 or 0111")
+        raise InputError(f"{given[:60]!r} is not a determinant such as 2ab0, 0b0111 or 0111")
     if digits == given:
         _require_width(given, width, unit)
     mask = int(digits[::-1] if is_reversed and digits == given else digits, 2)
@@ -180,20 +180,24 @@ def _weight(rows: list[GivenDeterminant]) -> float:
     return weight
 
 
-def _warn_of_other_meanings(listing: DeterminantList) -> None:
-    """The same letters serve other programs for spin couplings, and digits in the other order."""
+def _refuse_other_meanings(listing: DeterminantList) -> None:
+    """Refuse what other programs write for spin couplings, or with orbital 0 on the left."""
     texts = [row.determinant[0] for row in listing.rows if isinstance(row.determinant[0], str)]
     if any("d" in text for text in texts) and all(map(_could_be_coupling, texts)):
-        log.warning(
-            "warning: u and d are read as the spins of a determinant, but these strings may be "
-            "configuration state functions. Expand those into determinants, or write a and b."
+        raise InputError(
+            "u and d may be the spins of determinants, or the couplings of configuration state "
+            "functions. Write a and b for spins, and expand couplings into determinants"
         )
-    heaviest = max(listing.rows, key=lambda row: abs(row.coefficient)).determinant[0]
-    if not listing.is_reversed and _FILLED_FROM_THE_LEFT.fullmatch(str(heaviest)):
-        log.warning(
-            "warning: %s fills the highest orbitals, since its last digit is orbital or qubit 0. "
-            "In a file, the line 'orbital 0 first' reverses that, and a leading 0b confirms it.",
-            heaviest,
+    largest = max(abs(row.coefficient) for row in listing.rows)
+    heaviest = [row for row in listing.rows if abs(row.coefficient) == largest]
+    if not listing.is_reversed and all(
+        _FILLED_FROM_THE_LEFT.fullmatch(str(row.determinant[0])) for row in heaviest
+    ):
+        place, (digits, *_), _ = heaviest[0]
+        raise InputError(
+            f"{place}: {digits} fills the highest orbitals if its last digit is orbital or qubit "
+            f"0, and the lowest if its first is. Write 0b{digits} for the former. For the latter, "
+            "reverse the digits, or give a file the line 'orbital 0 first'"
         )
 
 

@@ -21,7 +21,7 @@ _START = 10_000
 
 def parse_operator(text: str, source: str = "<text>") -> PauliSum:
     """An operator as OpenFermion, Qiskit, PennyLane or Cirq prints it."""
-    text = without_comments(text.removeprefix("\N{BYTE ORDER MARK}"))
+    text = without_comments(text.removeprefix("\N{BYTE ORDER MARK}"), source)
     start = text.lstrip()[:_START]
     first_line = 1 + text.count("\n", 0, text.find(start))
     if is_term_literal(start):

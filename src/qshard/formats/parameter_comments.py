@@ -92,11 +92,11 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
     parts = [(value.strip(), comment) for value, _, comment in (x.partition("#") for x in lines)]
     filled = [place for place, (value, _) in enumerate(parts) if value]
     if "#" not in text or not filled:
-        return without_comments(text)
+        return without_comments(text, path)
     for place in filled[:2]:
         words = words_of(re.sub("[=:{(]", " ", parts[place][0]))
         if len(words) > 1 and any(names.first_place(word) is not None for word in words):
-            return without_comments(text)  # It has names of its own.
+            return without_comments(text, path)  # It has names of its own.
     beside = [parts[place][1].strip() for place in filled]
     above = [words_of(comment.strip("#,; \t")) for _, comment in parts[: filled[0]]]
     stated = [words for words in (beside, *above) if names.are_all(words)]
@@ -109,7 +109,7 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
             lines[place] = f"{name} {parts[place][0]}" if names.contradict(beside) else lines[place]
     elif names.contradict(stated[0]):
         lines[above.index(stated[0])] = " ".join(stated[0])
-    return without_comments("\n".join(lines))
+    return without_comments("\n".join(lines), path)
 
 
 def _refuse_other_order(

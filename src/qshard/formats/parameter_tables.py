@@ -6,6 +6,7 @@ from typing import Any, TypeAlias
 from qshard.errors import InputError
 from qshard.formats.parameter_mentions import OTHER_ORDER, InputMentions
 from qshard.formats.parameter_names import ParameterNames, without_repeats
+from qshard.formats.tables import counted, is_index
 from qshard.formats.text import located, log, parse_float
 from qshard.paths import FilePath
 
@@ -30,10 +31,6 @@ def table_values(text: str, path: FilePath, names: ParameterNames) -> Any:
     return _column_or_row(lines, path, names)
 
 
-def counted(count: int, first: int = 0) -> list[str]:
-    return [str(first + k) for k in range(count)]
-
-
 def numbers(line: str, number: int, path: FilePath) -> list[float]:
     try:
         return [parse_float(word.strip("\"'")) for word in _SEPARATOR.split(line)]
@@ -52,7 +49,7 @@ def _without_labels(lines: _Lines, path: FilePath, names: ParameterNames) -> _Li
     if has_index := not header[0] and rows[0][0] != "":
         if short := [k for (k, _), row in zip(lines, cells, strict=True) if len(row) < len(header)]:
             raise located(path, short[0], "a value is missing beside the index column")
-        if _counts([row[0] for row in rows]):
+        if is_index([row[0] for row in rows]):
             header, rows = header[1:], [row[1:] for row in rows]
         elif not is_name(rows[0][0]):
             cause = "the index column does not count the rows, so their order is in doubt"
@@ -68,7 +65,7 @@ def _without_labels(lines: _Lines, path: FilePath, names: ParameterNames) -> _Li
     if is_numbered and not has_index and len(header) == 1:
         log.warning("warning: the 0 in line %d of %s is taken for a header.", lines[0][0], path)
     if has_index and not all(map(is_name, header)):
-        if len(rows) == 1 < len(header) and not is_name(rows[0][0]) and not _counts(header):
+        if len(rows) == 1 < len(header) and not is_name(rows[0][0]) and not is_index(header):
             cause = "the header neither names the parameters nor counts them in order"
             raise located(path, lines[0][0], cause)
         is_numbered = True
@@ -77,10 +74,6 @@ def _without_labels(lines: _Lines, path: FilePath, names: ParameterNames) -> _Li
         return lines
     kept = [(k, ", ".join(row)) for (k, _), row in zip(lines, [header, *rows], strict=True)]
     return kept[is_numbered or is_title :]
-
-
-def _counts(cells: list[str]) -> bool:
-    return cells in (counted(len(cells)), counted(len(cells), 1))
 
 
 def _column_or_row(lines: _Lines, path: FilePath, names: ParameterNames) -> Any:
@@ -114,7 +107,7 @@ def _only_counts(header: list[str], names: ParameterNames) -> bool:
     """Whether it is like `p1, p2`, and none of its words is a parameter."""
     stem = "".join(header[:1])[:-1]
     is_foreign = all(word.startswith(stem) and names.place(word) is None for word in header)
-    return is_foreign and _counts([word.removeprefix(stem) for word in header])
+    return is_foreign and is_index([word.removeprefix(stem) for word in header])
 
 
 def words_of(line: str) -> list[str]:

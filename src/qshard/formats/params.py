@@ -18,8 +18,9 @@ from qshard.formats.parameter_comments import (
     with_names_uncommented,
 )
 from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
-from qshard.formats.parameter_tables import counted, numbers, table_values
+from qshard.formats.parameter_tables import numbers, table_values
 from qshard.formats.signatures import JSON, NUMPY_ARRAY, ZIP_ARCHIVE, describe_bytes, describe_text
+from qshard.formats.tables import counted
 from qshard.formats.text import MAX_TEXT_BYTES, NUMPY_TYPE, decode_text, read_bytes
 from qshard.model.numbers import named_or_ordered, number_array
 from qshard.paths import FilePath

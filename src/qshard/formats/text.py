@@ -24,6 +24,8 @@ log = logging.getLogger("qshard.api")
 _GZIP_MAGIC = b"\x1f\x8b"
 _SPELLINGS = str.maketrans("dD\N{MINUS SIGN}", "ee-")
 _COMMENT = re.compile("#[^\n]*")
+_ERROR_CELL = re.compile(r'#(?:N/[AD]|NV|[¡¿]?[A-ZÀ-ÞА-Я][A-ZÀ-ÞА-Я/0_]+[!?])(?=[\s,;"]|$)')
+"""What a spreadsheet saves for a failed formula, such as #DIV/0!, in any of its languages."""
 _NUMPY_SCALAR = re.compile(NUMPY_TYPE)
 _SPACED_SIGN = re.compile(r"(?<![ \t])[ \t]*([+-])[ \t]*")
 
@@ -59,9 +61,16 @@ def read_text(path: FilePath, limit_bytes: int = MAX_TEXT_BYTES) -> str:
     return decode_text(read_bytes(path, limit_bytes), path)
 
 
-def without_comments(text: str) -> str:
-    """From # to the end of the line. Line numbers stay."""
-    return _COMMENT.sub("", text) if "#" in text else text
+def without_comments(text: str, source: FilePath) -> str:
+    """Drop each line's end from its #. A spreadsheet's error cell is no comment, and is refused."""
+
+    def dropped(comment: re.Match[str]) -> str:
+        if cell := _ERROR_CELL.match(comment[0]):
+            cause = f"{cell[0][:40]!r} is not a number, but a spreadsheet's error; mend that cell"
+            raise located(source, text.count("\n", 0, comment.start()) + 1, cause)
+        return ""
+
+    return _COMMENT.sub(dropped, text) if "#" in text else text
 
 
 def respelled(text: str) -> str:

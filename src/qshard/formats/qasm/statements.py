@@ -13,6 +13,7 @@ from qshard.formats.qasm.declarations import ASSIGNMENTS, TIME_TYPES, Declaratio
 from qshard.formats.qasm.expressions import ExpressionReader
 from qshard.formats.qasm.inlining import FIRST_FORMAL_ANGLE, GateCall, GateDefinition, Inliner
 from qshard.formats.qasm.library import LIBRARY, LIBRARY_FILES
+from qshard.formats.qasm.phase_of_u import as_named, has_specified_phase
 from qshard.formats.qasm.pragmas import read_unitary
 from qshard.formats.qasm.registers import Registers
 from qshard.formats.qasm.tokens import END, SourceFile, Tokens
@@ -73,16 +74,16 @@ def _parse(text: str, name: str, folder: Path | None) -> Circuit:
         cause = f"the file holds {content}, but an OpenQASM circuit is needed"
         raise located(name, source.line(0), cause) from None
     if program.inliner.phase_matters:
-        reading = "the OpenQASM 3 specification gives it; Qiskit and Braket leave it out"
-        if not program.follows_specification():
+        is_specified = has_specified_phase(program.gates.definitions)
+        if is_specified is None and program.follows_specification():
+            raise InputError(
+                f"{name}: under ctrl or a fractional pow, the phase of U, u2 or u3 changes the "
+                "result, and the OpenQASM 3 specification gives them another than Qiskit does. "
+                "Write u(a, b, c), which has Qiskit's. For the specification's, add gphase(a / 2) "
+                "for U, or gphase(-(b + c) / 2) for u2 and u3, under the same modifiers"
+            )
+        if not is_specified:
             circuit = ProgramReader(source, folder, specified_phases=False).read()
-            reading = "Qiskit and Braket give it, since the file does not include stdgates.inc"
-        log.warning(
-            "%s: under ctrl or a fractional pow, the phase of U, u2 or u3 changes the result. "
-            "It is taken as %s. To mean one gate everywhere, write cu(a, b, c, phase).",
-            name,
-            reading,
-        )
     if unknown := program.unknown_directives:
         log.warning(
             "%s: skipped %d unknown pragma(s) or annotation(s), such as %r",
@@ -327,7 +328,8 @@ class ProgramReader:
         self.scopes.in_gate, self._gate_body = True, []
         self.flow.block(formals)
         self.scopes.in_gate = False
-        self.gates.definitions[name] = GateDefinition.of(len(angles), len(qubits), self._gate_body)
+        body = as_named(name, self._gate_body)
+        self.gates.definitions[name] = GateDefinition.of(len(angles), len(qubits), body)
 
     def _delay(self) -> None:
         """Without noise, waiting changes nothing."""
