@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from qshard.storage.directory import DirectoryLedger, DirectoryLog, RunFolder
+from qshard.storage.envelope import put_blob
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.names import is_taken
 from qshard.storage.view import RunView
@@ -218,3 +219,10 @@ def test_a_plan_that_has_lost_its_copy_is_named_and_mended(tmp_path):
     (copy := Path(run.log.locate(run.spec.plan) + ".copy")).unlink()
     (fault,) = run.verify()
     assert run.restore_copies() == [fault] and copy.exists() and not run.verify()
+
+
+def test_a_blob_that_is_there_already_is_synced_in_case_its_writer_died(tmp_path, monkeypatch):
+    put_blob(DirectoryLog(tmp_path), b"plan")
+    monkeypatch.setattr("qshard.storage.directory.sync_folder", (synced := []).append)
+    put_blob(DirectoryLog(tmp_path), b"plan")
+    assert synced == [tmp_path / "objects"]

@@ -114,7 +114,7 @@ class DirectoryLog:
                     if fault:
                         self.damaged_copies[number] = fault
                 if len(found) == len(numbers):
-                    self._sync_for_reader()
+                    _sync_for_reader(self._entries)
                     self._has_entries |= bool(found)
                     return found
         raise UnavailableError(f"an entry in {self._folder / 'log'} is listed but cannot be read")
@@ -141,6 +141,10 @@ class DirectoryLog:
     def get(self, name: str) -> bytes | None:
         with disk_access("read", self.locate(name)):
             return self._read_twice(name, self._objects / checked_name(name))[0]
+
+    def sync_objects(self) -> None:
+        with disk_access("sync", self._folder / "objects"):
+            _sync_for_reader(self._objects)
 
     def damaged_copy(self, name: str) -> str | None:
         with disk_access("read", self.locate(name)):
@@ -228,20 +232,6 @@ class DirectoryLog:
             m for path in self._entries.iterdir() if (m := _ENTRY_OR_DRAFT.fullmatch(path.name))
         ]
         return {int(m[1]) for m in matches if not m[2]}, {m[0]: int(m[1]) for m in matches if m[2]}
-
-    def _sync_for_reader(self) -> None:
-        """The writer may have died between link and sync. Some read-only media have no sync.
-
-        ext4 syncs without an error if it was mounted read-only, and gives EROFS once it has failed.
-        """
-        try:
-            sync_folder(self._entries)
-        except OSError as error:
-            if error.errno == errno.EROFS:
-                advice = "it has failed, and may show steps that it has not stored. Mount it again"
-                raise OSError(errno.EROFS, f"{error.strerror}: {advice}") from error
-            if error.errno != errno.EINVAL:
-                raise
 
 
 class RunFolder(DirectoryLog):
@@ -351,6 +341,21 @@ def has_shards_elsewhere(run: Path) -> bool:
     """Whether the folder is a run in a standing cluster's ledger, whose nodes keep its files."""
     is_in_a_ledger = run.parent.name == "runs" and (run.parents[1] / "cluster" / "leader").is_dir()
     return is_in_a_ledger and not (run / "shards").exists()
+
+
+def _sync_for_reader(folder: Path) -> None:
+    """The writer may have died between link and sync. Some read-only media have no sync.
+
+    ext4 syncs without an error if it was mounted read-only, and gives EROFS once it has failed.
+    """
+    try:
+        sync_folder(folder)
+    except OSError as error:
+        if error.errno == errno.EROFS:
+            advice = "it has failed, and may show steps that it has not stored. Mount it again"
+            raise OSError(errno.EROFS, f"{error.strerror}: {advice}") from error
+        if error.errno != errno.EINVAL:
+            raise
 
 
 def _draft_of(path: Path) -> Path:

@@ -61,6 +61,7 @@ def put_blob(log: Log, data: bytes) -> str:
         if (stored := log.get(name)) and is_intact(name, stored):
             if log.damaged_copy(name):
                 log.put(name, stored, twice=True)
+            log.sync_objects()
             return name
     log.put(name, seal(name, data), twice=True)
     return name

@@ -84,6 +84,9 @@ class Log(Protocol):
     def get(self, name: str) -> bytes | None:
         """From an intact copy, if it has one."""
 
+    def sync_objects(self) -> None:
+        """Make safe the objects whose writer has died before it could."""
+
     def damaged_copy(self, name: str) -> str | None:
         """A message if an object that should be stored twice has just one intact copy."""
 

@@ -159,6 +159,9 @@ class EtcdLog:
         key = self.locate(name)
         return self._read(partial(self._read_object, key), key).get(key)
 
+    def sync_objects(self) -> None:
+        """etcd shows only what is committed."""
+
     def damaged_copy(self, name: str) -> None:
         """A read passes over a member whose copy is damaged."""
 
