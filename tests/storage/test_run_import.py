@@ -264,3 +264,11 @@ def test_an_import_wins_against_a_run_that_commits_before_each_of_its_writes(for
     runs = RunImport(fork.live, "a backup", end_term=leaders.clear)
     assert runs.add(fork.name, RunCopy(fork.old.run_log(fork.name))).outcome == "advanced"
     assert fork.view().history() == theirs.history()
+
+
+def test_a_shorter_copy_fills_the_gap_of_a_run_that_has_gone_on(fork):
+    ours, _ = fork.go_on(fork.live, PAGE_ROWS + 1), fork.go_on(fork.old, PAGE_ROWS)
+    expected = facts(ours)
+    flip_a_bit(ours.log, f"steps-00000000{ours.entry.steps.suffix}")
+    assert [fork.add(), fork.add()] == [("mended", fork.name), ("present", fork.name)]
+    assert facts(fork.view()) == expected and not fork.view().verify()

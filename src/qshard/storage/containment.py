@@ -1,7 +1,9 @@
 """Whether one copy of a run holds every step and order that another holds."""
 
+from collections import defaultdict
 from functools import cached_property
 
+from qshard.storage.history import PAGE_ROWS, StepRecord
 from qshard.storage.ledger import DamagedError, Log
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of, progress_of
 from qshard.storage.view import RunView
@@ -55,6 +57,24 @@ class RunCopy(RunView):
         vars(other).pop("_energies", None)
         known = before.steps.length if other.entry.steps.suffix == before.steps.suffix else 0
         return self._leads(other) and self._energies.items() >= other._energies_after(known).items()
+
+    def lost_pages_in(self, other: "RunCopy") -> dict[int, list[StepRecord]]:
+        """Find the pages of steps that this copy has lost, in one with a part of its history."""
+        shared = self._energies.keys() & other._energies.keys()
+        if not self._leads(other) or any(self._energies[n] != other._energies[n] for n in shared):
+            return {}
+        pages = defaultdict(list)
+        for record in other.history():
+            if record.step not in shared:
+                pages[(record.step - 1) // PAGE_ROWS].append(record)
+        return {page: rows for page, rows in pages.items() if len(rows) == PAGE_ROWS}
+
+    def losses(self) -> list[str]:
+        """Name the pages, the problem and the plans of which it has no intact copy."""
+        _ = self._energies, self._orders, self._replans
+        blobs = (name for name in self.blob_names if not self.has_blob(name))
+        lost = (f"{self.log.locate(name)} is damaged or missing" for name in blobs)
+        return [*dict.fromkeys(map(str, self.gaps)), *lost]
 
     def has_same_work(self, other: "RunCopy") -> bool:
         """Tell whether a copy that this one contains has computed all that this one has."""

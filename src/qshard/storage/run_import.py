@@ -24,8 +24,8 @@ from qshard.storage.manifest import Activity, Name, RunEntry, identity_of
 from qshard.storage.names import RunName, has_deleted
 from qshard.storage.view import NoSuchRunError, entries_in
 
-ImportOutcome: TypeAlias = Literal["present", "copied", "advanced", "forked", "deleted"]
-"""The ledger contained the run; lacked it; had part of it; had another history; or deleted it."""
+ImportOutcome: TypeAlias = Literal["present", "copied", "advanced", "mended", "forked", "deleted"]
+"""The ledger had the run, none of it, its start, gaps in it, another history, or deleted it."""
 Deletions: TypeAlias = Literal["undone", "kept", "kept by name"]
 """A deleted run comes back, stopped; stays deleted; or also bars other runs from its name."""
 
@@ -55,6 +55,7 @@ class ImportedRun(NamedTuple):
             "present": "the ledger has that already",
             "copied": "it was copied",
             "advanced": "the ledger had only an earlier part, and now has all of it",
+            "mended": "the ledger had lost some of those steps, and now has them",
             "forked": "the ledger has another history under that name, so this one is kept stopped",
             "deleted": "the ledger has deleted such a run, so only cluster import adds it",
         }[self.outcome]
@@ -95,6 +96,9 @@ class RunImport:
             with suppress(FencedError, NoSuchRunError):
                 if behind := [kept_as for kept_as, live in kin.items() if old.contains(live)]:
                     outcome = self._advance(name, old, behind[0], kin[behind[0]])
+                    continue
+                if outcome != "mended" and any(_mend(live, old) for live in kin.values()):
+                    outcome = "mended"
                     continue
                 was_deleted = self._was_deleted(name, old, is_fork=free_name != name)
                 if was_deleted and self._deletions != "undone":
@@ -242,6 +246,15 @@ def _stopped(activity: Activity) -> Activity:
     return (
         replace(activity, state="stopped", coordinator=None, ranks=()) if is_waiting else activity
     )
+
+
+def _mend(live: RunCopy, old: RunCopy) -> bool:
+    """Fill gaps in the live run's steps from the old run. False if that has none of them."""
+    pages = live.lost_pages_in(old)
+    for page, rows in pages.items():
+        item = page_name("steps", live.entry.steps, page)
+        live.log.put(item, seal(item, codec.encode(rows)), twice=True)
+    return bool(pages)
 
 
 def _copy_blobs(old: RunCopy, names: list[str], log: Log) -> None:

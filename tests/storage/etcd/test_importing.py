@@ -264,6 +264,15 @@ def test_a_run_without_an_intact_entry_is_reported(target, tmp_path):
     assert "no intact entry" in report.unread["bad"] and steps_by_name(ledger) == {"good": 2}
 
 
+def test_a_run_that_is_copied_without_its_problem_and_a_page_is_reported(target, tmp_path):
+    run = train(target.ledger, "run", STEPS)
+    for item in run.spec.problem, "steps-00000000":
+        flip_a_bit(run.log, item)
+    target.stop(0)
+    reason = import_ledger(DirectoryLedger(tmp_path), target.old()).unread["run"]
+    assert "steps 1 to 64" in reason and run.spec.problem in reason
+
+
 @pytest.fixture
 def folder_cluster(tmp_path):
     (ledger := tmp_path / "ledger").mkdir()

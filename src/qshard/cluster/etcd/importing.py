@@ -37,7 +37,7 @@ class ImportReport(NamedTuple):
 
     runs: list[ImportedRun]
     unread: dict[str, str]
-    """The runs and folders that could not be read, with the reason. Their files must be kept."""
+    """The runs and folders not read whole, with the reason. Their files must be kept."""
     missed: list[str]
     """The runs that the ledger lacked when it was first read back."""
 
@@ -51,7 +51,9 @@ class ImportReport(NamedTuple):
     def notices(self) -> list[str]:
         changes = [str(run) for run in self.runs if run.is_change]
         changes += [f"{name} was missing when the import was read back" for name in self.missed]
-        return changes + [f"{name} was not imported: {why}" for name, why in self.unread.items()]
+        return changes + [
+            f"{name} could not be read whole: {why}" for name, why in self.unread.items()
+        ]
 
 
 def found_ledger(client: EtcdClient, old: OldLedger) -> ImportReport:
@@ -73,10 +75,16 @@ def import_ledger(
     report = ImportReport([], {}, [])
     runs = RunImport(ledger, old.folder, deletions, partial(_end_term, ledger))
     for name in old.names() if names is None else names:
-        imported = [runs.add(name, run) for run in readable_copies(old, name)]
+        copies = [*readable_copies(old, name)]
+        imported = [runs.add(name, run) for run in copies]
         report.runs.extend([run for run in imported if run.is_change] or imported[:1])
         if not imported and (damage := _damage_of(old, name)):
             report.unread[name] = damage
+        for copy, run in zip(copies, imported, strict=True):
+            if run.outcome != "deleted" and copy.losses():
+                with suppress(NoSuchRunError):
+                    if losses := RunCopy(ledger.run_log(run.kept_as)).losses():
+                        report.unread[name] = "; ".join(losses)
     left_out = {run.name for run in report.runs if run.outcome == "deleted"}
     if missed := [(name, run) for name, run in missing_runs(old, ledger) if name not in left_out]:
         report.missed.extend(dict(missed))
