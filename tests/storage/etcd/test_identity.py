@@ -1,5 +1,6 @@
 """Real members whose files belong to another ledger, seat or cluster file."""
 
+import asyncio
 import shutil
 import socket
 from base64 import b64decode
@@ -276,7 +277,6 @@ def test_a_site_member_without_a_quorum_is_not_preferred_to_a_restored_etcd(shar
             tied.identity()
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="it stays with the lost etcd")
 def test_a_running_coordinator_takes_a_restored_etcd_once_its_mark_is_removed(
     shared_etcd, tmp_path
 ):
@@ -294,7 +294,9 @@ def test_a_running_coordinator_takes_a_restored_etcd_once_its_mark_is_removed(
         proof.require()
         lost.stop(0)
         shutil.rmtree(tmp_path / "ledger-mark")
-        proof.require()
+        with pytest.raises(UnsharedLedgerError, match="tried afresh"):
+            asyncio.run(asyncio.wait_for(proof.keep_challenging(), 60))
+        proof_through(*lost.client.endpoints, *shared_etcd.client.endpoints[:2]).require()
 
 
 def test_a_sites_first_endpoint_is_not_believed_against_the_others(shared_etcd, tmp_path):

@@ -132,6 +132,8 @@ class SharingProof:
             if self._is_misled:
                 await asyncio.sleep(self._cluster.timeouts.ledger_s)
                 raise UnsharedLedgerError("another etcd answers, so the endpoints are tried afresh")
+            if self._etcd and self._is_marked and not await asyncio.to_thread(self._mark):
+                raise UnsharedLedgerError("the mark has gone, so the endpoints are tried afresh")
             if self._is_folder or self._etcd:
                 with suppress(QshardError):
                     await asyncio.to_thread(self._review)
