@@ -240,3 +240,14 @@ def test_a_leader_passes_on_no_position_of_a_ledger_that_went_back_under_it(rig)
 def test_a_damaged_count_of_overrides_holds_nothing_up(rig):
     rig.ledger.cluster_log("alarm").append(0, b"damaged")
     assert not sounds(rig.alarm)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays in its generation")
+def test_a_member_that_went_back_with_its_memory_is_noticed_after_it_has_caught_up(rig):
+    rig.alarm.check()
+    absent = rig.alarm.testimony
+    for position in (2, 40), (2, 60):
+        rig.ledger.position.return_value = position
+        rig.alarm.check()
+    rig.witnesses.hear("node w", absent)
+    assert sounds(rig.alarm)

@@ -254,6 +254,21 @@ def test_the_owner_lasts_through_cold_starts_and_changes_with_a_restore(cluster)
     assert read_record(cluster.client).owner not in ("", owner)
 
 
+def test_files_that_0_3_0_has_labelled_anew_keep_their_generation(cluster):
+    for _ in range(2):
+        disks = [*map(MemberDisk, cluster.folders)]
+        eventually(lambda disks=disks: all(disk.record for disk in disks))
+        seen = read_record(cluster.client).generation, cluster.ledger.position()
+        cluster.stop(0, 1, 2)
+        for disk in disks:
+            disk.enter_generation(Generation(ledger="unknown"))
+        restart(cluster)
+        cluster.await_serving(0, 1, 2)
+        assert read_record(cluster.client).covers(*seen)
+        commit_steps(cluster, 1)
+    assert saved_steps(cluster) == 5
+
+
 def label_as_released(folder, **label):
     """Leave only the label that 0.3.0 would have, in the form of still earlier releases."""
     for path in (*folder.glob("data/generation*"), *folder.glob("data/record*")):

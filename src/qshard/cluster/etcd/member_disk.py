@@ -8,6 +8,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard.cluster.etcd.database import applied_index, last_put, set_applied_index
 from qshard.cluster.etcd.generation import Generation
@@ -29,6 +30,8 @@ CopyVerdict: TypeAlias = Literal["vouched", "rejected"]
 
 _COPIED = "copied"
 """An empty file in a sealed folder that is no original, whatever the anchor has become since."""
+_UNKNOWN = "unknown"
+"""Stands for the ledger of files that have lost their label."""
 _FOUNDING_TERM = 1
 """The term of the entries that a new member writes before any election."""
 _MOST_FOUNDING_ENTRIES = 5
@@ -62,9 +65,13 @@ class MemberDisk:
     @property
     def generation(self) -> Generation:
         if found := read_label(self._generation_file, Generation):
+            # 0.3.0 takes a later release's label for damaged, and replaces it.
+            if found.ledger == _UNKNOWN and not found.addresses and (record := self.record):
+                voters = seat.voters if (seat := self.seat) else ()
+                return replace(found, token=record.generation, addresses=voters)
             return found
         # Files whose label is damaged count as another ledger's, and so are left alone.
-        unlabelled = Generation(token=f"member {self.log.member_id}", ledger="unknown")
+        unlabelled = Generation(token=f"member {self.log.member_id}", ledger=_UNKNOWN)
         if self._generation_file.with_suffix(".copy").exists():
             return unlabelled
         # Earlier releases kept one copy without a checksum, and none in the first generation.
