@@ -106,7 +106,7 @@ This is evidence and no proof. A file that was shuffled into just the order of a
 
 PySCF's default numbering, from 0, had the same two readings and gave no warning at all. Refusing its closed shells too was tried twice, and undone: an
 active space of C2's Hartree-Fock file asks for no state, and its lowest singlet is not totally symmetric. The two cases can be told apart, though. A file that is solved whole may be a
-symmetric CASCI's, and is refused if its readings differ. No writer solved a smaller space that is cut from it, so for a closed shell that means the lowest state.
+symmetric CASCI's, and is refused if its readings differ. No writer solved a smaller space that is cut from it, so for a closed shell that meant the lowest state, until [it was refused too](bugs/inputs-K127-isym-of-smaller-space.md).
 
 The number of roots is a field of the molecule and not of its
 target, since `determinants=cas.ci` replaces the target, and training would then fall to the ground state.

@@ -14,6 +14,6 @@ And with one π orbital raised by 2e-6 hartree, the client missed the eigenvalue
 A search at first kept its penalty on Lz up to 3e-6, and missed the eigenvalue of that O2 by 1.4e-8. We had feared that a smaller limit would refuse ordinary orbitals.
 But of 120 active spaces from Hartree-Fock, AVAS and CASSCF, 119 were below 1e-14 and one at 0.07. So the limit is 1e-11 for both solvers.
 
-**Limit.** Guesses in a large space can be in the wrong order, and complex integrals have none, so the warning stays.
+**Limit.** Guesses in a large space can be in the wrong order, so Lz is now [measured on the states](chemist-states-give-delta-as-sigma.md) too.
 
 **Test.** `tests/chemistry/test_nearly_cylindrical.py`.

@@ -327,3 +327,10 @@ def test_a_training_from_a_maximum_does_not_stop_there(where):
         **where,
     )
     assert not found.converged or found.energy < 0
+
+
+@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="only the client compares them")
+def test_large_states_of_one_geometry_have_a_transition(tmp_path, cluster, monkeypatch):
+    monkeypatch.setattr("qshard.chemistry.nonorthogonal.MOST_STRINGS", 5)
+    found = [qshard.exact(hydroxyl(x), run=tmp_path / x, cluster=cluster) for x in ("E1x", "E2x")]
+    assert qshard.transition(found[0][0], found[1][0], cluster=cluster).dipole_au.any()

@@ -8,6 +8,7 @@ import qshard
 from qshard import chemistry
 from qshard.api.targets import aim_at
 from qshard.api.wanted import resolve
+from tests.oracle.dense_states import DenseSpace
 
 
 def amino_radical(**electrons):
@@ -90,3 +91,13 @@ def test_a_closed_shell_that_is_solved_whole_is_refused_if_its_readings_differ(t
             aim_at(resolve(molecule), False, "interleaved")
     found = chemistry.exact_energy(qshard.load_molecule(path, multiplicity=1, irrep=0))
     assert found == pytest.approx(cas.e_tot, abs=1e-7)
+
+
+def test_a_smaller_space_without_isym_has_its_lowest_singlet(tmp_path):
+    field = gto.M(atom="C 0 0 0; C 0 0 1.25", basis="6-31g", symmetry=True, verbose=0).RHF().run()
+    fcidump.from_scf(field, str(path := tmp_path / "FCIDUMP"))
+    path.write_text(path.read_text().replace("ISYM=1,", ""))
+    space = DenseSpace.in_orbitals(field.mol, field.mo_coeff[:, :8], 4, (2, 2))
+    molecule, lowest = qshard.load_molecule(path, active_space=(4, 4)), space.levels(1, None)[0][0]
+    found = qshard.solve(molecule, ansatz="adapt", run=tmp_path / "run")
+    assert abs(found.exact_energy - lowest) < 1e-6 and abs(found.energy - lowest) < 1.6e-3

@@ -1,0 +1,13 @@
+# The variance of an exact state was a bound
+
+State: fixed
+
+**Found by** independent testing of `exact`, by a model.
+
+**How it showed.** State 1 of an Ising chain at a tolerance of 1e-3 had 4.39e-7 for 4.13e-7.
+
+**Cause.** `analyze` squared the solver's residual, which with several states is a sum of lengths.
+
+**Fix.** H is applied to the saved state, in two vectors. The training's way, the mean of H² less the squared mean, would not resolve a residual under 1e-7.
+
+**Test.** `tests/api/test_asked_states.py::test_the_variances_of_rough_states_are_measured`

@@ -1,0 +1,13 @@
+# A penalty on Lz moved trained states in nearly cylindrical orbitals
+
+State: partly fixed
+
+**Found by** a review of the manual's limits, by a model.
+
+**How it showed.** With one π orbital of O2 raised by 5e-4, the singlet Σ state ends 0.012 mHa below its eigenvalue.
+
+**Cause.** The eigenstate has a trace of another momentum, which the penalty removes.
+
+**Fix.** There is no such penalty unless another momentum lies lower, and a geometry then gets averaged orbitals. It remains for such a state in the user's own orbitals, where `error` shows it. Refusing them would lose results that are well within chemical accuracy.
+
+**Test.** `tests/api/test_asked_states.py::test_no_penalty_moves_a_state_in_nearly_cylindrical_orbitals`
