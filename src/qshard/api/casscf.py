@@ -25,8 +25,8 @@ from qshard.units import size
 
 STATIONARY_ORBITALS = 2e-4
 """The largest norm of the gradient by the orbitals at which they count as optimised."""
-_LARGEST_PENALTY = 5e-5
-"""In hartree. Its slope, which the gradient would include, is then about 1e-4 a bohr."""
+_LARGEST_PENALTY = 1e-6
+"""In hartree. Its slope, which the gradient would include, is then about 2e-6 a bohr."""
 
 
 def nuclear_gradient(

@@ -227,7 +227,7 @@ def solve(
         else:
             aim = aim_at(question, grows, choice.spin_order)
         if all_orbitals:
-            aim, all_orbitals = with_common_symmetry(aim, all_orbitals, earlier)
+            aim, all_orbitals = with_common_symmetry(question, aim, all_orbitals, earlier)
         usual_weights = stored.penalties if earlier else aim.penalties
         if earlier and not is_same_state(system, stored.state):  # The run will be refused.
             usual_weights = replace(usual_weights, lz=0.0)

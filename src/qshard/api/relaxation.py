@@ -7,10 +7,13 @@ from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, with_orbitals
 from qshard.api.targets import Aim
+from qshard.api.wanted import Question
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
 from qshard.chemistry.active_space import surroundings_in
+from qshard.chemistry.broken_symmetry import gains_without_symmetry
 from qshard.chemistry.molecule import LARGEST_ROUNDING, SYMMETRY_TOLERANCE
+from qshard.chemistry.states.momenta import first_intruder
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
 from qshard.chemistry.symmetry import irreps_in
 from qshard.errors import RefusedError
@@ -45,18 +48,24 @@ def all_orbitals_of(system: Molecule | SpinLattice) -> AllOrbitals:
 
 
 def with_common_symmetry(
-    aim: Aim, found: AllOrbitals, earlier: Problem | None
+    question: Question, aim: Aim, found: AllOrbitals, earlier: Problem | None
 ) -> tuple[Aim, AllOrbitals]:
     """Settle the irreps that the orbitals keep, and let the circuit keep no others.
 
     The active integrals may have more, which would not last. An `earlier` run has settled them.
+    Nor would a penalty on Lz last, so it is left out unless the states need it.
     """
-    molecule = aim.system
-    assert isinstance(molecule, Molecule)
+    molecule, asked = aim.system, question.system
+    assert isinstance(molecule, Molecule) and isinstance(asked, Molecule)
     if earlier is None:
         by_pairs = found.pair_integrals()
         irreps = _kept_irreps(found, by_pairs, molecule.energy_unit)
         found = found._replace(irreps=irreps, pair_integrals=lambda: by_pairs)
+        if gains_without_symmetry(asked, found, question.states):
+            log.info("The orbitals may leave the point group, since the energy is lower outside.")
+            found = found._replace(irreps=(0,) * len(irreps))
+        if aim.penalties.lz and first_intruder(asked, question.states, by_guesses=True) is None:
+            aim = aim._replace(penalties=replace(aim.penalties, lz=0.0))
     elif (space := earlier.orbital_space) and len(space.relaxation.irreps) == len(found.irreps):
         found = found._replace(irreps=space.relaxation.irreps)
     if molecule.target.irrep is None or any(found.irreps):
