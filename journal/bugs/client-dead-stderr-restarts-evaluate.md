@@ -1,6 +1,6 @@
 # A long `evaluate` started again every 30 s if standard error could not be written
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the client and the command line, by a model.
 
@@ -12,4 +12,4 @@ State: fixed
 `TimeoutError` reaches the caller. A handler that raises another kind of `OSError` is still taken for the line.
 
 **Test.** `tests/cluster/test_following.py::test_a_log_that_cannot_be_written_does_not_start_a_request_again` and
-`test_a_time_limit_by_a_signal_ends_a_call`
+`test_a_time_limit_by_a_signal_ends_a_call`, whose case of another error (K152) is expected to fail

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 import qshard
 from qshard import progress
+from qshard.api import monitoring
 from qshard.cluster.client import Client, live, submission
 from qshard.cluster.client.leader import Leader, UnreachableError
 from qshard.cluster.protocol import calls, orders, records
@@ -211,9 +212,15 @@ def test_idle_ranks_do_not_make_the_client_refuse_the_next_problem(client, monke
     assert client.session(problem, Options(ranks=2)).request(Evaluate(params)).outcome.energy
 
 
-def test_a_time_limit_by_a_signal_ends_a_call(client, arm):
+SWALLOWED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it is taken for a lost line"
+)
+
+
+@pytest.mark.parametrize("kind", [TimeoutError, pytest.param(InterruptedError, marks=SWALLOWED)])
+def test_a_time_limit_by_a_signal_ends_a_call(client, arm, kind):
     def too_late(*_):
-        raise TimeoutError("too late")
+        raise kind("too late")
 
     def send_signal():
         eventually(lambda: fault.firings)
@@ -224,7 +231,7 @@ def test_a_time_limit_by_a_signal_ends_a_call(client, arm):
     try:
         with Client() as patient, ThreadPoolExecutor(1) as pool:
             pool.submit(send_signal)
-            with pytest.raises(TimeoutError, match="too late"):
+            with pytest.raises(kind, match="too late"):
                 patient.session(problem).request(Evaluate(params))
     finally:
         signal.signal(signal.SIGUSR1, before)
@@ -422,3 +429,18 @@ def test_on_a_full_disk_stop_fails_only_if_a_command_may_have_the_run(run, arm, 
     fault = arm("ledger.writing", "disk_full", times=100)
     commands.qshard("stop", run, expect=int(has_command))
     assert fault.firings
+
+
+def test_a_scrape_does_not_wait_out_a_ledger_without_a_quorum(monkeypatch):
+    def keep_alives():
+        while cluster.now < 100:
+            cluster.sleep(1)
+            yield orders.KeepAlive(trouble="etcd has no quorum")
+        yield calls.Error("the ledger failed", 1)
+
+    cluster = ScriptedCluster(0, keep_alives())
+    monkeypatch.setattr(
+        Client, "status", lambda *_: cluster.leader.ask(calls.Describe(RUN), object)
+    )
+    assert monitoring._readable(["a", "b"], None) == {"a": None, "b": None}
+    assert cluster.now == 11

@@ -323,3 +323,17 @@ def test_a_lost_page_of_notices_does_not_undo_a_new_plan(run, trains_on):
         else:
             list(client.resume(run, 4))
             assert client.status(run).step == 4
+
+
+def test_a_returning_node_removes_the_states_that_were_replaced_meanwhile(standing):
+    cluster = standing()
+    cluster.start(0, 1)
+    for run in "a", "b":
+        list(train(cluster.client, run, 1, ranks=2, min_ranks=2))
+    cluster.kill(1)
+    list(train(cluster.client, "a", 2, ranks=1, min_ranks=1))
+    folder = cluster.folder / "nodes/n1/shards"
+    assert [*folder.glob("a/*/*.shard")]
+    cluster.start(1)
+    eventually(lambda: not [*folder.glob("a/*")])
+    assert not any(cluster.client.verify(run).problems for run in "ab")

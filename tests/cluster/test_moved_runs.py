@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from qshard import faults
 from qshard.cluster.client import Client
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.coordinator.election import Lease
@@ -178,6 +179,24 @@ def fill_the_disk_after_a_save(folder):
     qshard(*["resume", "r", "--save-state", "never"])
 
 
+def lose_the_leader_after_a_save_that_fills_the_disk(folder):
+    os.environ[faults.FOLDER_VARIABLE] = str(armed := Path(folder, "faults"))
+    (disk := Path(folder, "disk")).mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", disk], check=True)
+    saved = faults.arm(armed, "rank.report", "hang", step=1)
+    with Client() as client:
+        client.train(run := str(disk / "a"), *small_problem(17), ADAM, 1)
+        eventually(lambda: saved.firings)
+        with suppress(OSError), (disk / "filler").open("wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(4096))
+        service_of(client, "coordinator.main").kill()
+    with suppress(OSError), (disk / "filler").open("ab", buffering=0) as filler:
+        while True:
+            filler.write(bytes(4096))
+    qshard("resume", run, "--save-state", "never")
+
+
 def delete_on_a_full_disk(folder):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", folder], check=True)
     with closing(StandingCluster(Path(folder))) as cluster:
@@ -262,6 +281,13 @@ def work_beside_read_only_runs(folder):
     [
         (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
+        pytest.param(
+            lose_the_leader_after_a_save_that_fills_the_disk,
+            ["--map-root-user", "--mount"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=subprocess.CalledProcessError, reason="a fence takes a write"
+            ),
+        ),
         (stop_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
         (clear_beside_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
         (work_beside_forbidden_runs, ["--map-user=1000", "--map-group=1000"]),

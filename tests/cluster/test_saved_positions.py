@@ -237,7 +237,7 @@ def test_a_fault_at_any_stage_of_a_position_costs_at_most_the_step(standing, arm
 
 def test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines(standing, arm):
     """A request is not recorded if it is like one that was far shorter than `settle_s`."""
-    cluster = standing(timeouts=replace(EAGER, settle_s=5, refuse_s=600))
+    cluster = standing(timeouts=replace(EAGER, settle_s=600, refuse_s=600))
     cluster.start(0, slots=0)
     cluster.start(1, 2)
     list(train(cluster.client, "a", 1, ranks=2, min_ranks=2))
@@ -247,3 +247,12 @@ def test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines(stan
     cluster.start(3)
     assert_matches_reference_run(cluster.client, "a", seen := list(events), planned_ranks=2)
     assert went_on(cluster.client) == [True] and "damaged" not in "".join(said(seen, "failed"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only ranks keep copies")
+def test_a_position_outlives_the_only_machine_of_its_run(standing, arm):
+    spot, save = Spot(standing, spares=0), ForcedSave(arm, step=2, phase="backward")
+    events = train(spot.client, "a", 2, ranks=1)
+    lose_with_its_disk(spot.cluster, save.make().where["node"])
+    list(events)
+    assert went_on(spot.client) == [True]

@@ -18,6 +18,7 @@ from qshard.paths import FilePath
 from qshard.units import UNLIMITED_STEPS
 from qshard.wire.cluster_file import LOOPBACK
 
+_LONGEST_TROUBLE_S = 10.0
 _GAUGES: dict[str, tuple[str, Callable[[RunStatus], float | None]]] = {
     "step": ("The last committed step.", lambda run: run.step),
     "goal_steps": (
@@ -66,7 +67,7 @@ def serving_metrics(
 def _readable(names: Sequence[str], cluster: Cluster) -> dict[str, RunStatus | None]:
     """A new connection, unlike one that has been answered, does not wait out a missing leader."""
     found: dict[str, RunStatus | None] = dict.fromkeys(names)
-    with in_haste(), ExitStack() as stack:
+    with in_haste(_LONGEST_TROUBLE_S), ExitStack() as stack:
         try:
             connection = stack.enter_context(connected(cluster))
         except QshardError as error:

@@ -137,11 +137,14 @@ class Leader:
         `silence_s` shortens the wait for a caller that has a timeout of its own.
         """
         trouble_since, told_at, redial_s, losses = None, math.inf, _FIRST_REDIAL_S, 0
+        asked_at = self.clock.monotonic()
         while True:
             heard, events, began_at = False, attempt(), self.clock.monotonic()
             try:
                 while True:
                     raise_if_cancelled()
+                    if self._trouble.outlasts_haste(waited_s := self.clock.monotonic() - asked_at):
+                        raise self._unreachable(SilenceError(), waited_s)
                     event = next(events)
                     heard = True
                     losses = 0 if isinstance(event, Committed) else losses

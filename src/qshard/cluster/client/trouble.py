@@ -1,6 +1,7 @@
 """Telling a client's user what the coordinators say is wrong with the ledger."""
 
 import logging
+import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -9,7 +10,7 @@ from qshard.wire.cluster_file import Timeouts
 
 log = logging.getLogger("qshard.api")
 
-_is_in_haste = ContextVar("is_in_haste", default=False)
+_haste_s: ContextVar[float | None] = ContextVar("haste_s", default=None)
 
 
 class RunFolderError(ConnectionError):
@@ -17,13 +18,16 @@ class RunFolderError(ConnectionError):
 
 
 @contextmanager
-def in_haste() -> Iterator[None]:
-    """For a thread that goes through many runs: one whose folder is out of use is soon given up."""
-    token = _is_in_haste.set(True)
+def in_haste(longest_s: float = math.inf) -> Iterator[None]:
+    """Have this thread soon give up a run whose folder is out of use, as it goes through many.
+
+    While the whole ledger is in trouble, each call is also given up after `longest_s`.
+    """
+    token = _haste_s.set(longest_s)
     try:
         yield
     finally:
-        _is_in_haste.reset(token)
+        _haste_s.reset(token)
 
 
 class LedgerTrouble:
@@ -45,9 +49,12 @@ class LedgerTrouble:
     def patience_s(self, error: OSError) -> float:
         """For how long a call that is not patient meets trouble before that is its answer."""
         usual_s = 2 * self._timeouts.ledger_s
-        if isinstance(error, RunFolderError) and _is_in_haste.get():
+        if isinstance(error, RunFolderError) and _haste_s.get():
             return min(self._timeouts.heartbeat_s, usual_s)
         return usual_s
+
+    def outlasts_haste(self, waited_s: float) -> bool:
+        return bool(self.current) and waited_s > (_haste_s.get() or math.inf)
 
     def hear(self, trouble: str, is_of_run: bool = False) -> None:
         """An empty one ends nothing, since coordinators may differ in what they know."""

@@ -265,19 +265,23 @@ class RunChanges:
                 await pruning.wait(self._context.ledger_s)
 
     async def keep_removing_deleted(self) -> None:
-        """From the disks of machines that missed a deletion."""
-        await self._context.store.keep_removing(self._deleted_runs_of)
+        """From the disks of machines that missed a deletion, or the replacement of a state."""
+        await self._context.store.keep_removing(self._retentions_of)
 
-    def _deleted_runs_of(self, name: str) -> tuple[str, ...]:
-        """Only what the ledger records as deleted. A run that it does not know is left alone."""
+    def _retentions_of(self, name: str) -> list[Retention]:
+        """Read which files of a name may go. A run that the ledger does not know is left alone."""
+        found = []
         try:
-            return RunName(self._runs.log_of(name)).read().deleted
+            if deleted := RunName(self._runs.log_of(name)).read().deleted:
+                found.append(Retention(deleted))
+            if not self._context.store.is_shared:
+                found.append(Run(self._runs.log_of(name)).retention())
         except (InputError, DamagedError):
-            return ()
+            pass
         except UnavailableError as error:
             if not is_of_one_file(error):
                 raise
-            return ()
+        return found
 
 
 def _require_not_ending(job: Job | None) -> None:

@@ -78,8 +78,8 @@ class ShardStore:
             machines[name].channel.post(encoded)
         return round_
 
-    async def keep_removing(self, deleted_runs_of: Callable[[str], tuple[str, ...]]) -> NoReturn:
-        """A machine that joins may have missed a deletion. `deleted_runs_of` reads the ledger."""
+    async def keep_removing(self, retentions_of: Callable[[str], list[Retention]]) -> NoReturn:
+        """A machine that joins may have missed a removal. `retentions_of` reads the ledger."""
         tidied: set[Machine] = set()
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
@@ -87,26 +87,26 @@ class ShardStore:
             tidied.intersection_update(machines)
             if joined := [each for each in machines if each not in tidied]:
                 try:
-                    done = await self._remove_deleted(joined, deleted_runs_of)
+                    done = await self._remove_missed(joined, retentions_of)
                 except UnavailableError as error:
                     log.warning("cannot look for the files of deleted runs yet: %s", error)
                 else:
                     tidied.update(done)
 
-    async def _remove_deleted(
-        self, machines: list[Machine], deleted_runs_of: Callable[[str], tuple[str, ...]]
+    async def _remove_missed(
+        self, machines: list[Machine], retentions_of: Callable[[str], list[Retention]]
     ) -> list[Machine]:
         """Returns the machines that have answered."""
         round_ = self._list_runs(machines)
         await round_.wait(self._timeouts.silence_s)
         held = {machine: answer.names for machine, answer in round_.answers.items() if answer}
         names = sorted({name for each in held.values() for name in each})
-        deleted = {name: await asyncio.to_thread(deleted_runs_of, name) for name in names}
+        retentions = {name: await asyncio.to_thread(retentions_of, name) for name in names}
         for machine, its_names in held.items():
-            for name in filter(deleted.get, its_names):
-                retention = Retention(deleted[name])
-                order = orders.CollectGarbage(round_.ticket, name, retention, owner=self._owner)
-                machine.channel.post(order)
+            for name in its_names:
+                for retention in retentions[name]:
+                    order = orders.CollectGarbage(round_.ticket, name, retention, owner=self._owner)
+                    machine.channel.post(order)
         return list(held)
 
     async def check(self, run: str, state: StoredState, digests: bool) -> list[str]:

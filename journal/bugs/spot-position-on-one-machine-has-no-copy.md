@@ -1,0 +1,13 @@
+# The position of a run on one machine died with that machine
+
+State: open
+
+**Found by** an independent record of clients under faults, by a model.
+
+**How it showed.** Without a shard folder, the step began again although the cluster had idle spares. No value was wrong.
+
+**Cause.** A rank sends its copy to a rank on another machine, and such a run has none.
+
+**Fix.** None was tried. A spare runs no rank that could take the copy. A shard folder avoids it.
+
+**Test.** `tests/cluster/test_saved_positions.py::test_a_position_outlives_the_only_machine_of_its_run`, which is expected to fail
