@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.compiler.planner import make_plan
 from qshard.errors import AttemptError, CorruptionError
+from qshard.exchange.window import Window
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
 from qshard.placement import overlap, short_runs
@@ -183,6 +184,31 @@ def test_work_that_the_record_lacks_is_not_handed_over(tmp_path):
         list(map(Relay(program, mesh, tmp_path, operate).handle, operations(None, params)))
 
     with pytest.raises(AttemptError, match="a kernel ran outside any effect"):
+        on_one_rank("wide rotation", act)
+
+
+def test_a_successor_s_windows_change_nothing_in_the_sealed_position():
+    def act(_, mesh, __):
+        given = mesh.exchanger.choices._replace(windows={1: vars(Window())})
+        mesh.exchanger.choices, before = given, codec.encode(given)
+        lists = [own for own in vars(mesh.exchanger.windows[1]).values() if isinstance(own, list)]
+        for own in lists:
+            own.append(1.0)
+        return lists and codec.encode(given) == before
+
+    assert on_one_rank("wide rotation", act)
+
+
+def test_a_position_is_not_left_for_a_later_request(tmp_path):
+    def act(program, mesh, params):
+        relay = Relay(program, mesh, tmp_path)
+        with pytest.raises(Left):
+            relay.worker.handle(Prepare(params))
+        successor = Worker(*relay._arguments)
+        successor.take_over(relay._position, int)
+        successor.handle(Prepare(params), is_recorded=False)
+
+    with pytest.raises(AttemptError, match="cannot go on from a position"):
         on_one_rank("wide rotation", act)
 
 

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from copy import deepcopy
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -76,7 +77,7 @@ class Exchanger:
     def choices(self, choices: JointChoices) -> None:
         self.spec[chunks.REMAP], self.core_share = choices.remaps, choices.core_share
         for peers, fields in choices.windows.items():
-            vars(self.windows.setdefault(peers, Window())).update(fields)
+            vars(self.windows.setdefault(peers, Window())).update(deepcopy(fields))
 
     @contextmanager
     def with_made_up_peers(self) -> Iterator[MadeUpPeers]:

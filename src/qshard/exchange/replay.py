@@ -66,6 +66,11 @@ class Replay:
         """Let the rest of the request have no pause points. All ranks must do so alike."""
         self._is_recording = False
 
+    def require_nothing_to_play(self) -> None:
+        """Refuse a request that cannot reach the position which the rank has taken over."""
+        if self._unplayed:
+            raise AttemptError("a request without pause points cannot go on from a position")
+
     def play(self, effects: Sequence[RecordedEffect], on_arrival: Callable[[], None]) -> None:
         """Give the next request these results, and call `on_arrival` at their last pause point."""
         self._unplayed, self._on_arrival = deque(effects), on_arrival

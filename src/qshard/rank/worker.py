@@ -262,8 +262,11 @@ class Worker:
         if is_recorded and self._replay.at_pause_point:
             self._carried = self._carried_over()
             self._replay.begin()
+        else:
+            self._replay.require_nothing_to_play()
 
     def _report(self, request: Request, outcome: Outcome) -> Report:
+        self._replay.require_nothing_to_play()
         own = self._optimizer if isinstance(request, Step) else None
         report = Report(
             rank=self._mesh.rank,
