@@ -3,6 +3,9 @@
 The highest few local row bits cut every matrix into *blocks* of consecutive rows. In each round
 all ranks work on the blocks with one value of those bits. A flip takes a block to one other block,
 so both ends know what to send, and a round's buffers are bounded.
+
+A dilute side has a few huge blocks among countless tiny or empty ones. So only the rounds that
+would read too much are cut by a further bit, and empty ones are left out.
 """
 
 from collections import defaultdict
@@ -12,6 +15,7 @@ from math import comb
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import bit_counts
@@ -38,23 +42,51 @@ class Fetch(NamedTuple):
     """Its own blocks too."""
 
 
-class Rounds:
-    """For batches of flips, as physical masks. They lead to the states of `targets`."""
+def all_rounds(
+    ownership: Ownership, targets: SectorFormat, flips: Sequence[Ints]
+) -> Iterator["Rounds"]:
+    """Yield the rounds of each number of bits that has any. They cover each target row once."""
+    waiting, bits = [0], 0
+    while waiting:
+        rounds = Rounds(ownership, targets, flips, bits, waiting)
+        if rounds.highs:
+            yield rounds
+        waiting, bits = [2 * high + bit for high in rounds.too_large for bit in (0, 1)], bits + 1
 
-    def __init__(self, ownership: Ownership, targets: SectorFormat, flips: Sequence[Ints]) -> None:
+
+class Rounds:
+    """Those of the `candidates`, which are values of so many `bits`, that fit the buffers.
+
+    They are for batches of flips, as physical masks, which lead to the states of `targets`.
+    """
+
+    def __init__(
+        self,
+        ownership: Ownership,
+        targets: SectorFormat,
+        flips: Sequence[Ints],
+        bits: int,
+        candidates: Iterable[int],
+    ) -> None:
         assert ownership.sector
         self._ownership, self._format, self._flips = ownership, ownership.sector, flips
-        self._targets = targets
+        self._targets, self.bits = targets, bits
         self._prefixes = np.arange(1 << self._format.global_bits)
         shards = self._format.shard_of_prefix
         stored = ownership.locate(np.maximum(shards, 0))[0]
         self._owners = np.where(shards < 0, self._prefixes % ownership.ranks, stored)
         self._reached = cache(self._find_reached)
-        for bits in range(self._format.row_bits + 1):
-            self.bits = bits
-            self._most_keys = PAULI_ROUND_DOUBLES // max(1, self._largest_transfer())
-            if all(len(self._keys(x)) <= self._most_keys for x in flips):
-                break
+        prefixes = np.unique(np.concatenate(flips) >> self._format.shard_bits)[:, None]
+        counts = range(bits + 1)
+        self._sizes = np.array([self._most_doubles(self._format, prefixes, k) for k in counts])
+        """The most doubles that a rank reads for one key, by the ones in a block's highest bits."""
+        has_targets = [self.target_doubles((1 << ones) - 1) > 0 for ones in counts]
+        highs = np.array([high for high in candidates if has_targets[high.bit_count()]], np.int64)
+        fits = np.ones(len(highs), bool)
+        for keys in {frozenset(self._keys(x)) for x in flips if bits < self._format.row_bits}:
+            fits[fits] = self._fits(keys, highs[fits])
+        self.highs: list[int] = highs[fits].tolist()
+        self.too_large: list[int] = highs[~fits].tolist()
 
     @property
     def high_shift(self) -> int:
@@ -68,7 +100,7 @@ class Rounds:
 
     def target_doubles(self, high: int) -> int:
         """In a round, on the rank that has the most."""
-        return self._most_doubles(self._targets, 0, high.bit_count(), high.bit_count())
+        return self._most_doubles(self._targets, 0, high.bit_count())
 
     def rows(self, matrix: Matrix, high: int) -> range:
         """Those of the matrix's block."""
@@ -78,9 +110,11 @@ class Rounds:
 
     def listed(self, needs: Iterable[Need], high: int) -> list[tuple[Matrix, range, int]]:
         """The blocks that are needed in a round: each with its rows, and their highest bits."""
+        low_bits = self._format.row_bits - self.bits
         return [
             (matrix, self.rows(matrix, high ^ flip), (high ^ flip) << self.high_shift)
             for matrix, flip in needs
+            if 0 <= matrix.row_ones - (high ^ flip).bit_count() <= low_bits
         ]
 
     def transfer(self, fetch: Fetch, high: int, rank: int) -> Transfer:
@@ -91,7 +125,7 @@ class Rounds:
             return self._format.planes * sum(len(rows) * each.width for each, rows, _ in blocks)
 
         lent, borrowed = (
-            {peer: doubles(needs) for peer, needs in by_peer.items() if peer != rank}
+            {peer: size for peer in by_peer if peer != rank and (size := doubles(by_peer[peer]))}
             for by_peer in (fetch.sends, fetch.receives)
         )
         return Transfer.of(lent, borrowed)
@@ -117,7 +151,8 @@ class Rounds:
     def _groups(self) -> Iterator[slice]:
         first, keys = 0, set[int]()
         for number, flips in enumerate(self._flips):
-            if number > first and len(keys | self._keys(flips)) > self._most_keys:
+            more = keys | self._keys(flips)
+            if keys and more != keys and not self._fits(more, np.array(self.highs)).all():
                 yield slice(first, number)
                 first, keys = number, set()
             keys |= self._keys(flips)
@@ -167,26 +202,24 @@ class Rounds:
         column_ones = prefix.bit_count() - row_ones
         return (((1 << row_ones) - 1) << column_bits) | ((1 << column_ones) - 1)
 
-    def _largest_transfer(self) -> int:
-        """The most doubles that a rank reads for one key."""
-        flips = np.unique(np.concatenate(self._flips) >> self._format.shard_bits)
-        return self._most_doubles(self._format, flips[:, None], 0, self.bits)
+    def _fits(self, keys: Iterable[int], highs: Ints) -> NDArray[np.bool_]:
+        """Tell for each round whether the blocks of these keys fit its buffer."""
+        sources = highs[:, None] ^ np.array([*keys], np.int64) % (1 << self.bits)
+        return np.asarray(self._sizes[bit_counts(sources)].sum(axis=1) <= PAULI_ROUND_DOUBLES)
 
-    def _most_doubles(
-        self, shard_format: SectorFormat, flips: Ints | int, fewest: int, most: int
-    ) -> int:
+    def _most_doubles(self, shard_format: SectorFormat, flips: Ints | int, ones: int) -> int:
         """In one block of each prefix that differs by one of the flips from those of a rank.
 
-        The highest bits of the blocks have from `fewest` to `most` ones.
+        The highest bits of the blocks have so many `ones`.
         """
         low_bits = shard_format.row_bits - self.bits
 
         @cache
         def largest_block(prefix: int) -> int:
             return shard_format.planes * sum(
-                each.width * comb(low_bits, min(max(low_bits // 2, ones - most), ones - fewest))
+                each.width * comb(low_bits, each.row_ones - ones)
                 for each in shard_format.matrices(prefix)
-                if (ones := each.row_ones) >= fewest
+                if each.row_ones >= ones
             )
 
         sizes = np.array([largest_block(self._first_alike(p)) for p in self._prefixes.tolist()])

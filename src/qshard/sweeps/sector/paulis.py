@@ -24,7 +24,7 @@ from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings, strings_by_label
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, borrow
-from qshard.sweeps.sector.pauli_rounds import Fetch, Rounds
+from qshard.sweeps.sector.pauli_rounds import Fetch, Rounds, all_rounds
 from qshard.sweeps.sector.pauli_tables import PauliTables
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -99,13 +99,13 @@ class SectorPauliSweep:
             self._apply(work, scratches, slice(first, end), targets, sources, bits, lam, sums)
             return
         assert part == WHOLE
-        rounds, fetches = self._schedule(first, end, self._format, work.rank)
         matrices = self._ownership.matrices_of(work.rank)
-        blocks = {
-            high: [MatrixRows.stored(each, rounds.rows(each, high)) for each in matrices]
-            for high in range(1 << rounds.bits)
-        }
-        self._run_rounds(work, rounds, fetches, blocks, self._labelling, lam, sums)
+        for rounds, fetches in self._schedule(first, end, self._format, work.rank):
+            blocks = {
+                high: [MatrixRows.stored(each, rounds.rows(each, high)) for each in matrices]
+                for high in rounds.highs
+            }
+            self._run_rounds(work, rounds, fetches, blocks, self._labelling, lam, sums)
 
     def images(self, work: Workspace, sector: Sector) -> Iterator[Floats]:
         """Bounded pieces of the terms times psi, on the states of any sector, in no stated order.
@@ -115,14 +115,15 @@ class SectorPauliSweep:
         """
         targets = replace(self._format, counts=sector.counts, irrep=sector.irrep)
         labelling = self._labelling._replace(irrep=sector.irrep)
-        rounds, fetches = self._schedule(0, len(self._flips), targets, work.rank)
-        matrices, sums = rounds.targets_of(work.rank), (work.energy_sum[:0], work.lam_sum)
+        schedule = self._schedule(0, len(self._flips), targets, work.rank)
+        sums = work.energy_sum[:0], work.lam_sum
         shortest = min(map(self._ownership.doubles_of, range(self._ownership.ranks)))
         widest = max(map(targets.width, range(targets.column_bits + 1)))
         spare = targets.padded(targets.planes * widest) + LANES  # A piece ends with a whole row.
         room = max(shortest - spare, _LEAST_IMAGE_DOUBLES)
         memory = work.psi[:0] if work.lam is None else work.lam
-        for high in range(1 << rounds.bits):
+        for rounds, fetches, high in ((*each, high) for each in schedule for high in each[0].highs):
+            matrices = rounds.targets_of(work.rank)
             whole = self._packed([(each, rounds.rows(each, high), 0) for each in matrices], 0)[0]
             for start in range(0, rounds.target_doubles(high), room):
                 blocks, end = self._packed(self._starting_in(whole, start, start + room), 0)
@@ -144,12 +145,13 @@ class SectorPauliSweep:
 
     def _make_schedule(
         self, first: int, end: int, targets: SectorFormat, rank: int
-    ) -> tuple[Rounds, list[Fetch]]:
-        rounds = Rounds(self._ownership, targets, self._flips[first:end])
-        return rounds, [
-            each._replace(batches=slice(first + each.batches.start, first + each.batches.stop))
-            for each in rounds.fetches(rank)
-        ]
+    ) -> list[tuple[Rounds, list[Fetch]]]:
+        def shifted(fetch: Fetch) -> Fetch:
+            start, stop = first + fetch.batches.start, first + fetch.batches.stop
+            return fetch._replace(batches=slice(start, stop))
+
+        every = all_rounds(self._ownership, targets, self._flips[first:end])
+        return [(rounds, [*map(shifted, rounds.fetches(rank))]) for rounds in every]
 
     def _run_rounds(
         self,
