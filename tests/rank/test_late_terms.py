@@ -1,12 +1,13 @@
 """The adjoint sweep applies the rows' own terms after its spin swap, wherever that is exact."""
 
+import itertools
 from functools import cache
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from qshard.chemistry import build_ansatz, jordan_wigner
+from qshard.chemistry import Molecule, build_ansatz, jordan_wigner
 from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
 from qshard.model import reference
@@ -74,6 +75,34 @@ def test_answers_are_right_and_have_the_same_bits_on_any_ranks(kind, is_rotated,
     without_variance = outcome_of(plan, 2, Evaluate(params, True), transport="tcp")
     assert [without_variance.energy, *without_variance.gradient] == found[1:].tolist()
     assert "LateTermsPass" in sliced() or kind != "lucj"
+
+
+def test_late_terms_may_cancel_all_others():
+    """Closed shells have no spin density, also after both spins' orbitals are turned alike."""
+    orbitals, filled = 10, 2
+    builder = CircuitBuilder(2 * orbitals)
+    for qubit in range(2 * filled):
+        builder.x(qubit)
+    hops = [(2 * p, 2 * q) for p in range(filled) for q in range(filled, orbitals)]
+    for p, q in hops:
+        builder.fermionic_double(builder.parameter(), q, q + 1, p, p + 1)
+    rng, turn = np.random.default_rng(0), np.eye(orbitals)
+    bricks = (p for layer in range(orbitals) for p in range(layer % 2, orbitals - 1, 2))
+    singles = [(2 * p, 2 * p + 2, rng.normal()) for p in bricks]
+    for spin, (p, q, angle) in itertools.product((0, 1), singles):
+        builder.fermionic_single(angle, p + spin, q + spin)
+    for p, q, angle in singles:
+        cos, sin, pair = np.cos(angle / 2), np.sin(angle / 2), [p // 2, q // 2]
+        turn[pair] = [[cos, sin], [-sin, cos]] @ turn[pair]
+    field = turn * rng.normal(size=orbitals) @ turn.T
+    integrals = np.multiply.outer([1, -1], field + field.T), np.zeros((3, *[orbitals] * 4))
+    operator = jordan_wigner(Molecule.from_integrals(0.0, *integrals, (filled, filled)))
+    plan = plan_with_global_rows(Problem(builder.build(), operator), 1)
+    assert plan.has_late_terms
+    requests = [Evaluate(params, True, True) for params in rng.normal(size=(20, len(hops)))]
+    for first, _ in run_ranks(plan, 2, requests):
+        found = first.outcome
+        assert np.abs([found.energy, found.variance, *found.gradient]).max() < 1e-12
 
 
 def test_a_gradient_borrows_no_panels():

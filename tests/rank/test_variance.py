@@ -41,3 +41,13 @@ def test_squares_of_any_size_add_up_exactly():
     Team(3).run(add_each_square, values, totals)
     expected = sum(round(Fraction(each) * 2**144) for each in (values * values).tolist())
     assert to_integer(totals.sum(axis=0)) == expected
+
+
+@pytest.mark.parametrize("storage", ["full", "sector"])
+def test_a_large_mean_costs_no_digits(storage):
+    builder = qshard.CircuitBuilder(8).x(0).x(2)
+    circuit = builder.givens(builder.parameter(), 0, 1).givens(builder.parameter(), 2, 3).build()
+    operator = qshard.PauliSum.from_terms([(7000.1, "Z0 Z1"), (0.1, "Z2")])
+    plan = make_plan(Problem(circuit, operator), 1, storage=storage)
+    found = run_ranks(plan, 1, [Evaluate(np.array([0.3, 0.7]), variance=True)])[0][0].outcome
+    assert abs(found.variance - (0.1 * np.sin(2 * 0.7)) ** 2) < 1e-12

@@ -12,6 +12,7 @@ from qshard.arrays import Floats, Ints
 from qshard.compiler.halving import NO_VARIANCE
 from qshard.errors import CorruptionError, InputError
 from qshard.faults import fault_context
+from qshard.kernels.state.sums import add_residual_squares
 from qshard.numerics.exact import (
     accumulate_all,
     are_in_range,
@@ -26,7 +27,7 @@ from qshard.rank.health import Discrepancy, expect
 from qshard.rank.last_singles import add_singles_derivatives, turned_leaving_terms
 from qshard.rank.measuring import measuring
 from qshard.rank.outside_parities import square_of_other_parities
-from qshard.rank.outside_sector import Images, exact_square, square_outside
+from qshard.rank.outside_sector import Images, square_outside
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 
@@ -122,13 +123,13 @@ def evaluate_gradient(
     else:
         state.skip("singles")
     state.run("hamiltonian", part=plan.before_adjoint)
-    whole, rest = 0.0, slice(None)
+    spread, rest = None, slice(None)
     if variance and not plan.has_late_terms:
-        whole = _whole_square(state, outside, factor)
+        spread = _variance(state, norm, outside, factor)
     lam_before = state.moments(work.lam)
     if variance and plan.has_late_terms:
         rest = _run_through_late_terms(state)
-        whole = _whole_square(state, outside, factor)
+        spread = _variance(state, norm, outside, factor)
     state.run("backward", part=rest)
 
     offsets, start = state.start_of("backward")
@@ -141,7 +142,7 @@ def evaluate_gradient(
     expectation, added, returned, held, early_square, square, psi_error, square_after = map(
         to_float, total(state, rows)
     )
-    length = math.sqrt(square)
+    length = math.sqrt(abs(square))  # If late terms cancel the rest, it is noise of either sign.
     expect(plan, "its distance from the initial state after the adjoint", math.sqrt(psi_error), 0.0)
     discrepancies = (
         *checks.square("the adjoint", square_after, square, early_square),
@@ -151,10 +152,9 @@ def evaluate_gradient(
         *(() if by_densities is None else checks.densities(by_densities, expectation, length)),
     )
 
-    mean = expectation / norm
     found = CheckedEvaluation(
         energy=state.program.mean_of("hamiltonian", expectation, norm),
-        variance=max(0.0, whole / norm - mean * mean) if variance else None,
+        variance=spread,
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,
     )
@@ -170,17 +170,18 @@ def _run_through_late_terms(state: LocalState) -> slice:
     return slice(done, None)
 
 
-def _whole_square(state: LocalState, outside: Ints, factor: float) -> float:
-    """Return the squared length of lam, with this rank's share of what lies `outside` it."""
-    work = state.work
+def _variance(state: LocalState, norm: float, outside: Ints, factor: float) -> float:
+    """Measure the squared length of H psi less its mean times psi, in which nothing cancels.
+
+    `outside` is this rank's share of what lam lacks. Both are taken times the square of `factor`,
+    since squares in a tiny unit would fall below the exact sums.
+    """
+    work, totals = state.work, zero_sums(state.team.size)
     assert work.lam is not None
-    if factor > 1:  # Squares in a tiny unit would fall below the exact sums. This is exact.
-        work.lam *= factor
-    whole = to_float(total(state, outside + exact_square(state, work.lam))) / factor**2
-    state.keep("results", whole)
-    if factor > 1:
-        work.lam /= factor
-    return whole
+    mean = to_float(total(state, work.energy_sum.copy())) / norm
+    state.scan(add_residual_squares, work.lam, work.psi, mean, factor, totals)
+    square = to_float(total(state, outside + totals.sum(axis=0))) / factor**2
+    return state.keep("results", max(square / norm, 0.0))
 
 
 def _unstored_square(

@@ -28,27 +28,41 @@ def _cut(rest: Vector, total: Vector, grid: float) -> tuple[Vector, Vector]:
     return rest - part, total + part
 
 
-@entry("void(i8[::1], i8, f8[::1], i8[:, ::1])")
-def add_each_square(tickets: Ints, thread: int, values: Floats, totals: Ints) -> None:
-    """Unlike that of `add_moments`, this sum does not depend on where the values lie.
-
-    Each square is cut into six parts of 36 bits, and a ticket's parts add up without rounding.
-    """
+@inlined
+def _add_squares(
+    tickets: Ints, values: Floats, others: Floats, multiple: float, factor: float, total: Ints
+) -> None:
+    """Each square is cut into six parts of 36 bits, and a ticket's parts add up unrounded."""
     while True:
         start = take(tickets) * TICKET_DOUBLES
         if start >= len(values):
             return
         a = b = c = d = e = f = splat(0.0)
         for index in range(start, min(start + TICKET_DOUBLES, len(values)), LANES):
-            rest, a = _cut(load(values, index) * load(values, index), a, 2.0**36)
+            value = splat(factor) * fma(splat(-multiple), load(others, index), load(values, index))
+            rest, a = _cut(value * value, a, 2.0**36)
             rest, b = _cut(rest, b, 1.0)
             rest, c = _cut(rest, c, 2.0**-36)
             rest, d = _cut(rest, d, 2.0**-72)
             rest, e = _cut(rest, e, 2.0**-108)
             rest, f = _cut(rest, f, 2.0**-144)
         for part in lane_sum(a), lane_sum(b), lane_sum(c), lane_sum(d), lane_sum(e), lane_sum(f):
-            accumulate(totals[thread], part)
+            accumulate(total, part)
         finish(tickets)
+
+
+@entry("void(i8[::1], i8, f8[::1], i8[:, ::1])")
+def add_each_square(tickets: Ints, thread: int, values: Floats, totals: Ints) -> None:
+    """Unlike that of `add_moments`, this sum does not depend on where the values lie."""
+    _add_squares(tickets, values, values, 0.0, 1.0, totals[thread])
+
+
+@entry("void(i8[::1], i8, f8[::1], f8[::1], f8, f8, i8[:, ::1])")
+def add_residual_squares(
+    tickets: Ints, thread: int, lam: Floats, psi: Floats, mean: float, factor: float, totals: Ints
+) -> None:
+    """Do what `add_each_square` does, for `factor` times the difference of lam and `mean` psi."""
+    _add_squares(tickets, lam, psi, mean, factor, totals[thread])
 
 
 @entry("void(i8[::1], i8, f8[::1], i8[:, :, ::1])")
