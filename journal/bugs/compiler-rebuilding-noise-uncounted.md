@@ -13,7 +13,7 @@ State: fixed
 Counting the constant ones was tried and undone. With products of exact gates left free, the count came to 2e-17 to 3e-17 a gate for transpiled UCCSD. But it came to 5e-16 a gate for [a Trotter circuit](ranks-transpiled-trotter-loses-sector.md), which lost its sector although its energy had been right to 3e-13. Most of the count is the rebuilding's own rounding. Telling the two apart needs wider arithmetic.
 
 Next the errors were [read from the angles](../rebuilding-noise/angle_errors.py) before anything is multiplied. The rebuilt circuit is used only if their sum and what was charged stay within 2.1e-11.
-The plan's `rounding` does not include that sum, so a circuit that is still rebuilt has the plan that it had.
+Up to 0.4.0 the plan's `rounding` left that sum out, and so was no bound. It now includes it, and no pass has changed.
 
 We guessed that ordinary circuits have next to no such errors. That holds for excitations (under 5e-14 in 24 samples of the transpiled corpus), but not for resynthesised blocks.
 For an XXZ chain on 12 qubits in `u` and `cz` gates from Qiskit's level 2, with ten pairs of couplings, scaled from about 1,000 gates to 54,000:

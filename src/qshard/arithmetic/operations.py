@@ -91,6 +91,8 @@ class LoweredCircuit(Struct, frozen=True):
     start: Superposition | None = None
     """What the operations act on, if not just `initial`, which is then one of its states. Only
     the plan of a sector takes such a circuit."""
+    hidden: float = 0.0
+    """What `rounding` leaves out: the errors that rebuilding could not tell from its own."""
 
     @property
     def counted_qubits(self) -> int:

@@ -99,6 +99,7 @@ def _undone_by(ket: LoweredCircuit, bra: LoweredCircuit) -> LoweredCircuit:
         conserved=conserved_sets(operations, ket.qubits),
         phase=ket.phase - bra.phase,
         rounding=ket.rounding + bra.rounding,
+        hidden=ket.hidden + bra.hidden,
         drift=ket.drift + bra.drift,
     )
 

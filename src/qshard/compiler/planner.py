@@ -307,7 +307,8 @@ def _continues(plan: Plan, circuit: LoweredCircuit) -> bool:
     """Say whether the circuit has the plan's angles, in order. Tapering changes a plan's angles."""
     remaining = iter(circuit.angles)
     has_same_angles = all(angle in remaining for angle in plan.angles)
-    return circuit.rounding == plan.rounding and (has_same_angles or bool(plan.shape.tapering))
+    bounds = circuit.rounding + circuit.hidden, circuit.rounding  # Up to 0.4.0, plans had the last.
+    return plan.rounding in bounds and (has_same_angles or bool(plan.shape.tapering))
 
 
 def _stored(plan: Plan, circuit: LoweredCircuit) -> LoweredCircuit | None:
@@ -349,7 +350,7 @@ def plan_for(
         start_layout=layout,
         phases={},
         planner_version=PLANNER_VERSION,
-        rounding=circuit.rounding,
+        rounding=circuit.rounding + circuit.hidden,
         strict=rules.strict,
         starts=problem.starts or UNSET,
         relaxation=problem.relaxation or UNSET,
@@ -364,7 +365,7 @@ def plan_for(
         plan = (with_largest_tiles if hasty else with_full_phases)(plan, problem, circuit, gradient)
     if problem.is_transition:
         plan = with_room_for_a_bra(plan)
-    drift, removed = Drift(circuit.drift, allowance), plan.rounding + plan.cleanup
+    drift, removed = Drift(circuit.drift, allowance), circuit.rounding + plan.cleanup
     may_show = gradient and removed > 0 and not rules.strict
     if may_show and (curved := curved_angles(plan.angles)):
         drift = replace(drift, curved=curved, steepest=steepest_slope(removed))

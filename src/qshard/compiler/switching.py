@@ -39,6 +39,7 @@ def either(ket: LoweredCircuit, bra: LoweredCircuit, switch: Angle) -> LoweredCi
         conserved=conserved_sets(operations, ket.qubits),
         phase=ket.phase * (1 - switch) + bra.phase * switch,
         rounding=ket.rounding + bra.rounding,
+        hidden=ket.hidden + bra.hidden,
         drift=ket.drift + bra.drift,
     )
 

@@ -111,7 +111,7 @@ def test_the_plan_records_what_was_removed():
     error = np.linalg.norm(run_lowered(lowered, (0.7, 0)) - reference.state(circuit, (0.7, 0)))
     assert sum(lowered.conserved) == 0b111111
     assert 5e-13 < error < 1.01 * lowered.rounding < 3e-12
-    assert make_plan(Problem(circuit), 1).rounding == lowered.rounding
+    assert make_plan(Problem(circuit), 1).rounding == lowered.rounding + lowered.hidden
 
 
 def test_fifteen_phases_that_multiply_to_one_cancel_on_any_four_strings():

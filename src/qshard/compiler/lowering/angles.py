@@ -124,6 +124,8 @@ class AngleTable:
         self.rules = rules
         self.noise = 0.0
         """The total of the errors that rebuilding has made beyond those that are `removed`."""
+        self.hidden = 0.0
+        """A bound on those errors, which needs no measurement."""
         self._drift: dict[tuple[Angle, float], float] = {}
         self._bases: list[Angle] = [1.0]
         self._numbers: dict[object, int] = {}

@@ -107,6 +107,7 @@ def _finished(qubits: int, candidate: "_LoweringCandidate") -> LoweredCircuit:
         conserved=conserved_sets(symbolic, qubits),
         phase=table.phase(),
         rounding=table.removed,
+        hidden=table.hidden,
         drift=table.drift,
     )
 

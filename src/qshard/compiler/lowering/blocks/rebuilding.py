@@ -70,6 +70,7 @@ def rebuild(
         return None
     if measures:
         hidden = min(hidden, angles.noise)
+    angles.hidden = hidden
     return rebuilt if angles.removed + hidden <= allowance else None
 
 
