@@ -10,6 +10,7 @@ Every later process computed with the old value. A notebook that stays open duri
 **Cause.** The key is made from the files, but the code from the modules in memory.
 
 **Fix.** Code is not stored if one of its sources has changed since the process imported qshard. The version in the key would have
-covered upgrades only, and an import hook would cost every start. If a file server's clock is off, a change within that error can still be missed.
+covered upgrades only. At first we compared the file's date with the clock, which missed a change if a file server's clock was off.
+Now each of qshard's files has its inode, size and date noted when it is imported. A process whose files were replaced also loads no code of the new ones.
 
-**Test.** `tests/numerics/test_cache.py::test_code_of_a_module_that_was_replaced_after_its_import_is_not_stored`
+**Test.** `tests/numerics/test_cache.py::test_code_of_a_module_that_was_replaced_after_its_import_is_not_stored`, `tests/numerics/test_cache.py::test_a_clock_that_is_off_does_not_hide_an_upgrade`

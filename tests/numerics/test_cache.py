@@ -201,3 +201,19 @@ def test_code_of_a_module_that_was_replaced_after_its_import_is_not_stored(run, 
     assert run(BEFORE=UPGRADED_MEANWHILE) == "6 0.75 0"
     assert run(BEFORE="") == "8 1.0 0"
     assert run(BEFORE="") == "8 1.0 2"
+
+
+def test_a_clock_that_is_off_does_not_hide_an_upgrade(run, tmp_path):
+    shutil.copytree(PACKAGE, tmp_path / "qshard", ignore=shutil.ignore_patterns("__pycache__"))
+    (tmp_path / "qshard/late.py").write_text(MODULE.replace("constants", "qshard.constants"))
+    (tmp_path / "program.py").write_text(
+        "import os\nexec(os.environ['BEFORE'])\nimport qshard.late"
+    )
+    upgraded = (
+        "import pathlib, time; now = time.time; time.time = lambda: now() + 3600\n"
+        "from qshard import constants; pathlib.Path(constants.__file__).write_text('FACTOR = 40')"
+    )
+    for hits in 0, 2:
+        (tmp_path / "qshard/constants.py").write_text("FACTOR = 3")
+        assert run(BEFORE=upgraded) == "6 0.75 0"
+        assert run(BEFORE="") == f"80 10.0 {hits}"

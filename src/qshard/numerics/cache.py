@@ -13,7 +13,6 @@ import pickle
 import re
 import sys
 import tempfile
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, partial
@@ -29,7 +28,7 @@ from numba.core.registry import cpu_target
 from numba.core.runtime import rtsys
 
 from qshard.errors import InputError
-from qshard.import_time import IMPORTED_AT
+from qshard.import_time import may_differ_in_memory
 from qshard.numerics.code_files import CodeSet, digest, private_folder, read_code, write_code
 
 PACKAGE = Path(__file__).parent.parent
@@ -76,7 +75,7 @@ class CodeCache(caching.Cache):  # type: ignore[misc]
         name = self._file(signature, result.codegen)
         data = serialize.dumps((symbols, *result._reduce()))
         with suppress(OSError):
-            if any(map(_may_differ_in_memory, sources_of(Path(inspect.getfile(self._py_func))))):
+            if any(map(may_differ_in_memory, sources_of(Path(inspect.getfile(self._py_func))))):
                 return
             write_code(cache_root(), name, data)
 
@@ -154,14 +153,6 @@ def sources_of(file: Path) -> set[Path]:
     return found
 
 
-def _may_differ_in_memory(file: Path) -> bool:
-    """Tell whether a source file has changed since this process may have imported it.
-
-    A date in the future comes from a file server's clock, and must not turn the cache off.
-    """
-    return IMPORTED_AT < file.stat().st_ctime <= time.time()
-
-
 @cache
 def _sources_digest(file: Path) -> str:
     paths = sorted(sources_of(file), key=str)
@@ -182,6 +173,8 @@ def _scan(file: Path) -> _Source:
         modules.append(module)
         if (imported := _file_of(module)) and imported.name == "__init__.py":
             modules += [f"{module}.{name}" for name in re.findall(r"\w+", names)]
+    if may_differ_in_memory(file):  # Stored code of the new text must not meet the old module.
+        text += b"replaced"
     return _Source(digest(text), set(filter(None, map(_file_of, modules))))
 
 
