@@ -1,7 +1,10 @@
 """One value changes in a rank's memory, at every moment of every kind of request."""
 
+import itertools
 import threading
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,6 +15,7 @@ from qshard.errors import CorruptionError
 from qshard.kernels.gates.passes import run_passes
 from qshard.kernels.hamiltonian.electrons import apply_excitations
 from qshard.kernels.hamiltonian.paulis import apply_paulis
+from qshard.kernels.rotated.trips import run_trips
 from qshard.kernels.sector.gates.passes import run_gate_passes
 from qshard.kernels.sector.molecular.opposite_spins import apply_opposite_spins
 from qshard.kernels.state.digest import checksum_of
@@ -23,8 +27,10 @@ from qshard.rank import outside_sector
 from qshard.rank.program import Program
 from qshard.rank.queries import DensityMatrices, Largest
 from qshard.rank.requests import Evaluate, Prepare
+from qshard.rank.worker import Worker
 from qshard.sweeps.gates.launch import GateSweep
 from qshard.sweeps.sector.molecular.rotated import RotatedSweep
+from tests.rank import test_rotated_vector as rotated_vector
 from tests.support.damage import (
     DAMAGE,
     KINDS,
@@ -36,6 +42,7 @@ from tests.support.damage import (
     psi_by,
     strike_at_each_moment,
 )
+from tests.support.meshes import run_on_mesh
 from tests.support.operators import random_molecule
 from tests.support.random_problems import random_circuit, random_params, random_pauli_sum
 from tests.support.ranks import outcome_of
@@ -156,6 +163,61 @@ def test_damage_in_the_tile_of_a_thread_is_detected_by_a_gradient_or_the_norm(
     monkeypatch.setattr(GateSweep, "run", run_then_damage)
     with pytest.raises(CorruptionError):
         outcome_of(plan, 1, work)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only doing all work twice would show it"
+)
+@pytest.mark.parametrize("factors", [(-1.0, 1.0), (1.0, 0.0)], ids=["sign", "small value"])
+def test_damage_in_the_tile_of_a_thread_that_keeps_the_norm_is_detected(factors, monkeypatch):
+    builder = CircuitBuilder(6)
+    plan = make_plan(Problem(builder.ry(builder.parameter(), 0).build()), 1)
+
+    def run_then_damage(sweep, work, *arguments, run=GateSweep.run):
+        run(sweep, work, *arguments)
+        places = np.argsort(-abs(work.psi))[:2]
+        work.checksum[:] -= checksum_of(work.psi[places])
+        work.psi[places] *= factors
+        work.checksum[:] += checksum_of(work.psi[places])
+
+    monkeypatch.setattr(GateSweep, "run", run_then_damage)
+    with pytest.raises(CorruptionError):
+        (found,) = outcome_of(plan, 1, Prepare(np.array([2e-6]), queries=(Largest(2),))).answers
+        assert abs(found.amplitudes - [1, 1e-6]).max() > 1e-7
+
+
+@pytest.mark.parametrize("storage", ["sector", "sector's tour", "full"])
+def test_values_of_h_psi_that_change_places_in_a_rotated_basis_are_detected(storage, monkeypatch):
+    if storage == "full":
+        plan, params = rotated_vector.planned(1), rotated_vector.PARAMS
+    else:
+        plan, params = case("rotated", "gradient", 1 if storage == "sector" else 2)[0].plan, PARAMS
+    program = Program(plan, place(plan, 1))
+
+    def gradient(mesh, due):
+        """Swap two values before the trip with this number, and count the trips."""
+        worker, counter = Worker(program, mesh, 1, Path()), itertools.count()
+
+        def run(team, kernel, *arguments, run=Team.run, **options):
+            if kernel is not run_trips:
+                return run(team, kernel, *arguments, **options)
+            for trip in arguments[1]:
+                if next(counter) == due:
+                    lam = worker.vectors[1]
+                    lam[[lam.argmax(), lam.argmin()]] = lam.min(), lam.max()
+                run(team, kernel, arguments[0], trip[None], *arguments[2:], **options)
+            return None
+
+        with monkeypatch.context() as patch, suppress(CorruptionError):
+            patch.setattr(Team, "run", run)
+            return worker.handle(Evaluate(params, True)).outcome.gradient.tobytes(), next(counter)
+        return None
+
+    def strike(mesh):
+        clean = gradient(mesh, -1)
+        return {gradient(mesh, due) for due in range(0, clean[1], 1 + clean[1] // 60)} - {clean}
+
+    assert run_on_mesh(strike, [1], deadline_s=600) == [{None}]
 
 
 @pytest.mark.parametrize("kind", ["energy", "analysis", "growth"])

@@ -60,6 +60,6 @@ def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, li
         balance = panels.scatter(source, target, count, table, detail, piece_starts, factor)
     elif kind == at.OVERLAP:
         panels.add_each_lane(
-            own, panels.overlap(source, target, count) * splat(detail), spare, live
+            own[weights:], panels.overlap(source, target, count) * splat(detail), spare, live
         )
     return balance

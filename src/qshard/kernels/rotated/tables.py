@@ -39,6 +39,7 @@ PSI, LAM, X, Y = range(4)
 
 A skip passes over the next `COUNT` steps if it finds only zeros. In a band it reads the strings
 from number `TABLE` to `DETAIL`. It reads columns in the source and the target, as a load does.
+An overlap is added `DETAIL` times to the thread's sum that starts at the word `WEIGHTS`.
 """
 
 EXCHANGES, SKIPS_CACHES = 1, 2

@@ -22,7 +22,7 @@ from qshard.sweeps.rotated.blocks import block_steps
 from qshard.sweeps.rotated.fetches import fetches_of
 from qshard.sweeps.rotated.orders import Entries
 from qshard.sweeps.rotated.program import Trip, TripProgram
-from qshard.sweeps.rotated.steps import PanelStep, energy_steps, groups_of, hop_step
+from qshard.sweeps.rotated.steps import PanelStep, energy_steps, groups_of, hop_step, rest_step
 from qshard.sweeps.rotated.weights import triangles
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -82,6 +82,8 @@ class BandSweep:
         width, finds_lam = len(columns), has_lam and not own.overwrites
         if own.sorts:
             yield self._sorting(order, rows, finds_lam, undoes=False)
+        elif finds_lam:
+            yield rest_step((at.PSI, at.LAM), width, begins=False)
         if has_lam and own.overwrites:
             yield PanelStep(at.CLEAR, target=at.LAM, length=width)
         if own.basis.between is not None:
@@ -99,6 +101,8 @@ class BandSweep:
         yield from _unless_empty(0, width, within)
         if own.unsorts:
             yield self._sorting(order, rows, has_lam, undoes=True)
+        elif has_lam:
+            yield rest_step((at.PSI, at.LAM), width, begins=True)
 
     def _sorting(self, order: SideOrder, rows: Ints, has_lam: bool, undoes: bool) -> PanelStep:
         """Return the step that sorts and subtracts the vectors' overlap, or unsorts and adds it."""

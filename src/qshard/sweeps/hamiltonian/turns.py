@@ -21,7 +21,14 @@ from qshard.sweeps.hamiltonian.bands import BandCall
 from qshard.sweeps.hamiltonian.spin_matrix import MatrixBits, SideOrder, Stretch, strings_of
 from qshard.sweeps.rotated.orders import Entries
 from qshard.sweeps.rotated.program import Trip, TripProgram
-from qshard.sweeps.rotated.steps import PanelStep, energy_steps, groups_of, hop_step, turn_steps
+from qshard.sweeps.rotated.steps import (
+    PanelStep,
+    between_rests,
+    energy_steps,
+    groups_of,
+    hop_step,
+    turn_steps,
+)
 from qshard.sweeps.rotated.turns import segment_bounds
 from qshard.sweeps.rotated.weights import weights_within
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
@@ -111,6 +118,9 @@ class TurnSweep:
             if weights is not None:
                 groups = groups_of(rows, self._orbitals)
                 hops = [hop_step((at.X, at.Y), self._orbitals, own, weights) for own in groups]
-                yield from hops if at.Y in slots else energy_steps(hops, at.X, len(rows))
+                if at.Y in slots:
+                    yield from between_rests(hops, (at.X, at.Y), len(rows))
+                else:
+                    yield from energy_steps(hops, at.X, len(rows))
             for slot in slots:
                 yield from turn_steps(slot, rows, layers, goes_back)

@@ -20,7 +20,15 @@ from qshard.sweeps.rotated.blocks import block_steps
 from qshard.sweeps.rotated.fetches import fetches_of
 from qshard.sweeps.rotated.orders import Entries, padded, sort_for_panel
 from qshard.sweeps.rotated.program import Trip
-from qshard.sweeps.rotated.steps import PanelStep, energy_steps, groups_of, hop_step, turn_steps
+from qshard.sweeps.rotated.steps import (
+    PanelStep,
+    between_rests,
+    energy_steps,
+    groups_of,
+    hop_step,
+    rest_step,
+    turn_steps,
+)
 from qshard.sweeps.rotated.weights import triangles, weights_within
 
 _NO_ROW = (1 << 62) - 1
@@ -111,12 +119,15 @@ class Itinerary:
             yield PanelStep(at.MOVE, at.X, vector, width)
         if at.LAM in vectors:
             yield PanelStep(at.OVERLAP, at.PSI, at.LAM, width, detail=-1)
+            yield rest_step((at.PSI, at.LAM), width, begins=True)
         elif has_lam:
             yield PanelStep(at.CLEAR, target=at.LAM, length=width)
 
     def _own_terms(self, has_lam: bool) -> Iterator[PanelStep]:
         """Apply the constant and the terms within the columns."""
         width = self._width
+        if has_lam:
+            yield rest_step((at.PSI, at.LAM), width, begins=False)
         if self._constant[0]:
             target = at.LAM if has_lam else at.Y
             scaled = [
@@ -149,7 +160,9 @@ class Itinerary:
         steps = [PanelStep(at.WEIGH_LANES, *slots, pairs, rows.placed, basis.between, orbitals)]
         for group, fetches in zip(self._groups, self._fetches, strict=True):
             steps.append(hop_step(slots, self._column_orbitals, group, None, fetches))
-        return steps if has_lam else energy_steps(steps, at.PSI, self._width)
+        if has_lam:
+            return between_rests(steps, slots, self._width)
+        return energy_steps(steps, at.PSI, self._width)
 
     def _way_back(
         self, rows: _MatrixRows, basis: _RowBasis, vectors: list[int]
@@ -166,7 +179,10 @@ class Itinerary:
             for group in groups_of(rows.panel, self._row_orbitals)
         ]
         yield from (rows.load(vector, slot) for vector, slot in held)
-        yield from hops if at.LAM in vectors else energy_steps(hops, at.X, len(rows.panel))
+        if at.LAM in vectors:
+            yield from between_rests(hops, (at.X, at.Y), len(rows.panel))
+        else:
+            yield from energy_steps(hops, at.X, len(rows.panel))
         for vector, slot in held:
             yield from turn_steps(slot, rows.panel, basis.layers, goes_back=True)
             yield rows.store(slot, vector)

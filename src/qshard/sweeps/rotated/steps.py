@@ -10,6 +10,7 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts
+from qshard.numerics.exact import LIMBS
 from qshard.state.strings import BINOMIALS
 from qshard.sweeps.rotated.cores import cores_of
 from qshard.sweeps.rotated.fetches import fetches_of
@@ -73,6 +74,22 @@ def hop_step(
     tables = cores.chunks, cores.lower, cores.upper, cores.opened, cores.closed, fetches
     weights, first_core = 0 if within is None else within, (1 << group[0] - 1) - 1
     return PanelStep(at.HOP, *slots, 0, sizes + tables, weights, first_core)
+
+
+def rest_step(slots: tuple[int, int], length: int, *, begins: bool) -> PanelStep:
+    """Return the step that begins or ends a time in which psi and lam are only moved and turned.
+
+    That keeps their overlap. It is added to lam's sum at the one end and taken off at the other, so
+    the check of that sum also shows values that have changed places.
+    """
+    return PanelStep(at.OVERLAP, *slots, length, weights=LIMBS, detail=1 if begins else -1)
+
+
+def between_rests(
+    steps: Sequence[PanelStep], slots: tuple[int, int], length: int
+) -> list[PanelStep]:
+    """Surround steps that add to lam with the end of one rest and the beginning of the next."""
+    return [rest_step(slots, length, begins=False), *steps, rest_step(slots, length, begins=True)]
 
 
 def energy_steps(hops: Sequence[PanelStep], source: int, length: int) -> list[PanelStep]:
