@@ -191,10 +191,8 @@ def test_a_successor_s_windows_change_nothing_in_the_sealed_position():
     def act(_, mesh, __):
         given = mesh.exchanger.choices._replace(windows={1: vars(Window())})
         mesh.exchanger.choices, before = given, codec.encode(given)
-        lists = [own for own in vars(mesh.exchanger.windows[1]).values() if isinstance(own, list)]
-        for own in lists:
-            own.append(1.0)
-        return lists and codec.encode(given) == before
+        mesh.exchanger.windows[1].record(1e9)
+        return codec.encode(given) == before
 
     assert on_one_rank("wide rotation", act)
 
