@@ -334,3 +334,11 @@ def test_large_states_of_one_geometry_have_a_transition(tmp_path, cluster, monke
     monkeypatch.setattr("qshard.chemistry.nonorthogonal.MOST_STRINGS", 5)
     found = [qshard.exact(hydroxyl(x), run=tmp_path / x, cluster=cluster) for x in ("E1x", "E2x")]
     assert qshard.transition(found[0][0], found[1][0], cluster=cluster).dipole_au.any()
+
+
+@pytest.mark.parametrize("command", [qshard.solve, qshard.exact])
+def test_a_run_in_which_an_earlier_release_turned_only_the_labels_is_refused(command, where):
+    turned, other = hydroxyl("E1y"), hydroxyl("E1x")
+    command(replace(turned, orbital_basis=other.orbital_basis), steps=1, **where)
+    with pytest.raises(qshard.InputError, match="the other component"):
+        command(turned, **where)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from qshard.api.connection import Connection, Resources, log, run_name, run_ref, started
 from qshard.api.inputs import read_operator
 from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import orbitals_of
 from qshard.api.run_states import RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.sameness import require_same
@@ -22,6 +23,7 @@ from qshard.api.wanted import Question, other_momentum, resolve
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
 from qshard.chemistry.molecule import electron_counts
+from qshard.chemistry.states.momenta import require_same_component
 from qshard.chemistry.states.survey import state_name
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
@@ -154,6 +156,7 @@ def exact(  # type: ignore[misc]
                 (states, spin_order, vectors, tolerance),
             )
             if question:
+                require_same_component(question.system, orbitals_of(earlier))
                 require_whole_search(os.fspath(run), earlier, question)
             events = client.resume(ref, steps, save_state, options)
         else:

@@ -24,7 +24,7 @@ from qshard.api.connection import Resources, log, run_name, started
 from qshard.api.exact_yardstick import ExactYardstick
 from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
-from qshard.api.orbitals import dipole_operators, with_orbitals
+from qshard.api.orbitals import dipole_operators, orbitals_of, with_orbitals
 from qshard.api.pools import with_pool
 from qshard.api.relaxation import (
     RELAXING_TOLERANCES,
@@ -61,6 +61,7 @@ from qshard.chemistry import (
 )
 from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.pools import PoolName, build_pool
+from qshard.chemistry.states.momenta import require_same_component
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
@@ -220,6 +221,7 @@ def solve(
         system = question.system
         all_orbitals = all_orbitals_of(system) if relaxes else None
         if earlier:
+            require_same_component(system, orbitals_of(earlier))
             aim = aim_of_run(system, stored.state)
         elif count > 1:
             aim = aim_at_several(question, choice.name, choice.spin_order)

@@ -1,10 +1,14 @@
 """Tells whether a linear molecule's target needs something to hold its angular momentum."""
 
 from qshard.chemistry.axial import momentum_meter, wanted_momentum, with_any_momentum
-from qshard.chemistry.molecule import Molecule
+from qshard.chemistry.axis_rotation import quarter_turned
+from qshard.chemistry.molecule import LARGEST_ROUNDING, Molecule
+from qshard.chemistry.orbital_basis import OrbitalBasis
+from qshard.chemistry.point_groups import momentum_of
 from qshard.chemistry.states.guesses import lowest_guesses
 from qshard.chemistry.states.survey import lowest_levels, momentum_squared
 from qshard.chemistry.symmetry import symmetry_labels
+from qshard.errors import InputError
 from qshard.units import CHEMICAL_ACCURACY
 
 
@@ -48,3 +52,25 @@ def has_skipped_states(molecule: Molecule, count: int, ceiling: float) -> bool:
     else:
         expected = sum(x.energy for x in lowest_guesses(molecule, count, "blocked")[:count]) / count
     return ceiling - expected > CHEMICAL_ACCURACY * molecule.energy_unit
+
+
+def require_same_component(system: object, stored: OrbitalBasis | None) -> None:
+    """Refuse a run whose orbitals are a quarter turn from those of the wanted Pi state."""
+    if not (isinstance(system, Molecule) and system.point_group and system.point_group.linear):
+        return
+    basis = system.orbital_basis
+    if not (system.target.irrep and basis and stored) or basis.active.shape != stored.active.shape:
+        return
+
+    def is_stored(other: OrbitalBasis) -> bool:
+        return bool(abs(abs(other.active) - abs(stored.active)).max() < LARGEST_ROUNDING)
+
+    if (
+        momentum_of(system.target.irrep) % 2
+        and not is_stored(basis)
+        and is_stored(quarter_turned(basis))
+    ):
+        raise InputError(
+            "the run holds the other component of this state, which earlier releases gave for "
+            "both names. Choose another --run"
+        )
