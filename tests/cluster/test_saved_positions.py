@@ -240,9 +240,10 @@ def test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines(stan
     cluster = standing(timeouts=replace(EAGER, settle_s=600, refuse_s=600))
     cluster.start(0, slots=0)
     cluster.start(1, 2)
-    list(train(cluster.client, "a", 1, ranks=2, min_ranks=2))
+    options = {"ranks": 2, "min_ranks": 2, "save_state": "never"}
+    list(train(cluster.client, "a", 1, **options))
     save = ForcedSave(arm, request="step", phase="backward")
-    events = train(cluster.client, "a", 2, ranks=2, min_ranks=2)
+    events = train(cluster.client, "a", 2, **options)
     lose_with_its_disk(cluster, save.make().where["node"])
     cluster.start(3)
     assert_matches_reference_run(cluster.client, "a", seen := list(events), planned_ranks=2)
