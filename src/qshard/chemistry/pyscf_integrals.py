@@ -246,7 +246,12 @@ def cleaned(integrals: Numbers) -> Numbers:
 
 
 def check_orthonormal(mean_field: Any, orbitals: Numbers) -> None:
-    if not (error := overlap_error(mean_field, orbitals)) < _LARGEST_OVERLAP_ERROR:
+    require_small_overlap_error(overlap_error(mean_field, orbitals))
+
+
+def require_small_overlap_error(error: float) -> None:
+    """Refuse orbitals whose overlap is this far from the identity, unless rounding explains it."""
+    if not error < _LARGEST_OVERLAP_ERROR:
         raise InputError(
             f"the orbitals are {error:.1e} from orthonormal; are they those of another geometry?"
         )

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from qshard.arrays import Ints, Numbers
+from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.active_space import OrbitalChoice, partition
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.pyscf_integrals import (
@@ -18,6 +18,7 @@ from qshard.chemistry.pyscf_integrals import (
     has_ewald_term,
     has_no_functional,
     private_copy,
+    require_small_overlap_error,
     without_noise,
 )
 from qshard.errors import InputError
@@ -38,6 +39,7 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
         mean_field = mean_field.to_khf()  # It holds only the irreducible points.
     fourth, mean_field = _fourth_points(mean_field), private_copy(mean_field)
     bands, cells = _Bands(mean_field), len(mean_field.kpts)
+    bands.require_orthonormal(np.asarray(mean_field.get_ovlp()))
     core, active, occupied = partition(bands.fullest_first, bands.electrons, selection)
 
     bare = np.asarray(mean_field.get_hcore())
@@ -60,10 +62,11 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
     electrons = len(occupied[0]), len(occupied[1])
     molecule = without_noise(constant / cells, one_body / cells, two_body / cells**2, electrons)
     molecule = molecule.with_reference(*occupied)
-    if has_no_functional(pyscf, mean_field):
+    is_spin_summed = np.ndim(mean_field.make_rdm1()) == 3
+    has_determinant = electrons[0] == electrons[1] or not is_spin_summed
+    if has_no_functional(pyscf, mean_field) and has_determinant:
         filled = [bands.fullest_first[-spin, :count] for spin, count in enumerate(bands.electrons)]
         densities = bands.densities(filled)
-        is_spin_summed = np.ndim(mean_field.make_rdm1()) == 3
         check_determinant_energy(
             mean_field, densities.sum(axis=0) if is_spin_summed else densities, molecule
         )
@@ -92,16 +95,23 @@ class _Bands:
         fields = mean_field.mo_coeff, mean_field.mo_occ, mean_field.mo_energy
         is_unrestricted = mean_field.istype("KUHF")
         orbitals, occupations, levels = (each if is_unrestricted else [each] for each in fields)
-        self._cells, self._columns = len(orbitals[0]), [np.hstack(list(row)) for row in orbitals]
-        self._points = np.repeat(range(self._cells), [each.shape[1] for each in orbitals[0]])
-        filling, levels = (np.array([*map(np.concatenate, x)]) for x in (occupations, levels))
+        self._cells, columns = len(orbitals[0]), [np.hstack(list(row)) for row in orbitals]
+        exists = columns[0].any(axis=0)  # PySCF pads a linearly dependent basis with zeros.
+        self._columns = [each[:, exists] for each in columns]
+        sizes = [each.shape[1] for each in orbitals[0]]
+        self._points = np.repeat(range(self._cells), sizes)[exists]
+        filling, levels = (
+            np.array([*map(np.concatenate, each)])[:, exists] for each in (occupations, levels)
+        )
         self.fullest_first: Ints = np.lexsort((levels.round(_SAME_LEVEL), -filling.round(9)))
-        total = round(filling.sum())
-        if is_unrestricted:
-            alpha = round(filling[0].sum())
-        else:
-            alpha = int((filling > 0.5).sum()) if mean_field.istype("KROHF") else (total + 1) // 2
-        self.electrons = alpha, total - alpha
+        self.electrons = _electrons(mean_field, filling)
+
+    def require_orthonormal(self, overlaps: Numbers) -> None:
+        """Refuse orbitals that are not orthonormal under each k-point's overlap."""
+        for spin, k in product(range(len(self._columns)), range(self._cells)):
+            _, columns = self.at(spin, k, np.arange(len(self._points)))
+            excess = adjoint(columns) @ overlaps[k] @ columns - np.eye(columns.shape[1])
+            require_small_overlap_error(float(abs(excess).max()))
 
     def at(self, spin: int, k: int, numbers: Ints) -> tuple[Ints, Numbers]:
         """Which of these orbitals belong to the k-point, and their coefficients."""
@@ -114,6 +124,22 @@ class _Bands:
             [self.at(s, k, row)[1] for k in range(self._cells)] for s, row in enumerate(filled)
         ]
         return np.array([[each @ adjoint(each) for each in row] for row in columns])
+
+
+def _electrons(mean_field: Any, filling: Floats) -> tuple[int, int]:
+    """Count the supercell's electrons. The occupations give their spins, if they add up.
+
+    They need not: PySCF fills all of a degenerate Fermi level, and KRHF has no odd electron.
+    """
+    stated = getattr(mean_field, "nelec", None)
+    total = round(sum(stated) if stated else mean_field.cell.tot_electrons(len(mean_field.kpts)))
+    if stated and round(filling.sum()) != total:
+        alpha = int(stated[0])
+    elif len(filling) == 2:
+        alpha = round(filling[0].sum())
+    else:
+        alpha = int((filling > 0.5).sum()) if mean_field.istype("KROHF") else (total + 1) // 2
+    return alpha, total - alpha
 
 
 def _coulomb(
