@@ -8,6 +8,7 @@ import atexit
 import os
 import threading
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import TypeAlias, cast
 
 import numpy as np
@@ -29,7 +30,8 @@ _SERIES_NUMBERS = 1 << 21
 """The amplitudes, shots and gates of all its requests. This bounds a retry, and the reply."""
 
 _lock = threading.Lock()
-_connections: dict[str | None, Connection] = {}
+_connections: dict[tuple[Path | None, bytes], Connection] = {}
+"""By the cluster file's place and content."""
 
 
 def _renew_lock() -> None:
@@ -49,7 +51,10 @@ class AdapterBackend:
     """Evaluates and samples circuits with one set of resource keywords."""
 
     def __init__(self, resources: Resources) -> None:
-        self._cluster = resources.get("cluster")
+        cluster = resources.get("cluster")
+        self._cluster = (
+            cluster if isinstance(cluster, Connection | None) else Path(cluster).absolute()
+        )
         self._options = options_of(resources)
         self.has_layout = resources.get("layout") is not None
 
@@ -127,8 +132,12 @@ class AdapterBackend:
     def _connection(self) -> Connection:
         if isinstance(self._cluster, Connection):
             return self._cluster
-        file = None if self._cluster is None else os.fspath(self._cluster)
-        if file not in _connections:
-            _connections[file] = Connection(file)
-            atexit.register(_connections[file].close)
-        return _connections[file]
+        file = self._cluster
+        key = (
+            file,
+            file.read_bytes() if file and file.is_file() and os.access(file, os.R_OK) else b"",
+        )
+        if key not in _connections:
+            _connections[key] = Connection(file)
+            atexit.register(_connections[key].close)
+        return _connections[key]

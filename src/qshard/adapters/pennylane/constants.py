@@ -4,13 +4,15 @@ from typing import Any
 
 import pennylane as qml
 
+from qshard.adapters.pennylane.recording import unrecorded
+
 
 def with_constants_on_wires(op: Any) -> Any:
     """The same operator, in a form whose matrix PennyLane gets right."""
     leaves, structure = qml.pytrees.flatten(op, is_leaf=_has_a_constant)
     if not any(map(_has_a_constant, leaves)):
         return op
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         leaves = [_widened(each) if _has_a_constant(each) else each for each in leaves]
         return qml.pytrees.unflatten(leaves, structure)
 

@@ -17,6 +17,7 @@ from qshard.adapters.pennylane.decomposition import native_operations
 from qshard.adapters.pennylane.formulas import FormulaNode, refusing_plain_values
 from qshard.adapters.pennylane.gates import TapeTranslation
 from qshard.adapters.pennylane.observables import sorted_if_numbers, to_pauli_sum
+from qshard.adapters.pennylane.recording import unrecorded
 from qshard.adapters.pennylane.wires import allocate_wires
 from qshard.arrays import Floats
 from qshard.errors import InputError
@@ -186,7 +187,7 @@ def _translated(
     if not set(tape.wires.labels) <= qubit_of.keys():
         raise InputError(f"the QNode uses the wires {tape.wires.tolist()}, which its device lacks")
     translation = _FormulaTranslation(qubit_of, ())
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         try:
             translation.extend(native_operations(tape.operations, used_wires=set()))
         except qml.exceptions.DeviceError as error:

@@ -26,6 +26,7 @@ from qshard.adapters.pennylane.basis_rotation import basis_rotation
 from qshard.adapters.pennylane.constants import with_constants_on_wires
 from qshard.adapters.pennylane.gates import FixedState, is_native
 from qshard.adapters.pennylane.observables import pauli_terms
+from qshard.adapters.pennylane.recording import unrecorded
 from qshard.adapters.pennylane.trained_matrices import (
     MAX_TRAINED_WIRES,
     check_trainable_width,
@@ -56,7 +57,7 @@ def decompose(tape: Any) -> Any:
     takes_batch = isinstance(first, _STATE_PREPARATIONS) and not is_trained(first)
     if any(map(_is_batch_of_states, later if takes_batch else tape.operations)):
         tapes, postprocessing = _split(tape)  # Mottonen takes no batch.
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         native = [list(native_operations(each.operations, used_wires=set())) for each in tapes]
     pairs = zip(tapes, native, strict=True)
     # `copy` would also copy each term of each observable.
@@ -70,7 +71,7 @@ def _split(tape: Any) -> Any:
     """
     operations: list[Any] = []
     used_wires: set[Any] = set()
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         for op in tape.operations:
             if _is_batch_of_states(op):
                 operations.append(op)

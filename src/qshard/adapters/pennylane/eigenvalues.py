@@ -16,6 +16,7 @@ from scipy.linalg import schur
 from qshard.adapters.pennylane.autodiff import as_array
 from qshard.adapters.pennylane.constants import with_constants_on_wires
 from qshard.adapters.pennylane.observables import Moment, pauli_terms
+from qshard.adapters.pennylane.recording import unrecorded
 from qshard.arrays import Ints
 
 WireBits: TypeAlias = Mapping[Hashable, Ints]
@@ -66,7 +67,7 @@ def _of_overlapping(operands: list[Any], is_sum: bool) -> Spectrum:
     """Of their sum or product. PennyLane's eigenvectors are orthogonal only for some of those."""
     if len(operands) == 1:
         return spectrum_of(operands[0])
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         whole = (qml.ops.Sum if is_sum else qml.ops.Prod)(*operands)
     if (width := len(wires := whole.wires)) > _MOST_DIAGONALISED_WIRES:
         raise DeviceError(

@@ -15,9 +15,11 @@ from qshard.adapters.pennylane.gates import TapeTranslation
 from qshard.adapters.pennylane.observables import (
     FixedHamiltonian,
     Moment,
+    refuse_batch,
     shared_pauli_sum,
     sorted_if_numbers,
 )
+from qshard.adapters.pennylane.recording import unrecorded
 from qshard.adapters.pennylane.reduced_states import OF_REDUCED_STATE, from_state
 from qshard.adapters.pennylane.sampled_sums import TermGroup, term_groups, weighted_terms
 from qshard.adapters.pennylane.sampling import (
@@ -50,6 +52,8 @@ class TapeExecution:
     def __init__(self, backend: AdapterBackend, tape: Any, device_wires: Any) -> None:
         if device_wires is None and not all(each.wires for each in tape.measurements):
             tape = tape.map_to_standard_wires()  # This decides the order of "all wires".
+        for each in tape.measurements:
+            refuse_batch(each.obs)
         self._backend, self._tape = backend, tape
         used = tape.wires.labels
         if device_wires is None:
@@ -63,8 +67,7 @@ class TapeExecution:
     def results(self, rng: np.random.Generator) -> Any:
         if not self._tape.shots:
             return _unwrapped(self._exact())
-        with qml.QueuingManager.stop_recording():
-            sampled, bins = self._sampled(rng), range(self._tape.shots.num_copies)
+        sampled, bins = self._sampled(rng), range(self._tape.shots.num_copies)
         by_shot_bin = [_unwrapped([results[k] for results in sampled]) for k in bins]
         return tuple(by_shot_bin) if self._tape.shots.has_partitioned_shots else by_shot_bin[0]
 
@@ -157,25 +160,29 @@ class TapeExecution:
     def _sampled(self, rng: np.random.Generator) -> list[list[Any]]:
         """For each measurement, its result in each shot bin. Those in one basis share samples."""
         shots, wanted = self._tape.shots, self._tape.measurements
-        sums = {k: self._operator(each) for k, each in enumerate(wanted) if _is_fixed_sum(each)}
-        terms = [(k, group) for k, operator in sums.items() for group in term_groups(operator)]
-        parts = [
-            (k, weight, Sampled.of(part))
-            for k, each in enumerate(wanted)
-            if k not in sums
-            for weight, part in _sampled_parts(each)
-        ]
-        groups = group_by_basis([part for _, _, part in parts])
-        in_order = shots.num_copies > 1 or not all(
-            follows_from_tally(part.measurement) for _, _, part in parts
-        )
+        with unrecorded():
+            sums = {k: self._operator(each) for k, each in enumerate(wanted) if _is_fixed_sum(each)}
+            terms = [(k, group) for k, operator in sums.items() for group in term_groups(operator)]
+            parts = [
+                (k, weight, Sampled.of(part))
+                for k, each in enumerate(wanted)
+                if k not in sums
+                for weight, part in _sampled_parts(each)
+            ]
+            groups = group_by_basis([part for _, _, part in parts])
+            in_order = shots.num_copies > 1 or not all(
+                follows_from_tally(part.measurement) for _, _, part in parts
+            )
         drawn = self._drawn([*groups, *(group for _, group in terms)], rng, in_order)
         results: dict[int, Any] = {
             k: np.full(shots.num_copies, each.constant) for k, each in sums.items()
         }
         for group, bins in zip(groups, drawn, strict=False):
             members = [parts[number] for number in group.members]
-            by_bin = [results_of([part for _, _, part in members], b, self._wires) for b in bins]
+            with unrecorded():
+                by_bin = [
+                    results_of([part for _, _, part in members], b, self._wires) for b in bins
+                ]
             for (k, weight, _), values in zip(members, zip(*by_bin, strict=True), strict=True):
                 is_term = weight is not None
                 results[k] = (
@@ -190,7 +197,9 @@ class TapeExecution:
     ) -> Iterator[list[Ints] | list[Tally]]:
         """For each basis, the samples of each shot bin."""
         shots = self._tape.shots
-        for circuit, points in self._in_bases(bases):
+        with unrecorded():
+            circuits = [*self._in_bases(bases)]
+        for circuit, points in circuits:
             draws = [(point, int(rng.integers(1 << 63))) for point in points]
             if in_order:
                 for states in self._backend.samples(circuit, draws, shots.total_shots):

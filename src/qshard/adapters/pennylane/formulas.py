@@ -1,5 +1,6 @@
 """A node for autograd's tracer that records each traced number as a formula in the parameters."""
 
+import cProfile
 import inspect
 import math
 import sys
@@ -194,7 +195,7 @@ _BRANCHING = (
 def refusing_plain_values() -> Iterator[None]:
     """Refuses if the user's code takes a parameter out of the trace, after which nothing shows.
 
-    Autograd reports that to no node, so calls are watched, unless a profiler already does.
+    Autograd reports that to no node, so calls are watched. A profiler pauses meanwhile.
     """
     places: list[str] = []
 
@@ -202,13 +203,19 @@ def refusing_plain_values() -> Iterator[None]:
         if event == "call" and (frame.f_code.co_name in _EXITS or frame.f_code is getval.__code__):
             places.extend(_users_exit(frame))
 
-    if is_free := sys.getprofile() is None:
-        sys.setprofile(watch)
+    profiler: Any = sys.getprofile()
+    is_builtin = isinstance(profiler, cProfile.Profile)
+    if not (profiler is None or is_builtin or callable(profiler)):
+        raise InputError(
+            "a QNode cannot be traced under this profiler; convert it before that starts"
+        )
+    sys.setprofile(watch)
     try:
         yield
     finally:
-        if is_free:
-            sys.setprofile(None)
+        sys.setprofile(None if is_builtin else profiler)
+        if is_builtin:
+            profiler.enable()
     if places:
         raise InputError(
             f"the QNode takes the plain value of a parameter at {places[0]}, and a branch or a "

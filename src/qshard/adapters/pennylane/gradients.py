@@ -17,6 +17,7 @@ from qshard.adapters.pennylane.higher_orders import ShiftRule, keep_derivatives
 from qshard.adapters.pennylane.linear_measurements import linearise_measurements
 from qshard.adapters.pennylane.observables import Moment, constant_of
 from qshard.adapters.pennylane.preprocessing import copy_numbers, scale_by_norm
+from qshard.adapters.pennylane.recording import unrecorded
 from qshard.adapters.pennylane.snapshots import take_snapshots
 from qshard.adapters.pennylane.wires import settle_wires
 
@@ -61,7 +62,7 @@ def _shift(tape: Any, *args: Any, **options: Any) -> Any:
         wanted, trainable = source.measurements, tape.trainable_params
         return type(source)(operations, wanted, source.shots, trainable)
 
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         gates = [
             _ShiftedGate(*op.data, gate=op) if lacks_rule(op) else op for op in tape.operations
         ]
@@ -93,7 +94,7 @@ def _shift_moments(tape: Any, *args: Any, **options: Any) -> Any:
             "parameter shifts cannot differentiate by an observable's numbers beside a variance; "
             "differentiate the QNode instead"
         )
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         means = [_moment(each, 1) if k in variances else each for k, each in enumerate(wanted)]
         squares = [_moment(wanted[k], 2) for k in variances]
     moments = qml.tape.QuantumScript(

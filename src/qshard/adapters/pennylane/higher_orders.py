@@ -27,6 +27,7 @@ from qshard.adapters.pennylane.autodiff import (
     is_known,
 )
 from qshard.adapters.pennylane.packing import unpacked
+from qshard.adapters.pennylane.recording import unrecorded
 from qshard.adapters.pennylane.wires import SettledTape
 
 _SMALL_TANGENT = 1e-6
@@ -107,7 +108,7 @@ def _has_small_tangents(numbers: Iterable[Any], order: int) -> bool:
 def _detached(tape: Any, traced: Mapping[int, Any]) -> Any:
     import jax
 
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         numbers = [jax.lax.stop_gradient(each) for each in traced.values()]
         return tape.bind_new_parameters(numbers, list(traced))
 
@@ -123,7 +124,7 @@ class _Node:
     def jacobian(self, numbers: Sequence[Any], chosen: Sequence[int]) -> list[Sequence[Any]]:
         """A row for each result, with a column for each of the chosen numbers."""
         device, transform, options = self._rule
-        with qml.QueuingManager.stop_recording():
+        with unrecorded():
             bound = self._tape.bind_new_parameters(numbers, self._slots)
             wanted = [bound.measurements[k] for k in self.smooth]
             trainable = [self._slots[k] for k in chosen]

@@ -25,6 +25,7 @@ from qshard.adapters.pennylane.autodiff import (
     is_trained,
 )
 from qshard.adapters.pennylane.observables import Moment, pauli_terms
+from qshard.adapters.pennylane.recording import unrecorded
 from qshard.adapters.pennylane.reduced_states import OF_REDUCED_STATE, from_density_matrix
 from qshard.adapters.pennylane.trained_matrices import MAX_TRAINED_WIRES, matrix_of
 
@@ -34,7 +35,7 @@ _Recipe: TypeAlias = tuple[list[Any], Callable[[Sequence[Any]], Any]]
 
 @qml.transform  # type: ignore[untyped-decorator]
 def linearise_measurements(tape: Any) -> Any:
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         recipes = [_recipe(each, tape) for each in tape.measurements]
     measurements = [each for parts, _ in recipes for each in parts]
     if list(map(id, measurements)) == list(map(id, tape.measurements)):

@@ -12,6 +12,7 @@ from scipy.sparse import coo_array
 from qshard.adapters.operators import as_numbers, from_entries, hermitian_sum, tensor_product
 from qshard.adapters.pennylane.autodiff import as_array, is_differentiated, is_trained
 from qshard.adapters.pennylane.constants import with_constants_on_wires
+from qshard.adapters.pennylane.recording import unrecorded
 from qshard.arrays import Ints
 from qshard.codec import encode
 from qshard.errors import InputError
@@ -105,7 +106,7 @@ def pauli_terms(op: Any) -> Any:
         return op.pauli_rep
     if isinstance(op, qml.ops.Prod):
         return reduce(matmul, map(pauli_terms, op.operands))
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         return qml.ops.functions.bind_new_parameters(op, op.data).pauli_rep
 
 
@@ -115,11 +116,21 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
     Wire k is qubit k, unless `qubit_of` maps each wire to one.
     """
     qml.QueuingManager.remove(observable)  # In a quantum function it would be applied as a gate.
+    refuse_batch(observable)
     if qubit_of is None:
         qubit_of = {qubit: qubit for qubit in range(MAX_QUBITS)}
         if strange := [wire for wire in observable.wires if wire not in qubit_of]:
             raise InputError(f"the wire {strange[0]!r} is not a qubit's number; give `qubit_of`")
     return _copied(shared_pauli_sum(observable, qubit_of))
+
+
+def refuse_batch(observable: Any) -> None:
+    """Refuse an observable with a broadcast parameter, as `default.qubit` does."""
+    if getattr(observable, "batch_size", None) is not None:
+        raise InputError(
+            f"the observable {observable.name} has a batch of parameters, which only gates may "
+            "have; call the QNode once for each"
+        )
 
 
 def _copied(operator: PauliSum) -> PauliSum:
@@ -154,6 +165,7 @@ def shared_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int]) -> Pauli
     if isinstance(observable, qml.Projector) and len(observable.data[0]) == len(qubits):
         index = np.array([int("".join(str(int(bit)) for bit in observable.data[0]), 2)])
         return from_entries(index, index, np.ones(1, complex), qubits)
+    refuse_batch(observable)
     dense = not isinstance(observable := with_constants_on_wires(observable), qml.SparseHamiltonian)
     matrix = coo_array(qml.matrix(observable) if dense else observable.sparse_matrix())
     return from_entries(matrix.row, matrix.col, matrix.data, qubits)

@@ -16,6 +16,7 @@ from pennylane.measurements import ExpectationMP, VarianceMP
 
 from qshard.adapters.pennylane.gates import PACKABLE_NAMES, Gates
 from qshard.adapters.pennylane.observables import Moment
+from qshard.adapters.pennylane.recording import unrecorded
 
 _PACKABLE_TYPES = {getattr(qml, name) for name in PACKABLE_NAMES}
 _SHORTEST_PACKED = 64
@@ -42,7 +43,7 @@ def hide_terms(tape: Any) -> Any:
     """Pauli sums whose coefficients are plain numbers become observables with no parameters."""
     if tape.shots or not all(map(_has_fixed_terms, tape.measurements)):
         return (tape,), null_postprocessing
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         wanted = [_hidden(each) for each in tape.measurements]
     in_gates = sum(len(op.data) for op in tape.operations)
     trainable = [slot for slot in tape.trainable_params if slot < in_gates]
@@ -74,7 +75,7 @@ def _packed(rows: list[Any]) -> Gates:
             own = known[wires] = tuple([places.setdefault(wire, len(places)) for wire in wires])
         gates.append((op.name, own, len(numbers)))
         all_numbers += numbers
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         return Gates(*all_numbers, wires=list(places), gates=tuple(gates))
 
 

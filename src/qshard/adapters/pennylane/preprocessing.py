@@ -15,6 +15,7 @@ from scipy.sparse import issparse
 
 from qshard.adapters.pennylane.autodiff import is_trained
 from qshard.adapters.pennylane.observables import Moment
+from qshard.adapters.pennylane.recording import unrecorded
 
 
 class _UnsharedTape(qml.tape.QuantumScript):  # type: ignore[misc]
@@ -56,7 +57,7 @@ def copy_numbers(tape: Any) -> Any:
         if (numbers := _copies(op.data)) is not None:
             operations[k] = copy(op)
             operations[k].data = numbers
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         for k, each in enumerate(wanted):
             if each.obs is not None and (own := _copied(each.obs)) is not each.obs:
                 wanted[k] = copy(each)
@@ -95,7 +96,7 @@ def scale_by_norm(tape: Any) -> Any:
         return (tape,), null_postprocessing
     [state], wanted = first.data, tape.measurements
     weight = qml.math.sum(qml.math.real(state * qml.math.conj(state)), axis=-1)
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         means = [_mean(each) for each in wanted if isinstance(each, kinds.VarianceMP)]
 
     def postprocessing(results: Sequence[Any]) -> Any:

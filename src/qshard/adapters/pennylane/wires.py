@@ -8,6 +8,8 @@ import pennylane as qml
 from pennylane.devices import default_qubit, preprocess
 from pennylane.devices.preprocess import null_postprocessing
 
+from qshard.adapters.pennylane.recording import unrecorded
+
 
 class SettledTape(qml.tape.QuantumScript):  # type: ignore[misc]
     """Derived from a tape whose wires were checked, so it may have some that the device lacks."""
@@ -45,7 +47,7 @@ def _with_all_wires(tape: Any) -> Any:
 
 def all_wires(operations: Iterable[Any], measurements: Iterable[Any]) -> Any:
     """In the order that `default.qubit` gives them if it has none of its own."""
-    with qml.QueuingManager.stop_recording():
+    with unrecorded():
         kept = list(_as_on_default_qubit(operations, is_start=True))
         [seen], _ = allocate_wires(qml.tape.QuantumScript(kept, measurements))
         places = dict(zip(seen.wires, seen.map_to_standard_wires().wires, strict=True))

@@ -1,0 +1,80 @@
+"""An adapter's call takes nothing from another thread, folder or member of a batch."""
+
+import cProfile
+import sys
+from pathlib import Path
+
+import numpy as np
+import pennylane as qml
+import pytest
+
+from qshard import InputError
+from qshard.adapters import backend
+from qshard.adapters.pennylane import convert
+
+
+def test_recording_stops_only_under_its_lock_and_not_during_a_wait(monkeypatch):
+    manager, lock, seen = qml.QueuingManager, qml.queuing.AnnotatedQueue._lock, set()
+    queues, stop = manager._active_contexts, manager.stop_recording
+    tallies = backend.AdapterBackend.tallies
+
+    def stopping():
+        if sys._getframe(1).f_globals["__name__"].startswith("qshard"):
+            seen.add(("stop", lock._is_owned()))
+        return stop()
+
+    def waiting(*given):
+        seen.add(("wait", manager._active_contexts is queues and not lock._is_owned()))
+        return tallies(*given)
+
+    monkeypatch.setattr(manager, "stop_recording", stopping)
+    monkeypatch.setattr(backend.AdapterBackend, "tallies", waiting)
+    tape = qml.tape.QuantumScript([qml.X(0)], [qml.counts(wires=[0])], shots=5)
+    assert qml.execute([tape], qml.device("qshard.qubit", ranks=1)) == ({"1": 5},)
+    assert seen == {("stop", True), ("wait", True)}
+
+
+@pytest.mark.parametrize("shots", [None, 10])
+@pytest.mark.parametrize("measure", [qml.expval, qml.var])
+@pytest.mark.parametrize(
+    "observable",
+    [lambda t: qml.RY(t, 0) @ qml.Z(0) @ qml.RY(-t, 0), lambda t: qml.exp(qml.Z(0), t)],
+)
+def test_a_batch_of_observables_is_refused(observable, measure, shots):
+    @qml.qnode(qml.device("qshard.qubit", ranks=1), shots=shots)
+    def turned(angles):
+        return measure(observable(angles))
+
+    with pytest.raises(InputError, match="batch of parameters"):
+        turned(np.array([0.1, 0.2, 0.3]))
+
+
+def test_a_cluster_file_is_known_by_its_place_and_content(tmp_path, monkeypatch):
+    class Unconnected:
+        def __init__(self, file):
+            self.text = Path(file).read_text()
+
+        def close(self):
+            pass
+
+    monkeypatch.setattr(backend, "Connection", Unconnected)
+    monkeypatch.setattr(backend, "_connections", {})
+    for folder, text in ("a", "first"), ("b", "second"), ("b", "third"), ("b", "third"):
+        (tmp_path / folder).mkdir(exist_ok=True)
+        monkeypatch.chdir(tmp_path / folder)
+        Path("cluster.toml").write_text(text)
+        assert backend.AdapterBackend({"cluster": "cluster.toml"})._connection().text == text
+    assert len(backend._connections) == 3
+
+
+def test_a_profiler_does_not_hide_a_branch_on_a_parameter():
+    @qml.qnode(qml.device("default.qubit"))
+    def branching(angle):
+        qml.cond(angle, qml.X)(0)
+        return qml.expval(qml.Z(0))
+
+    with cProfile.Profile():
+        profiler = sys.getprofile()
+        with pytest.raises(InputError, match="plain value"):
+            convert(branching, 0.3)
+        assert sys.getprofile() is profiler
