@@ -243,3 +243,28 @@ def test_the_ways_out_that_the_refusal_names_give_one_state():
     unbound = qshard.start_from(START, to_circuit(ansatz_in_qiskit("trained layers")))
     for circuit in unbound.bind([0.4, 0.4]), start.compose(to_circuit(layers)):
         np.testing.assert_allclose(state(circuit), expected, atol=1e-12, rtol=0)
+
+
+def bound_ansatz_after(first_angles):
+    """The first rotation by 0.9 makes the start that is returned beside the circuit."""
+    circuit = QuantumCircuit(4)
+    circuit.x([0, 1])
+    for angle in first_angles:
+        circuit.append(XXPlusYYGate(angle, np.pi / 2), [1, 3])
+    for pair in [0, 2], [1, 3], [0, 2]:
+        circuit.append(XXPlusYYGate(0.4, np.pi / 2), pair)
+        circuit.cp(0.4, 0, 1)
+    return {0b0011: np.cos(0.45), 0b1001: np.sin(0.45)}, parse_qasm(qasm3.dumps(circuit))
+
+
+def test_a_start_that_lowering_merges_with_the_ansatz_is_refused():
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from(*bound_ansatz_after([0.9, 0.3]))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no gate of the circuit makes the start"
+)
+def test_a_start_that_was_fused_with_the_ansatz_is_refused():
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from(*bound_ansatz_after([0.9 + 0.3]))

@@ -5,7 +5,7 @@ import pytest
 from pyscf import fci, gto, scf
 
 import qshard
-from qshard import formats
+from qshard import chemistry, formats
 from tests.support.commands import qshard as command
 
 
@@ -67,3 +67,15 @@ def test_the_command_gives_the_occupations_of_each_spin(cluster, radical, tmp_pa
     said = command("analyze", "c.qasm", "FCIDUMP", "--density-matrices=d.npz", cwd=tmp_path).stderr
     assert "spin up: 1.000000 0.640000 0.360000" in said and "down: 0.640000 0.360000" in said
     assert np.load(tmp_path / "d.npz")["one_rdm"].shape == (2, 3, 3)
+
+
+@pytest.mark.parametrize("is_restricted", [False, True])
+def test_terms_show_whether_the_spins_share_their_orbitals(cluster, radical, is_restricted):
+    molecule = qshard.load_molecule("lih", active_space=(2, 3)) if is_restricted else radical
+    circuit = qshard.build_ansatz("uccsd", molecule).circuit
+    asked = {"params": [0.2] * len(circuit.parameters), "density_matrices": True}
+    found, wanted = (
+        qshard.analyze(circuit, each, cluster=cluster, **asked).one_rdm
+        for each in (chemistry.jordan_wigner(molecule), molecule)
+    )
+    np.testing.assert_allclose(found, wanted, rtol=0, atol=1e-12, strict=True)

@@ -212,10 +212,12 @@ def _keeps_more_than_its_pool(problem: Problem) -> bool:
 
 def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
     """Whether both spins have the same orbitals. A field may still act differently on them."""
-    if notes.restricted or operator is None:
+    if operator is None or (notes.restricted and notes.electrons):
         return True
-    from qshard.api.repulsion import is_spin_free  # It needs Numba.
+    from qshard.api.repulsion import is_spin_free, is_unrestricted_molecule  # They need Numba.
 
+    if notes.restricted:  # Only by default, since no molecule has said so.
+        return not is_unrestricted_molecule(operator, notes.orbitals, notes.spin_order)
     return is_spin_free(operator, notes.orbitals, notes.spin_order)
 
 

@@ -20,6 +20,8 @@ _CLASSICAL_GATES = "x", "cx", "ccx", "swap", "z", "cz", "p", "cp", "rz", "gphase
 """They take each basis state to a single one."""
 _SAME_WEIGHT = 1e-6
 """An export may have rounded a start's angles."""
+_BASIS_CHANGES = 32
+"""How many basis states a determinant becomes within the gates of a double excitation."""
 
 
 def may_prepare_determinants(circuit: Circuit) -> bool:
@@ -51,7 +53,9 @@ def is_bound_ansatz(circuit: Circuit, without_reference: Circuit, start: SparseS
     whole, excitations = lower(circuit), lower(without_reference)
     if excitations.initial or min(whole.counted_qubits, excitations.counted_qubits) < whole.qubits:
         return False
-    return not _adds_one_at_a_time(whole) and not _passes_through(whole, start)
+    if _adds_one_at_a_time(whole) or _passes_through(_states(whole), start, 2):
+        return False
+    return not _passes_through(_states_as_written(circuit), start, _BASIS_CHANGES)
 
 
 def _states(lowered: LoweredCircuit) -> Iterator[SparseState]:
@@ -64,13 +68,22 @@ def _states(lowered: LoweredCircuit) -> Iterator[SparseState]:
             yield state
 
 
+def _states_as_written(circuit: Circuit) -> Iterator[SparseState]:
+    """Yield the state after each gate, since lowering may merge a start's last with the next."""
+    state = SparseState.basis(0)
+    for gate in primitive_gates(circuit):
+        for part in of_gate(gate):
+            state, _ = state.after(part, NEGLIGIBLE)
+        yield state
+
+
 def _adds_one_at_a_time(lowered: LoweredCircuit) -> bool:
     return all(state.size == size for size, state in enumerate(_states(lowered), 2))
 
 
-def _passes_through(lowered: LoweredCircuit, start: SparseState) -> bool:
-    """Tell whether its first rotations give the start's determinants their weights."""
-    for state in takewhile(lambda state: state.size <= 2 * start.size, _states(lowered)):
+def _passes_through(states: Iterator[SparseState], start: SparseState, growth: int) -> bool:
+    """Tell whether a state has the start's weights, before one is `growth` times as large."""
+    for state in takewhile(lambda state: state.size <= growth * start.size, states):
         _, made, wanted = np.intersect1d(state.states, start.states, return_indices=True)
         misses = np.abs(state.weights[made] - start.weights[wanted])
         if len(made) == start.size > 1 and misses.max() < _SAME_WEIGHT:
