@@ -14,12 +14,16 @@ from qshard.adapters import synthesis
 LIH = qshard.load_molecule("lih", active_space=(2, 3))
 
 
-@pytest.mark.parametrize(
-    ("keys", "told"), [("PNTGRP=C2V, ISYM=1", None), ("ECORE=1.5", "ECORE"), ("MS2=2", "MS2 twice")]
-)
-def test_a_key_of_an_fcidump_that_is_not_used_is_named(keys, told, caplog):
-    formats.parse_fcidump(formats.write_fcidump(LIH).replace("&END", f"{keys} /"))
-    assert told in caplog.text if told else "warning" not in caplog.text
+@pytest.mark.parametrize(("keys", "told"), [("ECORE=1.5", "ECORE"), ("MS2=2", "MS2 twice")])
+def test_a_key_of_an_fcidump_that_may_change_it_is_refused(keys, told):
+    with pytest.raises(qshard.InputError, match=told):
+        formats.parse_fcidump(formats.write_fcidump(LIH).replace("&END", f"{keys} /"))
+
+
+def test_idle_keys_of_an_fcidump_are_skipped(caplog):
+    keys = "PNTGRP=C2V, ISYM=1, MS2=0, MEMORY=1000, OTHER=.FALSE., ECORE=0.0 /"
+    found = formats.parse_fcidump(formats.write_fcidump(LIH).replace("&END", keys))
+    assert found.constant == LIH.constant and "warning" not in caplog.text
 
 
 def test_a_zero_that_is_taken_for_a_header_is_named(tmp_path, caplog):

@@ -203,3 +203,23 @@ def test_an_exchange_is_refused_where_no_symmetry_shows_it(kind, pair, tmp_path)
     fcidump.from_mo(field.mol, path := str(tmp_path / "FCIDUMP"), orbitals)
     with pytest.raises(qshard.InputError, match="--orbitals"):
         qshard.load_molecule(path, active_space=(4, 4))
+
+
+@pytest.mark.parametrize(("atoms", "active"), [(WATER, [2, 6]), (NITROGEN, [4, 5, 7, 9])])
+def test_nearly_canonical_orbitals_of_casscf_are_not_sorted(atoms, active, tmp_path):
+    system, size = gto.M(atom=atoms, symmetry="C2v", verbose=0), (len(active),) * 2
+    cas = mcscf.CASSCF(system.RHF().run(), *size)
+    cas.kernel(cas.sort_mo(active, base=0))
+    fcidump.from_mo(system, path := str(tmp_path / "FCIDUMP"), cas.mo_coeff)
+    molecule = qshard.load_molecule(path, **as_advised(path, size))
+    assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-6)
+
+
+def test_sorted_rohf_orbitals_in_which_another_determinant_is_lower(tmp_path):
+    system = gto.M(atom="N 0 0 0; N 0 0 1.12", basis="6-31g", charge=1, spin=1, symmetry="D2h")
+    field = system.set(verbose=0).ROHF().run(conv_tol=1e-12)
+    order = np.argsort(field.get_orbsym(), kind="stable")
+    fcidump.from_mo(system, path := str(tmp_path / "FCIDUMP"), np.array(field.mo_coeff)[:, order])
+    molecule = qshard.load_molecule(path, active_space=(5, 5))
+    assert chemistry.reference_energy(molecule) == pytest.approx(field.e_tot, abs=1e-8)
+    assert molecule.constant == pytest.approx(mcscf.CASCI(field, 5, 5).get_h1eff()[1], abs=1e-8)

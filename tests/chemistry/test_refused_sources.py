@@ -59,3 +59,15 @@ def test_molecular_data_that_counts_its_frozen_core_needs_its_electrons():
         qshard.load_molecule(data)
     found = chemistry.exact_energy(qshard.load_molecule(data, electrons=(1, 1)))
     assert found == pytest.approx(cas.e_tot, abs=1e-8)
+
+
+def test_molecular_data_with_a_core_potential_and_no_energy_needs_its_electrons(tmp_path):
+    atoms = [("Na", (0, 0, 0)), ("H", (0, 0, 1.9))]
+    field = gto.M(atom=atoms, basis="lanl2dz", ecp={"Na": "lanl2dz"}, verbose=0).RHF().run()
+    own = qshard.load_molecule(field)
+    data = MolecularData(atoms, "lanl2dz", 1, filename=str(tmp_path / "data"))
+    data.nuclear_repulsion, data.one_body_integrals = own.constant, own.one_body[0]
+    data.two_body_integrals = own.two_body[0].transpose(0, 2, 3, 1)
+    with pytest.raises(qshard.InputError, match="lack the innermost shell"):
+        qshard.load_molecule(data)
+    assert qshard.load_molecule(data, electrons=(1, 1)).electrons == (1, 1)

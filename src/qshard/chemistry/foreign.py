@@ -22,6 +22,8 @@ _NUMBERED_OPERATORS = {
     *("pennylane.FermiWord", "pennylane.FermiSentence", "qiskit_nature.FermionicOp"),
 }
 _SAME_ENERGY = 1e-6
+_SHARE_OF_1S = 0.8
+"""Of the energy -Z^2 / 2. Any basis with core functions reaches more."""
 _ACTIONS = {"+": 1, "-": 0}
 
 
@@ -45,6 +47,8 @@ def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Mol
         molecule = Molecule.from_integrals(source.nuclear_repulsion, one, two, counts)
         if electrons is None and source.hf_energy:
             _refuse_a_counted_core(molecule, float(source.hf_energy))
+        if electrons is None and source.n_electrons == sum(source.protons) - source.charge:
+            _require_innermost_shell(molecule, max(source.protons, default=0))
         return molecule
     if not (kind.startswith("ffsim.") and "Hamiltonian" in kind):
         raise InputError(
@@ -101,6 +105,17 @@ def _refuse_a_counted_core(molecule: Molecule, hartree_fock: float) -> None:
                 f"is that of {alpha + beta}, as with a frozen core or a core potential; give "
                 f"electrons=({alpha}, {beta}), or the numbers that you mean"
             )
+
+
+def _require_innermost_shell(molecule: Molecule, protons: int) -> None:
+    """Refuse a count of all electrons if no orbital is as deep as the heaviest atom's 1s."""
+    deepest = np.linalg.eigvalsh(molecule.one_body[0])[0]
+    if protons > 2 and deepest > -_SHARE_OF_1S * protons**2 / 2:
+        raise InputError(
+            f"the MolecularData counts {sum(molecule.electrons)} electrons, but its integrals lack "
+            "the innermost shell, as with a frozen core or a core potential; give "
+            "electrons=(alpha, beta)"
+        )
 
 
 def foreign_geometry(source: Any) -> tuple[str, str | None] | None:

@@ -14,6 +14,7 @@ from qshard.chemistry.remarks import (
     require_no_word_of_spin,
     require_no_word_of_unit,
 )
+from qshard.chemistry.xyz_columns import net_quantities
 from qshard.chemistry.xyz_comment import STATE, UNIT_NAMES, Statements, parse_comment
 from qshard.errors import InputError
 
@@ -202,7 +203,8 @@ def _parse_xyz(count: int, comment: str, lines: list[str]) -> tuple[list[Atom], 
         raise InputError("the second column seems to hold nuclear charges; give 'H x y z'")
     if all(re.fullmatch(r"\S+\s+(?:0|-1)(?:\s+\S*\.\S*){3}", entry) for entry in entries[:count]):
         raise InputError("the second column seems to mark frozen atoms; give 'H x y z'")
-    prose = "\n".join([stated.prose, *_remarks(lines), *entries[count:]])
+    sums = net_quantities(comment, [entry.split()[4:] for entry in entries[:count]])
+    prose = "\n".join([stated.prose, *_remarks(lines), *entries[count:], *sums])
     return atoms, stated._replace(prose=prose)
 
 

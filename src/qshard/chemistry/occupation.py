@@ -1,5 +1,8 @@
 """The reference determinant: which orbitals are filled, and its energy."""
 
+from collections.abc import Iterator
+from itertools import chain
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -78,7 +81,21 @@ def restricted_filling(molecule: Molecule) -> Floats:
     if _is_canonical(molecule, lowest):
         return lowest
     fitted = fullest(_diagonalising_occupations(molecule, lowest[0] == lowest[1]))
-    return fitted if _is_canonical(molecule, fitted) else lowest
+    others = chain([fitted], _with_other_open_shells(lowest))
+    return next((each for each in others if _is_canonical(molecule, each)), lowest)
+
+
+def _with_other_open_shells(filled: Floats) -> Iterator[Floats]:
+    """Yield the fillings in which one singly filled orbital has traded places with another."""
+    is_open = filled[0] != filled[1]
+    for p, q in np.argwhere(is_open[:, None] & ~is_open):
+        yield _traded(filled, p, q)
+
+
+def _traded(filled: Floats, p: int, q: int) -> Floats:
+    trial = filled.copy()
+    trial[:, [p, q]] = filled[:, [q, p]]
+    return trial
 
 
 def fock_operators(molecule: Molecule, filled: Floats) -> Numbers:
@@ -113,10 +130,8 @@ def _diagonalising_occupations(molecule: Molecule, among: NDArray[np.bool_]) -> 
 def _descend_restricted(single: Floats, pair: Floats, filled: Floats) -> Floats:
     """Each move lets two orbitals trade all their electrons."""
     while True:
-        trials = [filled]
-        for p, q in np.argwhere(filled.sum(axis=0)[:, None] > filled.sum(axis=0)):
-            trials.append(trial := filled.copy())
-            trial[:, [p, q]] = filled[:, [q, p]]
+        pairs = np.argwhere(filled.sum(axis=0)[:, None] > filled.sum(axis=0))
+        trials = [filled, *(_traded(filled, p, q) for p, q in pairs)]
         energies = np.array([filling_energy(single, pair, each.ravel()) for each in trials])
         if energies.min() > energies[0] - SMALLEST_GAIN:
             return filled

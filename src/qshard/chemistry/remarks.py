@@ -71,6 +71,7 @@ _CHARGE = _any_of(
     _words(r"ions? (?:mono|di|tri|tetra|poly|carbo?|oxy)?(?:[ck]at|an)ion(?:s|ic)?"),
     _words("ioni[sz]ed oxidi[sz]ed protonated deprotonated"),
     rf"{_words('q nel electrons')} \s? [=:]",
+    r"/ [qp] [+-]\d",  # a layer of an InChI
     r"\b charges \W+ \d+ \b (?!\.\d)",
     r"\b (?: \d+ | extra | excess ) [ -] electrons? \b",
     r"\b electrons? \s (?: added | removed | attached | detached | more | less | fewer ) \b",
@@ -84,7 +85,7 @@ _NO_CHARGE = _any_of(
     rf"(?: charge | chr?g | \bq ) {_IS} [+-]?0 {_WHOLE}",
     _words(r"uncharged (?:no|zero)\s(?:net\s)?charge charge[\s-](?:transfer|density)"),
     r"(?<!\S) (?= \S*\+\] ) (?= \S*-\] ) \S+",  # a zwitterion's SMILES, as in QM9
-    r"\b InChI= \S+",
+    r"\b InChI= (?! \S*/[qp][+-]\d ) \S+",
     rf"(?: sigma | Σ ) [_^{{]* [gu]? [\^{{}}]* {_SIGN}",  # a term symbol's reflection
 )
 
@@ -138,6 +139,6 @@ def require_no_word_of_spin(prose: str) -> None:
 
 def _refusal(word: re.Match[str], subject: str, options: str) -> InputError:
     return InputError(
-        f"the geometry's comment has {word[0].strip()[:40]!r}, and nothing states the {subject}; "
-        f"give {options}"
+        f"the geometry's comment or columns have {word[0].strip()[:40]!r}, and nothing states the "
+        f"{subject}; give {options}"
     )

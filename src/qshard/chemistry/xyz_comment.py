@@ -101,6 +101,11 @@ def parse_comment(comment: str, symbols: Collection[str]) -> Statements:
     )
 
 
+def pairs_in(comment: str) -> dict[str, str]:
+    """Return all of a comment's keys, in lower case, with their values."""
+    return {pair["key"].lower(): pair["value"].strip("\"'") for pair in _PAIR.finditer(comment)}
+
+
 def _names_of_atoms(symbols: Collection[str]) -> set[str]:
     """Return the words for a part of the molecule, such as "fe", "fe1" and "iron"."""
     names = {symbol.lower() for symbol in symbols}

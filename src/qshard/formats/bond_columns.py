@@ -15,7 +15,7 @@ _UNIT = re.compile(r" *(\(.*?\)|\[.*?\])")
 _SCALE = re.compile(r"[(\[][^)\]]*(?:%|(?<![\w^{-])(?!0[ -]?(?:based|index))\d|x\d)")
 _SPACED_NAME = re.compile(
     r"(?i)\b(site|node|spin|atom) (?=\w\b)"
-    r"|\b(first|second|left|right|bond|edge) (?:site|node|spin|atom|number|no|index|id)\b"
+    r"|\b(first|second|left|right) (?:site|node|spin|atom)\b|\b(bond|edge) (?:number|index|id)\b"
 )
 _SITE_NAMES = re.compile(
     "i j|p q|u v|a b|m n|col row|from to|source target|dst src|0 1|first second|left right"
@@ -80,7 +80,7 @@ def is_phrase(text: Text) -> bool:
 def mentioned_columns(text: Text, width: int) -> Iterator[Columns]:
     """Yield the columns of each run of words in a title that would pass for a header."""
     for line in text.words, _UNIT.sub("", text.words):
-        words = re.findall(r"\w+", _SPACED_NAME.sub(r"\1\2", line))
+        words = re.findall(r"\w+", _SPACED_NAME.sub(r"\1\2\3", line))
         for names in (words[k : k + width] for k in range(len(words) - width + 1)):
             if not any(map(VALUE.fullmatch, names)) and _site_columns(names):
                 with suppress(InputError):
@@ -89,13 +89,13 @@ def mentioned_columns(text: Text, width: int) -> Iterator[Columns]:
 
 def begins_with_sites(text: Text) -> bool:
     """Tell whether a line begins as a header does, and goes on."""
-    words = re.findall(r"\w+", _SPACED_NAME.sub(r"\1\2", text.words))
+    words = re.findall(r"\w+", _SPACED_NAME.sub(r"\1\2\3", text.words))
     return len(words) > 2 and not words[0].isdigit() and bool(_site_columns(words[:2]))
 
 
 def _names(line: str, separator: str) -> list[str]:
     """Split a header. pandas' index has no name, and units are dropped."""
-    line = _SPACED_NAME.sub(r"\1\2", _UNIT.sub("", line))
+    line = _SPACED_NAME.sub(r"\1\2\3", _UNIT.sub("", line))
     return cells_of(line, separator or "\t" * ("\t" in line.strip()))
 
 

@@ -29,6 +29,10 @@ _PRINTED_WEIGHT = 0.015
 """How far a weight may be from its coefficient's square, if both have two decimals."""
 _WEIGHTS = re.compile(r"(?i)weight|\bwg?t?\b|\bprob|popul|contrib|squar|(?:\^|\*\*) ?2|²|\bci?2\b")
 _AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
+_COLUMN_AFTER_AMPLITUDES = re.compile(
+    r"(?i)\b(?:coef\w*|amp\w*|ci?)\W++(?!coef|amp|det|conf|occ|stat|str|vec)(\w{1,40})\W*$"
+)
+_IMAGINARY = re.compile(r"(?i)(?<![a-z])im|complex")
 _NAME = re.compile(r"[^\W\d][^\d.]*")
 
 
@@ -72,7 +76,17 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
             raise located(source, number, cause)
     remarks = [*titles.values(), *re.findall("#.*", text)]
     _refuse_weights([row.coefficient for row in rows], " ".join(remarks), source)
+    if any(row.coefficient.imag for row in rows):
+        _require_imaginary_column(text.split("\n")[: max(titles, default=0)], source)
     return DeterminantList(rows, **settings)
+
+
+def _require_imaginary_column(above: list[str], source: FilePath) -> None:
+    """Refuse a header that names another column after the coefficient than its imaginary part."""
+    for number, line in enumerate(above, 1):
+        if (found := _COLUMN_AFTER_AMPLITUDES.search(line)) and not _IMAGINARY.search(line):
+            cause = f"a second number is an imaginary part; name {found[1]!r} so, or leave it out"
+            raise located(source, number, cause)
 
 
 def _refuse_weights(values: list[complex], remarks: str, source: FilePath) -> None:

@@ -24,10 +24,10 @@ from qshard.chemistry.spinors import molecule_from_spinors, with_one_spin
 from qshard.errors import InputError
 from qshard.formats.fcidump_header import FcidumpHeader
 from qshard.formats.fcidump_spins import index_kind, spin_blocks
-from qshard.formats.text import located, parse_float
+from qshard.formats.text import located, parse_float, without_comments
 from qshard.model.pauli import MAX_QUBITS
 
-_COMMENT = re.compile("[#!][^\n]*")
+_FORTRAN_COMMENT = re.compile("![^\n]*")
 _START = re.compile(r"^[ \t]*[&$]FCI", re.IGNORECASE | re.MULTILINE)
 _END = re.compile(r"[&$]END|/|[&$][ \t]*$", re.IGNORECASE | re.MULTILINE)
 _PUNCTUATION = str.maketrans(",()", "   ")
@@ -55,7 +55,7 @@ def parse_fcidump(text: str, source: str = "<text>") -> Molecule:
 
 def fcidump_molecule(text: str, source: str, for_active_space: bool) -> Molecule:
     """If only an active space will be kept, it may have more orbitals than can become qubits."""
-    text = _COMMENT.sub("", text)
+    text = _FORTRAN_COMMENT.sub("", without_comments(text, source))
     start = _START.search(text)
     end = _END.search(text, start.end()) if start else None
     if not start or not end:
@@ -74,10 +74,6 @@ def fcidump_molecule(text: str, source: str, for_active_space: bool) -> Molecule
             check_size(header.orbitals, (0, 0))
     except InputError as error:
         raise located(source, text.count("\n", 0, start.end()) + 1, error) from None
-    if unknown := ", ".join(header.unknown_keys)[:200]:
-        log.warning(
-            "warning: in the header of %s, qshard does not know or use %s.", source, unknown
-        )
     records, levels = _records(chain([first], lines), source, header)
     constant, one, two, has_spinors = _integrals(records, header, source)
     try:

@@ -17,7 +17,9 @@ _KNOWN_KEYS = {
     *("NORB", "NELEC", "MS2", "ORBSYM", "ISYM", "OCC", "CLOSED", "ST", "TREL", "ICMPLX"),
     *("COMPLEX", "IUHF", "UHF", "SYMLZ", "PERMSYM", "NPROP", "IGENERAL"),
     *("PNTGRP", "SYML", "PROPBITLEN", "FOCK"),  # Labels and energies of the orbitals.
+    *("MEMORY", "MAXIT", "THR", "THRRES", "NROOT"),  # Settings of a solver.
 }
+_UNSET = re.compile(r"(?i)\.?f(?:alse)?\.?|0\.?0*")
 
 
 class FcidumpHeader:
@@ -30,10 +32,15 @@ class FcidumpHeader:
             key.upper(): value.replace(",", " ").split()
             for key, value in zip(parts[::2], parts[1::2], strict=True)
         }
-        self.unknown_keys = [key for key in self._values if key not in _KNOWN_KEYS]
+        for key, values in self._values.items():
+            if key not in _KNOWN_KEYS and not all(map(_UNSET.fullmatch, values)):
+                raise InputError(
+                    f"qshard does not know the key {key[:40]}, which may change what the records "
+                    "mean; remove it if it does not"
+                )
         for key, value in zip(parts[::2], parts[1::2], strict=True):
             if value.replace(",", " ").split() != self._values[key.upper()]:
-                log.warning("warning: the header gives %s twice, and the last one counts.", key)
+                raise InputError(f"the header gives {key[:40]} twice, with other values; keep one")
         if self._is_set("ST"):
             raise InputError(
                 "ST marks a similarity-transformed Hamiltonian, which is not Hermitian; "

@@ -6,10 +6,7 @@ that settles the unit.
 
 import math
 import re
-from collections.abc import Mapping
-from typing import Any
 
-from qshard.errors import InputError
 from qshard.formats.parameter_mentions import OTHER_ORDER, InputMentions
 from qshard.formats.parameter_names import ParameterNames
 from qshard.formats.parameter_tables import words_of
@@ -26,46 +23,30 @@ _WORD = re.compile(r"[\w\[\].°˚-]+")
 _LETTERS = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[°º˚π]")
 _STATED_UNIT = re.compile(r"(?i)#[ \t]*units? *[=:] *(gon|grads?|cycles?|revs?|turn)\b")
 """These words are units only behind the key."""
-_KEYS_OF_TEXT = {"unit", "units", "comment", "note", "notes", "title", "description"}
 _NUMBER = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
 _FRACTION_OF_PI = re.compile(r"[ =-]*(\d{0,9})[ *]*(?:pi|π)(?: */ *([1-9]\d{0,8}))?\s*")
 
 
-def _words(text: str) -> set[str]:
+def lower_words(text: str) -> set[str]:
     """Split text into lower-case words, also within `angleInDegrees`."""
     return {word.lower() for word in _LETTERS.findall(text)}
 
 
-def _has_other_unit(text: str) -> bool:
-    return not _OTHER_UNITS.isdisjoint(_words(text))
-
-
-def refuse_units_in_record(record: Mapping[str, Any]) -> None:
-    """Refuse a unit, comment or flag beside `params` that speaks of another unit than radians."""
-    for key, value in record.items():
-        if isinstance(value, Mapping):
-            refuse_units_in_record(value)
-        if _words(key) & _KEYS_OF_TEXT:
-            is_doubtful = _has_other_unit(str(value))
-        else:
-            is_doubtful = _has_other_unit(key) and str(value) == "True"
-        if is_doubtful:
-            raise InputError(
-                f"{key!r} is {str(value)[:80]}, but values are never converted, and gates take "
-                "radians. Give them as the circuit takes them, without that key"
-            )
+def has_other_unit(text: str) -> bool:
+    """Tell whether text has a word for another unit of angles than radians."""
+    return not _OTHER_UNITS.isdisjoint(lower_words(_NO_UNIT.sub(" ", text)))
 
 
 def refuse_other_units(text: str, path: FilePath, names: ParameterNames) -> None:
     """Refuse text that has a word for another unit than radians, whatever it says of that unit."""
-    if not (_has_other_unit(text) or _STATED_UNIT.search(text)) or _UNIT_KEY.search(text):
+    if not (has_other_unit(text) or _STATED_UNIT.search(text)) or _UNIT_KEY.search(text):
         return
     takes_degrees = all("deg" in name.lower() for name in names.declared or [""])
     doubtful = _OTHER_UNITS - _DEGREES if takes_degrees else _OTHER_UNITS
     for number, line in enumerate(text.split("\n"), 1):
         stated = _STATED_UNIT.findall(line)
         for word in _WORD.findall(_NO_UNIT.sub(" ", line)):
-            is_unit = word in stated or not doubtful.isdisjoint(_words(word))
+            is_unit = word in stated or not doubtful.isdisjoint(lower_words(word))
             if is_unit and names.first_place(word) is None and not _spells_its_value(line):
                 raise located(
                     path,

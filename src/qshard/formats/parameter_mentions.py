@@ -20,6 +20,7 @@ _REMARK = re.compile(
     r"|converged|initial|final|random|small|large|scan(?:ned)?|sweep|swept|varied|point|values"
 )
 """Such a word heads no column, so `gamma fixed` is no header of two."""
+_CAPITAL_WITHIN = re.compile("(?<=[a-z])(?=[A-Z])")
 _Letters: TypeAlias = tuple[str, ...]
 """A word's runs of letters, in lower case."""
 _Digits: TypeAlias = tuple[int, ...]
@@ -81,7 +82,8 @@ class InputMentions:
                 found.append((at, [place]))
                 continue
             indices = tuple(index - first for index in _indices(word))
-            for letters in self._arrays_in(_letters(word)):
+            whole, split = _letters(word), _letters(_CAPITAL_WITHIN.sub(" ", word))
+            for letters in [*self._arrays_in(whole)] or self._arrays_in(split):
                 places = self._arrays[letters]
                 if indices and len(places) > 1:
                     places = self._elements.get((letters, indices), [])

@@ -14,10 +14,10 @@ from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.formats.parameter_comments import (
     refuse_other_units,
-    refuse_units_in_record,
     with_names_uncommented,
 )
 from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
+from qshard.formats.parameter_records import is_a_record, values_of_object
 from qshard.formats.parameter_tables import numbers, table_values
 from qshard.formats.signatures import JSON, NUMPY_ARRAY, ZIP_ARCHIVE, describe_bytes, describe_text
 from qshard.formats.tables import counted
@@ -33,7 +33,6 @@ _NAMED_LIST = re.compile(
 )
 _NUMPY_SCALAR = re.compile(rf"{NUMPY_TYPE}\(([^()]*)\)")
 _PRINTED_DICTIONARY = re.compile(r"\s*+\{(.*)\}\s*", re.DOTALL)
-_KEY_OF_NAMES = re.compile(r"(?:param(?:eter)?_?)?(?:names|labels|keys|columns|order)|parameters")
 _NAMES_BYTES = 16 << 20
 """Beside `params`, a larger array of an archive is no list of names, and is not unpacked."""
 _QISKIT_PARAMETER = re.compile(r"Parameter(?:VectorElement)?\(([^()]*)\)")
@@ -90,7 +89,7 @@ def _numpy_values(data: bytes, path: FilePath, names: ParameterNames) -> Any:
         if not all(name.endswith(".npy") for name in sizes):
             raise ValueError(f"it is {ZIP_ARCHIVE}, with other things than arrays in it")
         keys = [name.removesuffix(".npy") for name in sizes]
-        if is_record := _is_a_record(keys, names):
+        if is_record := is_a_record(keys, names):
             keys = [key for key in keys if key == "params" or sizes[f"{key}.npy"] < _NAMES_BYTES]
         if sum(sizes[f"{key}.npy"] for key in keys) > MAX_TEXT_BYTES:
             raise ValueError(f"it holds more than {MAX_TEXT_BYTES >> 20} MiB")
@@ -98,7 +97,7 @@ def _numpy_values(data: bytes, path: FilePath, names: ParameterNames) -> Any:
         for key in keys:
             with suppress(ValueError) if key != "params" and is_record else nullcontext():
                 arrays[key] = content[key]  # A record may hold Python objects too.
-        return _flat(*arrays.values()) if len(arrays) == 1 else _of_object(arrays, names)
+        return _flat(*arrays.values()) if len(arrays) == 1 else values_of_object(arrays, names)
     except Exception as error:  # Damage makes NumPy and zipfile raise errors of any type.
         raise InputError(f"cannot read {path} as a NumPy file: {error}") from None
 
@@ -106,44 +105,6 @@ def _numpy_values(data: bytes, path: FilePath, names: ParameterNames) -> Any:
 def _flat(values: Any) -> Any:
     """One row or one column of a table has only one order."""
     return values.ravel() if values.size == max(values.shape, default=1) else values
-
-
-def _is_a_record(keys: list[str], names: ParameterNames) -> bool:
-    """Whether `params` holds all the values, beside other things. An input may be called so too."""
-    return "params" in keys and any(names.first_place(key) is None for key in keys)
-
-
-def _of_object(content: dict[str, Any], names: ParameterNames) -> Any:
-    """Names and values, or a record such as `qshard status --json` prints, perhaps with names."""
-    if not _is_a_record(list(content), names):
-        return content
-    refuse_units_in_record(content)
-    values, lists = content["params"], {key: _strings(each) for key, each in content.items()}
-    if isinstance(values, Mapping):
-        return values
-    for key, words in sorted(lists.items(), key=lambda each: each[0] != "names"):
-        fits = np.shape(values) == (len(words),)
-        marks = fits, any(names.place(word) is not None for word in words)
-        if words and (
-            any(marks) if key == "names" else all(marks) and _KEY_OF_NAMES.fullmatch(key)
-        ):
-            if not fits:
-                raise InputError(f"{key!r} has {len(words)} names, but 'params' has not as many")
-            return without_repeats(zip(words, values, strict=True))
-    for key, words in lists.items():
-        if names.are_all(words) and names.contradict(words):
-            raise InputError(
-                f"{key!r} lists the inputs in another order than the circuit does, so it may be "
-                "that of 'params'; give their order as 'names'"
-            )
-    return values
-
-
-def _strings(value: Any) -> list[str]:
-    """Empty for anything but a list of text."""
-    if isinstance(value, np.ndarray) and value.dtype.kind in "SU":
-        value = value.astype(str).tolist()
-    return value if isinstance(value, list) and all(isinstance(x, str) for x in value) else []
 
 
 def _text_values(text: str, path: FilePath, names: ParameterNames) -> Any:
@@ -177,7 +138,7 @@ def _json_values(text: str, path: FilePath, names: ParameterNames) -> Any:
             return content
         if list(content) == counted(len(content)):
             return list(content.values())  # A Series of pandas.
-        return _of_object(content, names)
+        return values_of_object(content, names)
     except (ValueError, RecursionError) as error:
         raise InputError(f"cannot read {path} as JSON: {error}") from None
 

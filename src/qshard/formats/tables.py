@@ -18,7 +18,9 @@ _BETWEEN_PRINTED = re.compile(r"(?<=[)\]])\s*,?\s*(?=[(\[]\s*-?\d)")
 _PRINTED = re.compile(r"\s*[(\[]+[^()]*[\d.][\s,]+\d[^()]*[)\]]+,?\s*|[\d\s,;]+\{.*\}\s*")
 _WRAPPING = re.compile(r"""['"]weight['"]:|[,;()\[\]{}]""")
 _SPACED_VALUES = re.compile(r'\s*"?[\d.e+]+"?\s+"?\d')
-_TWO_NUMBERS = re.compile(r'(?<![\w./:-])\d[\d.e+]*"?(?:[\s,;]+"?-?|-)\d[\d.e+]*+(?![\w/:-])')
+_NUMBER = r"\d++\.?+\d*+(?:e[-+]\d++)?+"
+_TWO_NUMBERS = re.compile(rf'(?<![\w./:-]){_NUMBER}"?(?:[\s,;]+"?-?|-){_NUMBER}(?![\w./:-])')
+_REMARK = re.compile(r"(?<=[^\W\d]) \([^()]*\)")
 _WORD = re.compile(r"(?i)\b(?!nan|inf\b|none|null)[^\W\d]{3}")
 
 
@@ -89,10 +91,13 @@ def is_index(cells: list[str]) -> bool:
 
 def _is_title(line: str) -> bool:
     """Tell whether a line has no number, or only single ones within a phrase."""
+    if _TWO_NUMBERS.search(line):
+        return False
+    line = _REMARK.sub("", line)
     if not any(map(VALUE.fullmatch, re.split(r'[\s,;"()\[\]]+', line))):
         return True
     has_cell = any(VALUE.fullmatch(cell.strip(' "')) for cell in re.split(r"[,;](?! )|\t", line))
-    return bool(_WORD.search(line)) and not (has_cell or _TWO_NUMBERS.search(line))
+    return bool(_WORD.search(line)) and not has_cell
 
 
 def _separator_of(line: str) -> str:

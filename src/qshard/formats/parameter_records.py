@@ -1,0 +1,129 @@
+"""Reads `params` from a JSON object or an archive, whose other entries must not put it in doubt."""
+
+import re
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from qshard.errors import InputError
+from qshard.formats.parameter_comments import has_other_unit, lower_words
+from qshard.formats.parameter_mentions import InputMentions
+from qshard.formats.parameter_names import ParameterNames, without_repeats
+from qshard.formats.parameter_tables import words_of
+
+_OF_VALUES = r"(?i)(?:(?:param(?:eter)?|angle|value)s?[ _-]?)?"
+_KEY_OF_NAMES = re.compile(r"(?:param(?:eter)?_?)?(?:names|labels|keys|columns|order)|parameters")
+_KEY_OF_PLACES = re.compile(rf"{_OF_VALUES}(?:order|ind(?:ex|ices)|idx|perm(?:utation)?)")
+_KEY_OF_UNIT = re.compile(rf"{_OF_VALUES}units?")
+_KEY_OF_SCALE = re.compile(rf"{_OF_VALUES}(?:scal(?:e|ing)(?:_?factor)?|(?:pre)?factor|multiplier)")
+_RADIANS = re.compile(r"(?i)rad|radians?|as-is")
+_NO_UNIT_OF_ANGLES = re.compile(
+    r"(?i)|none|1|dimensionless|hartrees?|ha|eh|m?ev|a\.?u\.?|atomic.*|[aå]ngstr[oö]ms?|bohr"
+)
+_SET, _UNSET = ("true", "yes", "1", "1.0"), ("false", "no", "0", "0.0")
+
+
+def is_a_record(keys: list[str], names: ParameterNames) -> bool:
+    """Whether `params` holds all the values, beside other things. An input may be called so too."""
+    return "params" in keys and any(names.first_place(key) is None for key in keys)
+
+
+def values_of_object(content: dict[str, Any], names: ParameterNames) -> Any:
+    """Read names and values, or a record such as `qshard status --json` prints."""
+    if not is_a_record(list(content), names):
+        return content
+    rest = {key: _plain(value) for key, value in content.items()}
+    values, entries = rest.pop("params"), [*_entries(rest)]
+    _refuse_other_units(entries, names)
+    if not isinstance(values, list):
+        return values
+    for key, words in sorted(rest.items(), key=lambda each: each[0] != "names"):
+        if not (isinstance(words, list) and words and all(isinstance(x, str) for x in words)):
+            continue
+        marks = len(words) == len(values), any(names.place(word) is not None for word in words)
+        if any(marks) if key == "names" else all(marks) and _KEY_OF_NAMES.fullmatch(key):
+            if len(words) != len(values):
+                raise InputError(f"{key!r} has {len(words)} names, but 'params' has not as many")
+            return without_repeats(zip(words, values, strict=True))
+    for key, value in entries:
+        if _moves_places(key, value) or _may_be_other_order(key, _words_in(value), names):
+            raise InputError(
+                f"{key!r} lists the inputs in another order than the circuit does, so it may be "
+                "that of 'params'; give their order as 'names', with an exact name for each value"
+            )
+    return values
+
+
+def _may_be_other_order(key: str, words: list[str], names: ParameterNames) -> bool:
+    """Tell whether words mention inputs out of order. A choice of some by exact name has none."""
+    is_choice = len(words) < len(names) and None not in map(names.place, words)
+    if not words or (is_choice and not _KEY_OF_NAMES.fullmatch(key)):
+        return False
+    return not InputMentions(names).fit_title(words)
+
+
+def _plain(value: Any) -> Any:
+    """Turn an archive's array into what JSON would hold."""
+    if not isinstance(value, np.ndarray):
+        return value
+    return (value.astype(str) if value.dtype.kind == "S" else value).tolist()
+
+
+def _entries(record: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """Yield the keys and values at any depth, but for a run's name, which describes nothing."""
+    for key, value in record.items():
+        if not (key in ("name", "run") and isinstance(value, str) and " " not in value):
+            yield key, value
+        for inner in value if isinstance(value, list) else [value]:
+            if isinstance(inner, Mapping):
+                yield from _entries(inner)
+
+
+def _words_in(value: Any) -> list[str]:
+    """List the words of text, of a list, or of an object that gives each of its keys a place."""
+    if isinstance(value, Mapping) and _are_places([*value.values()]):
+        return sorted(value, key=value.__getitem__)
+    if isinstance(value, list):
+        parts = ([*each.values()] if isinstance(each, Mapping) else each for each in value)
+        return [word for part in parts for word in _words_in(part)]
+    return words_of(value) if isinstance(value, str) else []
+
+
+def _are_places(values: list[Any]) -> bool:
+    if not all(type(each) is int for each in values):
+        return False
+    return sorted(values) in ([*range(len(values))], [*range(1, len(values) + 1)])
+
+
+def _moves_places(key: str, value: Any) -> bool:
+    is_listed = _KEY_OF_PLACES.fullmatch(key) and isinstance(value, list) and _are_places(value)
+    return bool(is_listed) and value != sorted(value)
+
+
+def _refuse_other_units(entries: list[tuple[str, Any]], names: ParameterNames) -> None:
+    """Refuse a unit, scale or flag that is not that of radians, and text that speaks of one."""
+    is_settled = any(
+        _KEY_OF_UNIT.fullmatch(key) and _RADIANS.fullmatch(str(value)) for key, value in entries
+    )
+    for key, value in entries:
+        prose = " ".join(word for word in _words_in(value) if names.first_place(word) is None)
+        has_word = has_other_unit(prose) and (not isinstance(value, str) or has_other_unit(value))
+        if _states_other_unit(key, value) or (has_word and not is_settled):
+            raise InputError(
+                f"{key!r} is {str(value)[:80]}, but values are never converted, and gates take "
+                "radians. Give them as the circuit takes them, without that key"
+            )
+
+
+def _states_other_unit(key: str, value: Any) -> bool:
+    if _KEY_OF_UNIT.fullmatch(key):
+        if isinstance(value, Mapping):
+            value = [unit for what, unit in value.items() if re.fullmatch(_OF_VALUES, what)]
+        units = map(str, value if isinstance(value, list) else [value])
+        return not all(_RADIANS.fullmatch(x) or _NO_UNIT_OF_ANGLES.fullmatch(x) for x in units)
+    if _KEY_OF_SCALE.fullmatch(key):
+        return value not in (1, None)
+    if has_other_unit(key):
+        return str(value).lower() in _SET
+    return any(map(_RADIANS.fullmatch, lower_words(key))) and str(value).lower() in _UNSET

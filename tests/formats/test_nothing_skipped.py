@@ -1,0 +1,119 @@
+"""No line, column or key that may change a value is passed over."""
+
+import json
+
+import pytest
+
+import qshard
+from qshard import InputError, formats
+from qshard.chemistry.geometry import parse_geometry
+
+RING = "0 1 1.0\n1 2 0.5\n2 3 1.0\n3 0 0.5\n"
+QAOA = ["beta[0]", "beta[1]", "gamma[0]", "gamma[1]"]
+COLUMNS = "Properties=species:S:1:pos:R:3"
+
+
+@pytest.fixture
+def saved(tmp_path):
+    def save(content):
+        (path := tmp_path / "file").write_text(content)
+        return path
+
+    return save
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "plaquette",
+        "Dimerised ring",
+        "Dimerised Heisenberg ring",
+        "Bonds of the ring",
+        "Ring of 4 sites\ni j J\n-----",
+        "Ring with 4 sites and 4 bonds, saved on 2024-05-06 10:30",
+    ],
+)
+def test_titles_above_bonds(title, saved):
+    assert qshard.read_bonds(saved(f"{title}\n{RING}")) == qshard.read_bonds(saved(RING))
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("site1,site2,bond (meV)\n0,1,12.5\n1,2,3.1", "may hold strengths"),
+        ("i,j,Unnamed: 2\n0,1,2\n1,2,2", "may hold strengths"),
+        ("i,j,J (x 1e-3)\n0,1,2", "may be a scale"),
+        ("0,1,2\n0,3,1.0\n3,1,0.5", "as pandas writes"),
+        ("4 5\n0 1\n1 2\n2 3\n3 0\n0 2", "numbers of sites and bonds"),
+        ("0,1,2\n1,2,0\n2,3,1", "may also be in columns 2 and 3"),
+        ("# Nummer von nach\n7 0 1\n5 1 2", "may also be in columns 2 and 3"),
+        ("# i j J\n0 1 2.0\n# J i j\n3 1 2", "line 3: .*another order"),
+        ("i j bond length\n0 1 1.4", "not clear"),
+        ("weak bond 0 1\n1 2", "line 1"),
+        ("O 1\n1 2", "line 1"),
+    ],
+)
+def test_bonds_in_doubt(text, cause, saved):
+    with pytest.raises(InputError, match=cause):
+        qshard.read_bonds(saved(text))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header is spelled as a bond is")
+def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
+    assert qshard.read_bonds(saved("0,1\n0,2\n2,1\n")) == {(0, 2): 1, (1, 2): 1}
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        {"comments": "angles in degrees"},
+        {"angle_format": "degrees"},
+        {"radians": False},
+        {"unit": "cycles"},
+        {"info": [{"units": {"params": "grad"}}]},
+        {"scale": 3.14},
+        {"names": ["gamma", "beta"]},
+        {"labels": ["Gamma", "Beta"]},
+        {"labels": ["gamma1", "gamma2", "beta1", "beta2"]},
+        {"order": "gammaOpt betaOpt"},
+        {"names": {"beta": 1, "gamma": 0}},
+    ],
+)
+def test_an_entry_that_puts_params_in_doubt(entry, saved):
+    with pytest.raises(InputError, match=r"never converted|another order"):
+        formats.read_params(saved(json.dumps({"params": [1, 2, 3, 4], **entry})), QAOA)
+
+
+@pytest.mark.parametrize(
+    ("parse", "text"),
+    [
+        (formats.parse_operator, "0.5 Z0\n#DIV/0! X0\n"),
+        (formats.parse_fcidump, "&FCI NORB=1,NELEC=2 /\n#N/A 1 1 1 1\n-1 1 1 0 0\n0 0 0 0 0\n"),
+    ],
+)
+def test_an_error_cell_is_no_comment(parse, text):
+    with pytest.raises(InputError, match=r"line 2: .*spreadsheet's error"):
+        parse(text)
+
+
+@pytest.mark.parametrize(
+    ("comment", "cell", "option"),
+    [
+        (f"{COLUMNS}:initial_charges:R:1", "-1.0", "charge"),
+        (f"{COLUMNS}:forces:R:3:initial_magmoms:R:1", "0 0 0 1.0", "spin"),
+        ('charges="-1.0 -1.0"', "", "charge"),
+        ('magmoms="1 1"', "", "spin"),
+        ("InChI=1S/O2/c1-2/q-2", "", "charge"),
+        ("", "-0.5", "charge"),
+    ],
+)
+def test_a_net_charge_or_spin_of_the_atoms_must_be_stated(comment, cell, option):
+    text = f"2\n{comment}\nO 0 0 0 {cell}\nO 0 0 1.2 {cell}"
+    with pytest.raises(InputError, match=f"--{option}"):
+        parse_geometry(text)
+    assert getattr(parse_geometry(text, **{option: 2}), option) == 2
+
+
+def test_columns_that_cancel_or_are_idle_change_nothing():
+    text = f"2\n{COLUMNS}:charges:R:1:tags:I:1\nLi 0 0 0 0.4 1\nH 0 0 1.6 -0.4 1"
+    assert parse_geometry(text) == parse_geometry("Li 0 0 0; H 0 0 1.6")

@@ -1,0 +1,158 @@
+"""Tables as common tools write them are read exactly, or refused for having two readings."""
+
+import csv
+import io
+import json
+from itertools import combinations
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import qshard
+from qshard.formats import read_params
+from qshard.formats.determinants import load_determinants
+
+TITLES = ["", "# Second attempt\n", "Results for the ring of 6 sites\n\n"]
+
+
+def savetxt(rows, **options):
+    np.savetxt(text := io.StringIO(), rows, **options)
+    return text.getvalue()
+
+
+def with_csv(rows, **options):
+    csv.writer(text := io.StringIO(), **options).writerows(rows)
+    return text.getvalue()
+
+
+def outcomes(read, texts, path):
+    """Yield each text with its values, or with None if it is refused."""
+    for text in texts:
+        path.write_text(text)
+        try:
+            yield text, read(path)
+        except qshard.InputError:
+            yield text, None
+
+
+def check(read, wanted, clear, doubtful, folder):
+    for text, found in outcomes(read, clear, folder / "file"):
+        assert found == wanted, text
+    for text, found in outcomes(read, doubtful, folder / "file"):
+        assert found in (wanted, None), text
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_bonds(seed, tmp_path):
+    rng = np.random.default_rng(seed)
+    sites = rng.permutation(6).tolist() if seed % 3 else [*range(6)]
+    pairs = [
+        (sites[p], sites[q])
+        for p, q in combinations(range(6), 2)
+        if q == p + 1 or rng.random() < 0.2
+    ]
+    rows = [(*pair, int(rng.integers(-9, 9)) / 4 + 0.125) for pair in pairs]
+    names = [["i", "j", "J"], ["source", "target", "weight"], ["site", "neighbor", "coupling"]][
+        seed % 3
+    ]
+    named, plain = pd.DataFrame(rows, columns=names), pd.DataFrame(rows)
+    shuffled = named[rng.permutation(names)]
+    clear = [
+        savetxt(rows),
+        savetxt(rows, delimiter=","),
+        savetxt(shuffled, header=" ".join(shuffled)),
+        savetxt(shuffled, header=";".join(shuffled), delimiter=";", comments=""),
+        savetxt(named.reset_index(), header=" ".join(["bond", *names])),
+        *(shuffled.to_csv(sep=mark, index=index) for mark in ",;\t " for index in (True, False)),
+        plain.to_csv(),
+        plain.to_csv(header=False, index=False),
+        str(named),
+        with_csv([names, *rows], quoting=csv.QUOTE_ALL),
+        json.dumps(rows),
+        str(rows),
+        str([*map(tuple, np.array(rows))]),
+        f"bonds = {np.array(rows)}",
+        f"kagome bonds: {np.array(rows)!r}",
+    ]
+    doubtful = [
+        plain.to_csv(index=False),
+        plain.to_csv(index=False, sep=" "),
+        plain.to_csv(header=False),
+        str(plain),
+        json.dumps(rows, indent=1),
+        json.dumps({"bonds": rows}),
+        named.to_json(),
+        named.to_json(orient="split"),
+        str({(p, q): strength for p, q, strength in rows}),
+    ]
+    clear, doubtful = ([t + text for t in TITLES for text in each] for each in (clear, doubtful))
+    wanted = {(min(p, q), max(p, q)): strength for p, q, strength in rows}
+    check(qshard.read_bonds, wanted, clear, doubtful, tmp_path)
+    bare = named[names[:2]]
+    clear = [bare.to_csv(), savetxt(pairs, fmt="%d"), f"edges = {np.array(pairs)}", str(pairs)]
+    doubtful = [bare.to_csv(header=False), str(bare), f"6 {len(pairs)}\n{with_csv(pairs)}"]
+    check(qshard.read_bonds, dict.fromkeys(wanted, 1), clear, doubtful, tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_parameters(seed, tmp_path):
+    rng, names = np.random.default_rng(seed), ["beta[0]", "beta[1]", "gamma[0]", "gamma[1]"]
+    values = rng.normal(size=4).round(5)
+    series = pd.Series(values, names)[rng.permutation(names)]
+    order, moved = [*series.index], series.tolist()
+    clear = [
+        savetxt(values),
+        savetxt([values], delimiter=",", header="Second attempt"),
+        savetxt([moved], header=" ".join(order)),
+        *(each.to_csv() for each in (series, pd.Series(values), series.to_frame().T)),
+        series.to_csv(header=False),
+        series.to_json(),
+        with_csv([order, moved]),
+        with_csv([("name", "value"), *series.items()], delimiter=";"),
+        json.dumps({"names": order, "params": moved, "energy": -1.5, "units": "hartree"}),
+        json.dumps({"params": [*values], "name": "gamma-beta-pi", "graph": {"degree": 3}}),
+        *map(str, (values, [*values], series.to_dict())),
+    ]
+    doubtful = [
+        str(series),
+        str(pd.Series(values)),
+        pd.Series(values).to_csv(header=False),
+        pd.Series(values)[::-1].to_csv(),
+        pd.Series(values)[::-1].to_json(),
+        series.to_json(orient="split"),
+        json.dumps({"params": moved, "metadata": {"names": order}}),
+        json.dumps({"params": moved, "order": ", ".join(order)}),
+        json.dumps({"params": moved, "order": [*map(names.index, order)]}),
+        json.dumps({"params": moved, "names": {name: order.index(name) for name in names}}),
+        *(title + text for title in TITLES for text in clear),
+    ]
+    check(lambda path: [*read_params(path, names)], [*values], clear, doubtful, tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_determinants(seed, tmp_path):
+    values = [0.9, *np.random.default_rng(seed).uniform(-0.25, 0.25, 3).round(4).tolist()]
+    rows = [*zip(["220", "202", "2ab", "2ba"], values, strict=True)]
+    frame = pd.DataFrame(rows, columns=["determinant", "coefficient"])
+    weighed = frame.assign(weight=frame.coefficient**2)
+    clear = [
+        savetxt(rows, fmt="%s", header="determinant coefficient"),
+        *(frame.to_csv(sep=mark, index=False) for mark in ",;\t "),
+        frame.to_string(index=False),
+        with_csv([row[::-1] for row in rows], quoting=csv.QUOTE_NONNUMERIC),
+    ]
+    doubtful = [
+        frame.to_csv(),
+        frame[:2].to_csv(),
+        str(frame),
+        pd.DataFrame(rows).to_csv(index=False),
+        weighed.to_csv(index=False),
+        weighed.drop(columns="coefficient").to_csv(index=False),
+        frame.assign(error=0.01).to_csv(index=False),
+        *map(str, (rows, dict(rows))),
+        json.dumps(dict(rows), indent=1),
+    ]
+    clear, doubtful = ([t + text for t in TITLES for text in each] for each in (clear, doubtful))
+    wanted = load_determinants(rows, 6, "blocked")
+    check(lambda path: load_determinants(path, 6, "blocked"), wanted, clear, doubtful, tmp_path)
