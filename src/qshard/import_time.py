@@ -31,9 +31,9 @@ class _ImportWitness:
     """A finder that finds nothing, and stamps each module's file just before it is read."""
 
     @staticmethod
-    def find_spec(name: str, /, *_: object) -> None:
-        if name.startswith("qshard."):
-            file = f"{_ROOT}/{name.replace('.', '/')}.py"
+    def find_spec(fullname: str, path: object = None, target: object = None) -> None:
+        if fullname.startswith("qshard."):
+            file = f"{_ROOT}/{fullname.replace('.', '/')}.py"
             with suppress(OSError):  # Packages hold no compiled code.
                 _stamps[file] = _stamp_of(file)
 
