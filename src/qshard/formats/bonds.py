@@ -13,7 +13,7 @@ from qshard.formats.bond_columns import (
     mentioned_columns,
     stated_columns,
 )
-from qshard.formats.tables import VALUE, Row, counted, is_index, parse_table
+from qshard.formats.tables import VALUE, TableRow, counted, is_index, parse_table
 from qshard.formats.text import located, parse_float, read_text
 from qshard.paths import FilePath
 
@@ -162,7 +162,7 @@ class _BondFile:
                 raise located(self._path, row.line, error) from None
         return strengths
 
-    def _chosen(self, row: Row, columns: Columns) -> list[str]:
+    def _chosen(self, row: TableRow, columns: Columns) -> list[str]:
         """Pick a row's two sites and any strength."""
         cells = row.cells
         if row.is_printed and columns.has_sites_first:

@@ -18,13 +18,13 @@ _BETWEEN_PRINTED = re.compile(r"(?<=[)\]])\s*,?\s*(?=[(\[]\s*-?\d)")
 _PRINTED = re.compile(r"\s*[(\[]+[^()]*[\d.][\s,]+\d[^()]*[)\]]+,?\s*|[\d\s,;]+\{.*\}\s*")
 _WRAPPING = re.compile(r"""['"]weight['"]:|[,;()\[\]{}]""")
 _SPACED_VALUES = re.compile(r'\s*"?[\d.e+]+"?\s+"?\d')
-_NUMBER = r"\d++\.?+\d*+(?:e[-+]\d++)?+"
+_NUMBER = r"\d++\.?+\d*+(?>(?:e[-+]\d++)?)"
 _TWO_NUMBERS = re.compile(rf'(?<![\w./:-]){_NUMBER}"?(?:[\s,;]+"?-?|-){_NUMBER}(?![\w./:-])')
 _REMARK = re.compile(r"(?<=[^\W\d]) \([^()]*\)")
 _WORD = re.compile(r"(?i)\b(?!nan|inf\b|none|null)[^\W\d]{3}")
 
 
-class Row(NamedTuple):
+class TableRow(NamedTuple):
     line: int
     cells: list[str]
     is_printed: bool
@@ -40,7 +40,7 @@ class Text(NamedTuple):
 class Table(NamedTuple):
     """A file's rows, its lines above them, and its comments that have a line of their own."""
 
-    rows: list[Row]
+    rows: list[TableRow]
     texts: list[Text]
     separator: str
     """A semicolon or a comma, or nothing for spaces and tabs."""
@@ -62,7 +62,9 @@ def parse_table(text: str, source: FilePath) -> Table:
         else:
             lines += [(number, each) for each in _BETWEEN_PRINTED.split(line)]
     separator = mode([_separator_of(line) for _, line in lines] or [","])
-    rows = [Row(k, cells_of(line, separator), bool(_PRINTED.fullmatch(line))) for k, line in lines]
+    rows = [
+        TableRow(k, cells_of(line, separator), bool(_PRINTED.fullmatch(line))) for k, line in lines
+    ]
     return Table(rows, texts, separator)
 
 

@@ -34,7 +34,7 @@ class _Conversion(NamedTuple):
     values: dict[Any, float]
 
 
-class _Task(NamedTuple):
+class _GradientTask(NamedTuple):
     """The conversions of one circuit, best first, and the parameters to differentiate by."""
 
     conversions: list[_Conversion]
@@ -84,12 +84,14 @@ class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
         parameters: Sequence[Sequence[Any]],
         *,
         precision: Any,
-    ) -> list[_Task]:
+    ) -> list[_GradientTask]:
         """Convert the arguments that the base class has checked and completed."""
         jobs = zip(circuits, observables, parameter_values, parameters, strict=True)
         return [self._task(*job) for job in jobs]
 
-    def _task(self, source: Any, observable: Any, values: Sequence[float], chosen: Any) -> _Task:
+    def _task(
+        self, source: Any, observable: Any, values: Sequence[float], chosen: Any
+    ) -> _GradientTask:
         point = dict(zip(source.parameters, map(float, values), strict=True))
 
         def converted(circuit: Any) -> _Conversion:
@@ -101,13 +103,13 @@ class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
         others = {each: point[each] for each in point.keys() - set(chosen)}
         bound = [converted(source.assign_parameters(others))] if others else []
         try:
-            return _Task([converted(source), *bound], copy(chosen))
+            return _GradientTask([converted(source), *bound], copy(chosen))
         except InputError:
             if not bound:
                 raise
-            return _Task(bound, copy(chosen))
+            return _GradientTask(bound, copy(chosen))
 
-    def _differentiate(self, tasks: list[_Task]) -> Any:
+    def _differentiate(self, tasks: list[_GradientTask]) -> Any:
         gradients: list[Any] = []
         metadata: list[dict[str, Any]] = []
         for (best, *others), chosen in tasks:
