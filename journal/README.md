@@ -36,6 +36,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [target-states.md](target-states.md) | Reaching the wanted spin and symmetry, and knowing it |
 | | [small-solutions.md](small-solutions.md) | Small active spaces without a plan, and the cost of a round |
 | | [stated-not-guessed.md](stated-not-guessed.md) | Why prose and estimates about a molecule can only refuse it |
+| | [warnings.md](warnings.md) | Each warning, and why the value beside it is right |
 | | [prose-in-inputs.md](prose-in-inputs.md) | The same for parameter files and formulas |
 | | [valid-yardsticks.md](valid-yardsticks.md) | Where CCSD(T) holds, and the verdict without it |
 | | [stored-orbitals.md](stored-orbitals.md) | Keeping a run's orbitals, and measuring its dipole |

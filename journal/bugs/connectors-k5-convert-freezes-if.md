@@ -14,7 +14,7 @@ Check points are moved back into the domain, parameter by parameter.
 A detached number, or the bare truth of a parameter (`if x:`), calls nothing that autograd reports to a node. An array class of our own
 would lose sight of it at the first `np.asarray`, and autograd chooses the class of its boxes itself. So the traced call runs under
 `sys.setprofile`, and is refused, with the line, if the user's code asks for a plain value. That includes a value that is only logged,
-which converted before. Under a profiler, or for code that reads autograd's private `_value`, only the check points remain.
+which converted before. A running profiler pauses meanwhile. For code that reads autograd's private `_value`, only the check points remain.
 
 **Cost.** Converting 1,500 parameters took 0.53, 0.71 and 0.64 s of processor time, against 0.77, 0.50 and 0.31 s, on a busy machine.
 

@@ -10,7 +10,7 @@ units of 1e-15 lost all its integrals.
 
 **Cause.** Each was a documented tolerance, against the promise that nothing is changed in silence.
 
-**Fix.** The shift is obeyed, and the threshold for PySCF's noise is also relative. The others are still accepted, since programs that
+**Fix.** The shift is obeyed, and the threshold for PySCF's noise is also relative. Unknown and repeated keys are refused. The others are still accepted, since programs that
 follow the manual depend on them, and each now has a warning. Terms that a plan or `FciSolver` leaves out were left alone: the former are
 bounded by 3.2e-12, and the latter change no energy or gradient.
 

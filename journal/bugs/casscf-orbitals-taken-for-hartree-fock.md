@@ -1,0 +1,13 @@
+# CASSCF's orbitals were sorted as Hartree-Fock's
+
+State: fixed
+
+**Found by** review of the known limits, by a model.
+
+**How it showed.** In STO-3G, `--active-space` took other orbitals than CASSCF had, and water was 11 mHa too high.
+
+**Cause.** A nearly diagonal Fock matrix was put down to density fitting.
+
+**Fix.** If the given order is possible too, and chooses another space, `--orbitals` is required. Orbitals whose Fock matrix is diagonal to 1e-4 still count as Hartree-Fock's.
+
+**Test.** `tests/chemistry/test_orbital_order.py::test_nearly_canonical_orbitals_of_casscf_are_not_sorted`

@@ -1,0 +1,13 @@
+# Weights of determinants were read as amplitudes
+
+State: fixed
+
+**Found by** independent testing of the inputs, by a model.
+
+**How it showed.** 0.8 and 0.2 under `determinant weight` gave a state with the weights 0.94 and 0.06.
+
+**Cause.** Titles were skipped unread, and the rest was normalised.
+
+**Fix.** Positive numbers that add up to at most 1 are refused if the file speaks of weights, or if they add up to 1 and it does not call them coefficients. Truncated weights without such a title cannot be told from amplitudes. A further named column is no longer an imaginary part.
+
+**Test.** `tests/formats/test_determinants.py::test_bad_input_is_refused_with_its_cause`, `tests/formats/test_written_tables.py::test_determinants`

@@ -1,0 +1,13 @@
+# Names beside JSON parameters were ignored
+
+State: fixed
+
+**Found by** independent testing of the inputs, by a model.
+
+**How it showed.** With `"names": ["gamma", "beta"]`, two arrays changed places, which gave 0.358 for 0.022.
+
+**Cause.** Only exact names of single inputs counted, and only at the top level.
+
+**Fix.** Every entry is checked as a text file's comments are. We first refused a list of some frozen inputs too, which states no order.
+
+**Test.** `tests/formats/test_nothing_skipped.py::test_an_entry_that_puts_params_in_doubt`, `tests/formats/test_written_tables.py::test_parameters`

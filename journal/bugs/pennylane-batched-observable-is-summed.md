@@ -1,0 +1,13 @@
+# A batch of observables was summed
+
+State: fixed
+
+**Found by** independent testing of the clients and connectors, by a model.
+
+**How it showed.** With three angles in `RY(t) @ Z @ RY(-t)`, the mean was near 2.8.
+
+**Cause.** SciPy took the stack of matrices, and its entries were added up.
+
+**Fix.** An observable with a batch is refused, as on `default.qubit`.
+
+**Test.** `tests/adapters/test_shared_state.py::test_a_batch_of_observables_is_refused`
