@@ -342,3 +342,11 @@ def test_a_run_in_which_an_earlier_release_turned_only_the_labels_is_refused(com
     command(replace(turned, orbital_basis=other.orbital_basis), steps=1, **where)
     with pytest.raises(qshard.InputError, match="the other component"):
         command(turned, **where)
+
+
+def test_a_symmetry_without_a_guess_is_searched_too(where, monkeypatch):
+    """Four electrons on distant sites are lowest apart, where each has an open shell."""
+    monkeypatch.setattr("qshard.chemistry.states.guesses._MOST_ARRANGEMENTS", 2)
+    repulsion = qshard.load_molecule("hubbard 4 u=1").two_body[0]
+    molecule = qshard.Molecule.from_integrals(0, np.zeros((4, 4)), repulsion, (2, 2))
+    assert qshard.exact(molecule, **where).energies == pytest.approx([0], abs=1e-10)

@@ -22,7 +22,7 @@ _LEAST_CORE_OVERLAP = 1e-3
 
 def differ_comparably(bra: OrbitalBasis, ket: OrbitalBasis, electrons: tuple[int, int]) -> bool:
     """Tell whether these are two small spaces of real, restricted orbitals of one molecule."""
-    if not (bra.mole and ket.mole and bra.dipole and has_pyscf()):
+    if not (bra.mole and ket.mole and has_pyscf()):
         return False
     count = bra.active.shape[-1]
     return (
@@ -41,13 +41,11 @@ def overlap_and_dipole(
 ) -> tuple[complex, Numbers]:
     """Compute both between the CI matrices of a bra and a ket, each in its own orbitals."""
     (bra, ket), core, active = bases, slice(bases[0].ncore), slice(bases[0].ncore, None)
-    assert bra.mole and bra.dipole
+    assert bra.mole
     with single_threaded_pyscf("states in different orbitals") as pyscf:
         system = pyscf.M(**bra.mole, verbose=0)
         overlap, positions = system.intor("int1e_ovlp"), system.intor("int1e_r")
-        own = np.einsum("ap,xab,bp->xp", bra.mo_coeff, positions, bra.mo_coeff, optimize=True)
-        origin = bra.dipole.integrals[:, 0, 0].real + own[:, bra.ncore]
-        nuclei = bra.dipole.constant + 2 * own[:, core].sum(axis=1) + sum(electrons) * origin
+        nuclei = system.atom_charges() @ system.atom_coords()
         if np.linalg.svdvals(bra.core.T @ overlap @ ket.core).min(initial=1) < _LEAST_CORE_OVERLAP:
             raise InputError(
                 "the two states are in different orbitals, and one has frozen an orbital that the "

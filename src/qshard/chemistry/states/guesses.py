@@ -71,7 +71,9 @@ def lowest_guesses(
             for space in spaces
             if not space.is_exact and space.floor < ceiling + _NEAR * space.scale
         ]
-    guesses = (space.guess(root, spin_order) for space in spaces for root in space.roots)
+    guesses = [space.guess(root, spin_order) for space in spaces for root in space.roots]
+    if not all(space.roots or space.is_exact for space in spaces):  # That one may hold lower ones.
+        guesses = [x._replace(doubt=x.doubt or _LEAST_DOUBT * spaces[0].scale) for x in guesses]
     return sorted(guesses, key=lambda guess: guess.estimate)
 
 
