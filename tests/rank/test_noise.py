@@ -6,6 +6,7 @@ import pytest
 import qshard
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.planner import make_plan
+from qshard.model import reference
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
@@ -18,15 +19,19 @@ HOPS = [(old, new) for old in range(3) for new in range(3, 6)]
 BREAKS = np.repeat([(old ^ new) & 1 == 1 for old, new in HOPS], 2)
 
 
-def symmetric_plan(unit=1.0, slope=1.0):
-    """Plan singles of which those that `BREAKS` marks lead to the other irrep."""
+def symmetric_problem(unit=1.0, slope=1.0):
+    """Make singles of which those that `BREAKS` marks lead to the other irrep."""
     builder = qshard.CircuitBuilder(12)
     for qubit in range(6):
         builder.x(qubit)
     for old, new in HOPS:
         for spin in 0, 1:
             builder.fermionic_single(slope * builder.parameter(), 2 * new + spin, 2 * old + spin)
-    plan = rotated_plan(Problem(builder.build(), unit * jordan_wigner(molecule(6, (3, 3), 2))), 1)
+    return Problem(builder.build(), unit * jordan_wigner(molecule(6, (3, 3), 2)))
+
+
+def symmetric_plan(unit=1.0, slope=1.0):
+    plan = rotated_plan(symmetric_problem(unit, slope), 1)
     assert is_rotated(plan)
     return plan
 
@@ -36,7 +41,8 @@ def point_after(plan, ranks, requests):
 
 
 def steps(settings, params, count=6):
-    return [Step(1, settings, initial=params), *(Step(k + 2, settings) for k in range(count - 1))]
+    first = Step(1, settings, initial_state(settings, params))
+    return [first, *(Step(k + 2, settings) for k in range(count - 1))]
 
 
 @pytest.mark.parametrize(("unit", "slope"), [(1.0, 1.0), (1e-9, 1.0), (1.0, 1e4)])
@@ -48,15 +54,27 @@ def test_an_angle_that_a_point_group_holds_stays_at_0(name, unit, slope):
         assert point[~BREAKS].all() and not point[BREAKS].any()
 
 
-def test_an_angle_whose_terms_cancel_stays_where_it_is():
+def test_adam_follows_its_formulas_with_the_reference_s_gradients():
+    problem, (point, mean, square) = symmetric_problem(), np.zeros((3, len(BREAKS)))
+    for step in range(1, 13):
+        gradient = reference.energy_and_gradient(problem.circuit, problem.hamiltonian, point)[1]
+        mean, square = 0.9 * mean + 0.1 * gradient, 0.999 * square + 0.001 * gradient**2
+        point = point - 0.01 * mean / (1 - 0.9**step) / (np.sqrt(square / (1 - 0.999**step)) + 1e-8)
+    for ranks in 1, 2:
+        found = point_after(symmetric_plan(), ranks, steps(OptimizerSettings(), 0 * point, 12))
+        np.testing.assert_allclose(found, point, rtol=0, atol=1e-10)
+
+
+@pytest.mark.parametrize("unit", [1, 2**20])
+def test_an_angle_whose_terms_cancel_stays_where_it_is(unit):
     builder = qshard.CircuitBuilder(8)
     turn = builder.parameter()
     for qubit in range(8):
         builder.ry(builder.parameter(), qubit).rx(builder.parameter(), qubit).rz(turn, qubit)
-    bonds = [(1.0, f"{axis}{k} {axis}{k + 1}") for k in range(7) for axis in "XYZ"]
+    bonds = [(unit, f"{axis}{k} {axis}{k + 1}") for k in range(7) for axis in "XYZ"]
     plan = make_plan(Problem(builder.build(), qshard.PauliSum.from_terms(bonds)), 1)
     params = np.linspace(0, 2, 17)
-    assert point_after(plan, 1, steps(OptimizerSettings(), params))[0] == 0
+    assert point_after(plan, 1, steps(OptimizerSettings(), params, 200))[0] == 0
 
 
 @pytest.mark.parametrize(("large", "small"), [(1.0, 1e-13), (1e-20, 1e-30), (1e5, 1e-10)])

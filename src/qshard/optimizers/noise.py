@@ -5,10 +5,10 @@ import numpy as np
 from qshard.arrays import Floats
 
 _ROUNDOFF = 2.0**-53
-_MARGIN = 32
-"""The noise that was measured reached twice the roundoff of the Hamiltonian's weight."""
-_MOST_DROPPED = 5e-11
-"""The margin gives way to the promised accuracy of a gradient."""
+_NOISE, _MARGIN = 8, 4
+"""Circuits of 3,500 gates showed so many roundoffs of the Hamiltonian's weight."""
+_MOST_DROPPED = 9e-11
+"""The margin gives way to the promised accuracy of a gradient, as long as the noise allows that."""
 
 
 def without_noise(gradient: Floats, weight: float, slopes: Floats | float) -> Floats:
@@ -17,6 +17,6 @@ def without_noise(gradient: Floats, weight: float, slopes: Floats | float) -> Fl
     `weight` is the sum of the sizes of the Hamiltonian's terms, and `slopes` has for each
     parameter that of the angles' derivatives by it.
     """
-    rounding = _ROUNDOFF * weight * slopes
-    floor = np.clip(_MOST_DROPPED, rounding, _MARGIN * rounding)
+    noise = _NOISE * _ROUNDOFF * weight * slopes
+    floor = np.minimum(_MARGIN * noise, np.where(noise < _MOST_DROPPED, _MOST_DROPPED, np.inf))
     return np.where(np.abs(gradient) <= floor, 0.0, gradient)
