@@ -102,6 +102,14 @@ def test_damage_to_a_sum_is_detected_or_harmless(storage, kind, what, tmp_path):
     assert missed(strike_at_each_moment(*case(storage, kind), SUMS[what], tmp_path)) == []
 
 
+@each_storage
+def test_a_sign_of_h_psi_that_flips_while_a_pool_is_measured_is_detected(storage, tmp_path):
+    def negate(worker):
+        worker.vectors[1][np.argmax(abs(worker.vectors[1]))] *= -1
+
+    assert missed(strike_at_each_moment(*case(storage, "growth"), negate, tmp_path)) == []
+
+
 def test_damage_to_the_sums_of_a_sector_s_density_matrices_is_detected(tmp_path):
     rng = np.random.default_rng(0)
     circuit = conserving_circuit(rng, spin_qubits(4), [2, 2], 30, 9)

@@ -9,8 +9,9 @@ from qshard.placement import overlap
 from qshard.placement.placement import place
 from qshard.rank import state
 from qshard.rank.program import Program
-from qshard.rank.requests import Prepare
+from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.worker import Worker
+from qshard.sweeps.hamiltonian.paulis import PauliSweep
 from tests.rank.test_take_over import planned, steps
 from tests.support.meshes import run_on_mesh
 
@@ -87,3 +88,18 @@ def test_a_machine_that_only_the_digest_would_betray_fails_its_rehearsal(spoil, 
     (digest, rehearsal), (bad_digest, bad_rehearsal) = map(digest_and_rehearsal, [False, True])
     assert digest != bad_digest
     assert rehearsal != bad_rehearsal
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rehearsal applies no Hamiltonian")
+def test_a_machine_that_leaves_out_terms_fails_its_rehearsal(tmp_path):
+    _, plan, params = planned("wide rotation")
+    program = Program(plan, place(plan, 1))
+
+    def work(mesh):
+        worker = Worker(program, mesh, 1, tmp_path)
+        sound = worker.handle(Evaluate(params)).outcome.energy, worker.rehearse(params)
+        pytest.MonkeyPatch().setattr(PauliSweep, "run", lambda *_: None)
+        return sound, (worker.handle(Evaluate(params)).outcome.energy, worker.rehearse(params))
+
+    (((energy, rehearsal), (bad_energy, bad_rehearsal)),) = run_on_mesh(work, [1])
+    assert energy == bad_energy or rehearsal != bad_rehearsal

@@ -83,13 +83,20 @@ def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) ->
         *earlier, last = plan.screening.phases
         for name in earlier:
             state.run(name, "hamiltonian")
+        has_new_signs = earlier and plan.shape.sector  # A full vector is only permuted.
+        sum_before = state.moments(work.lam)[0] if has_new_signs else lam_before[0]
         measured = state.keep("pool's derivatives", _measure(state, last, neglected_share))
-    rows = np.stack([work.energy_sum, work.lam_sum, *lam_before, state.moments(work.lam)[1]])
-    expectation, added, held, square, square_after = map(to_float, total(state, rows))
+    rows = np.stack(
+        [work.energy_sum, work.lam_sum, *lam_before, sum_before, *state.moments(work.lam)]
+    )
+    expectation, added, held, square, before, after, square_after = map(
+        to_float, total(state, rows)
+    )
     checks = state.program.checks
     discrepancies = (
         *checks.square("the pool", square_after, square),
         *checks.sum(held, added, math.sqrt(square)),
+        *checks.sum(after, before, math.sqrt(square)),
     )
     energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
     state.keep("results", energy)

@@ -105,6 +105,15 @@ def test_a_product_of_parameters_is_recognised_in_any_spelling():
     assert sum(lowered.conserved) == 0b111111
 
 
+def test_the_plan_records_what_rebuilding_has_dropped():
+    circuit = layers(
+        parameter(0), [Gate("rx", (2,), (9e-16,)), Gate("rz", (2,), (parameter(1),))] * 2000
+    )
+    lowered = lower(circuit)
+    error = np.linalg.norm(run_lowered(lowered, (0.7, 0)) - reference.state(circuit, (0.7, 0)))
+    assert 5e-13 < error < 1.01 * make_plan(Problem(circuit), 1).rounding < 2.1e-11
+
+
 def test_the_plan_records_what_was_removed():
     circuit = layers(parameter(0), [Gate("rx", (2,), (2e-12,))])
     lowered = lower(circuit)

@@ -7,12 +7,10 @@ import pytest
 from numpy.testing import assert_allclose
 
 from qshard.compiler.lowering.lower import lower
-from qshard.compiler.planner import make_plan
 from qshard.model import reference
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
 from qshard.model.gates import GATES
-from qshard.model.problem import Problem
 from tests.support.lowered import run_lowered
 from tests.support.random_problems import random_gate
 
@@ -47,13 +45,6 @@ def test_many_leaks_that_rebuilding_cannot_tell_from_its_own_rounding():
     leaks = [Gate("rx", (0,), (9e-16,))] * 80_000
     circuit = Circuit(2, ["a"], [Gate("x", (1,)), Gate("givens", (0, 1), (parameter(0),)), *leaks])
     check(circuit, np.array([0, 0, 1, -4.5e-16j * len(leaks)]), [0.0], atol=2.1e-11)
-
-
-def test_the_plan_records_what_rebuilding_has_dropped():
-    leaks = [Gate("rx", (0,), (9e-16,))] * 8_000
-    circuit = Circuit(2, ["a"], [Gate("x", (1,)), Gate("givens", (0, 1), (parameter(0),)), *leaks])
-    plan = make_plan(Problem(circuit), 1, storage="sector")
-    assert 4.4e-16 * len(leaks) < plan.rounding < 2.1e-11
 
 
 def test_many_pairs_that_nearly_cancel():
