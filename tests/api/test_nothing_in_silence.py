@@ -21,7 +21,7 @@ def test_a_key_of_an_fcidump_that_may_change_it_is_refused(keys, told):
 
 
 def test_idle_keys_of_an_fcidump_are_skipped(caplog):
-    keys = "PNTGRP=C2V, ISYM=1, MS2=0, MEMORY=1000, OTHER=.FALSE., ECORE=0.0 /"
+    keys = "PNTGRP=C2V, ISYM=1, MS2=0, ITGENERAL=1, MEMORY=1000, OTHER=.FALSE., ECORE=0.0 /"
     found = formats.parse_fcidump(formats.write_fcidump(LIH).replace("&END", keys))
     assert found.constant == LIH.constant and "warning" not in caplog.text
 

@@ -15,7 +15,7 @@ _PYSCF_ENDING = re.compile(r"ORBSYM=[\d,]*\d\s*\n\s*ISYM=1,\s*\Z")
 """PySCF writes ISYM=1 for every state. Programs that mean it put a comma after ORBSYM."""
 _KNOWN_KEYS = {
     *("NORB", "NELEC", "MS2", "ORBSYM", "ISYM", "OCC", "CLOSED", "ST", "TREL", "ICMPLX"),
-    *("COMPLEX", "IUHF", "UHF", "SYMLZ", "PERMSYM", "NPROP", "IGENERAL"),
+    *("COMPLEX", "IUHF", "UHF", "SYMLZ", "PERMSYM", "NPROP", "IGENERAL", "ITGENERAL"),
     *("PNTGRP", "SYML", "PROPBITLEN", "FOCK"),  # Labels and energies of the orbitals.
     *("MEMORY", "MAXIT", "THR", "THRRES", "NROOT"),  # Settings of a solver.
 }
