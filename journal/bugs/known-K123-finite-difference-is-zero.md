@@ -11,5 +11,6 @@ State: fixed
 **Fix.** Differences above 1e-10 in all are refused, and so is another circuit. The allowance remains for the same atoms and basis, where the orbitals
 explain the difference: the bare molecule's Hamiltonian is computed in both sets, and what is left must agree. Equal atoms alone would have let a weak
 field pass.
+A first version allowed that rest 1e-10, and refused HBr with X2C under other BLAS kernels, where it differed by 3e-10. The limit is now relative to its size.
 
 **Test.** `tests/api/test_changed_inputs.py`, and `test_orbitals_that_round_otherwise_go_on_but_a_weak_field_does_not` in `tests/api/test_sameness.py`

@@ -40,6 +40,14 @@ def test_orbitals_that_round_otherwise_go_on_but_a_weak_field_does_not(
         command(water(noise=3e-9, field=2e-8, kind=kind), steps=2, **same)
 
 
+def test_a_heavy_atoms_relativistic_core_may_round_otherwise(cluster, tmp_path):
+    system = gto.M(atom="Br 0 0 0; H 0 0 1.4", symmetry=True, verbose=0)
+    here = qshard.load_molecule(system.RHF().x2c().run(), active_space=(8, 5))
+    there = replace(here, constant=here.constant + 3e-10)
+    qshard.solve(here, run=tmp_path / "run", steps=1, cluster=cluster)
+    assert qshard.solve(there, run=tmp_path / "run", steps=2, cluster=cluster).status.step == 2
+
+
 @COMMANDS
 def test_sites_without_a_bond_make_another_lattice(cluster, tmp_path, command):
     same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}

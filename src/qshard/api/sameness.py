@@ -161,6 +161,7 @@ def _has_same_hamiltonian(stored: Problem, given: Problem) -> bool:
     rest, present = before - now, {*zip(change.x.tolist(), change.z.tolist(), strict=True)}
     terms = zip(rest.x.tolist(), rest.z.tolist(), rest.coefficients.tolist(), strict=True)
     unexplained = abs(rest.constant) + math.fsum(abs(c) for x, z, c in terms if (x, z) in present)
+    scale = max(scale, math.fsum(_sizes(now)))  # Large added terms, as of X2C, are rounded too.
     return unexplained <= _ACCURACY * scale + math.fsum(_sizes(change)) / 100
 
 
