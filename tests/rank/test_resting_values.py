@@ -2,10 +2,13 @@
 
 from functools import cache, partial
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from qshard.compiler.planner import make_plan
+from qshard.errors import CorruptionError
+from qshard.numerics.seals import arrays_in
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.placement.placement import place
 from qshard.rank.eigen.progress import SearchProgress
@@ -79,3 +82,24 @@ def test_no_number_rests_in_a_rank_without_a_seal(kind, moves, tmp_path):
     ((missed, detected),) = run_on_mesh(strike, [1], deadline_s=900)
     assert not missed, "\n".join(map(str, missed))
     assert detected > 5
+
+
+UNFINISHED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only building them twice would show it"
+)
+
+
+@pytest.mark.parametrize("building", ["backward", pytest.param("hamiltonian", marks=UNFINISHED)])
+def test_damage_to_a_weight_while_tables_are_built_is_detected(building, monkeypatch):
+    plan, _ = job("adam")
+
+    def build_then_damage(program, phase, placed, build=Program.sweep_of):
+        sweep = build(program, phase, placed)
+        if phase is plan.phases[building]:
+            tables = arrays_in(program.sweeps.get("hamiltonian", sweep))
+            max((each for each in tables if each.dtype == float), key=np.size).flat[0] += 0.01
+        return sweep
+
+    monkeypatch.setattr(Program, "sweep_of", build_then_damage)
+    with pytest.raises(CorruptionError):
+        Program(plan, place(plan, 1))

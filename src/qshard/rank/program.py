@@ -13,7 +13,7 @@ from qshard.arithmetic.drift import DriftCheck
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
-from qshard.numerics.custody import ValueSeal, numbers_in
+from qshard.numerics.custody import Custody, ValueSeal, numbers_in
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.walk import PlacedPhase
@@ -26,15 +26,17 @@ from qshard.sweeps.dispatch import bind
 from qshard.sweeps.excursions import SweepWithExcursions
 from qshard.sweeps.workspace import Sweep
 
+_WHAT = "plan's tables"
+
 
 class Program:
     """Phases that are as in an `earlier` program share its tables."""
 
     def __init__(self, plan: Plan, placement: Placement, earlier: "Program | None" = None) -> None:
-        if earlier:
-            earlier.seal.check()
         self.plan = plan = plan.on(placement.ownership)
         self.placement = placement
+        finished = Custody()  # Each part rests while the later ones are built.
+        finished.keep(_WHAT, plan)
         self.tape = AngleTape(plan.angles, plan.parameter_count)
         self.combinations = AngleCombinations(plan.combinations, len(plan.angles))
         self.global_phase = AngleTape([plan.global_phase], plan.parameter_count)
@@ -48,6 +50,7 @@ class Program:
         self.constants = {name: np.array([each.constant]) for name, each in plan.phases.items()}
         """Each phase's identity term, where the seal covers it."""
         self.starts = np.array(plan.starts or (), float)
+        finished.keep(_WHAT, numbers_in(vars(self)))
         self.sweeps: dict[str, Sweep] = {}
         """All the passes of each phase."""
         self.layouts_after: dict[str, list[Layout]] = {}
@@ -59,6 +62,7 @@ class Program:
                 self.sweeps[name] = earlier.sweeps[name]
             else:
                 self.sweeps[name] = self.sweep_of(phase, placed)
+            finished.keep(_WHAT, numbers_in(self.sweeps[name]))
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
         self.whole: Program | None = None
         """With half storage, the program that makes the whole circuit's state."""
@@ -66,7 +70,10 @@ class Program:
             placed_whole = place_whole(plan.whole, placement.ownership)
             self.whole = Program(plan.whole, replace(placed_whole, costs=placement.costs))
         own = [value for name, value in vars(self).items() if name != "whole"]
-        self.seal: ValueSeal = ValueSeal("plan's tables", (plan, numbers_in(*own)))
+        self.seal: ValueSeal = ValueSeal(_WHAT, (plan, numbers_in(*own)))
+        finished.check()
+        if earlier:
+            earlier.seal.check()
 
     @property
     def scratch_doubles(self) -> int:

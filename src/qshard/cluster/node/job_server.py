@@ -193,6 +193,7 @@ class JobServer:
         self._prepare_kept_ranks(order.placement, ownership)
         if not self._kept:
             _build_program(self._plan, order.placement)
+            self._end_if_damaged()  # The plan has waited for the compiler.
         bind, ports = self._settings.cluster.listen, self._settings.rank_ports
         is_alone = self._settings.private and order.count == 1
         if self._vector_file is None and not is_alone and arena.is_supported():
@@ -262,7 +263,7 @@ class JobServer:
         return is_short and state_bytes <= _MOST_SMALL_STATE_BYTES
 
     def _prepare_kept_ranks(self, placement: bytes, ownership: Ownership) -> None:
-        order = orders.NextPlan(self._plan, placement)
+        order = orders.NextPlan(self._plan, placement, self._plan_hash)
         if self._kept and (not self._is_small(ownership) or self._kept.prepare(order)):
             self._end_kept_ranks()
 

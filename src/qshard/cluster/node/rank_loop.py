@@ -24,6 +24,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.shared_progress import SharedProgress
 from qshard.cluster.node.transfer import RankTransfer
 from qshard.cluster.protocol import orders
+from qshard.errors import CorruptionError
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.metered_links import MeteredLinks
@@ -106,6 +107,8 @@ class Rank:
         if isinstance(order, orders.NextPlan):
             plan = codec.decode(order.plan, Plan)
             self._program = Program(plan, codec.decode(order.placement, Placement), self._program)
+            if codec.content_hash(order.plan) != order.plan_hash:
+                raise CorruptionError("the plan is damaged in memory")
         elif isinstance(order, orders.Launch):
             self._begin_epoch(order)
             self._make_worker()

@@ -265,6 +265,7 @@ class NextPlan(_NodeMessage, frozen=True):
 
     plan: bytes
     placement: bytes
+    plan_hash: str
 
 
 class Release(_JobMessage, frozen=True):
