@@ -49,6 +49,7 @@ def test_titles_above_bonds(title, saved):
         ("# Nummer von nach\n7 0 1\n5 1 2", "may also be in columns 2 and 3"),
         ("# i j J\n0 1 2.0\n# J i j\n3 1 2", "line 3: .*another order"),
         ("i j bond length\n0 1 1.4", "not clear"),
+        ("chain i j\n7 0 1\n7 1 2", "not clear"),
         ("weak bond 0 1\n1 2", "line 1"),
         ("O 1\n1 2", "line 1"),
     ],
@@ -117,3 +118,14 @@ def test_a_net_charge_or_spin_of_the_atoms_must_be_stated(comment, cell, option)
 def test_columns_that_cancel_or_are_idle_change_nothing():
     text = f"2\n{COLUMNS}:charges:R:1:tags:I:1\nLi 0 0 0 0.4 1\nH 0 0 1.6 -0.4 1"
     assert parse_geometry(text) == parse_geometry("Li 0 0 0; H 0 0 1.6")
+
+
+@pytest.mark.parametrize("title", ["Kagome couplings", "Bond definitions"])
+def test_two_words_above_two_columns(title, saved):
+    assert qshard.read_bonds(saved(f"{title}\n0 1\n1 2")) == {(0, 1): 1, (1, 2): 1}
+
+
+@pytest.mark.parametrize("comment", ["negative charge=2", "lambda=450 unit=nm", "0 3.0"])
+def test_an_xyz_comment_with_two_readings(comment):
+    with pytest.raises(InputError, match="nothing states"):
+        parse_geometry(f"2\n{comment}\nO 0 0 0\nO 0 0 1.2")

@@ -50,9 +50,9 @@ _QUALIFIERS = {
     *("effective", "point", "local", "natural", "nbo", "npa", "esp", "resp", "cm5", "chelpg"),
     *("max", "min", "mean", "average", "background", "surface", "box", "cell", "grid", "from"),
     *("energy", "gradient", "gradients", "force", "forces", "velocity", "velocities", "dipole"),
-    "hessian",
+    *("hessian", "negative", "minus"),
 }
-"""Just before a key, these make it one of something else than the molecule."""
+"""Just before a key, these make it one of something else than the molecule, or turn its sign."""
 _LINKS = {"has", "have", "carries", "carry", "bears", "with", "a", "an", "s", "its", "each"}
 """They may stand between a key and its owner, as in "Fe has a charge=2"."""
 
@@ -90,7 +90,9 @@ def parse_comment(comment: str, symbols: Collection[str]) -> Statements:
     prose = (prose + comment[position:]).strip()
     # Without a sign the numbers may belong to a name, as in "1 2 dichloroethane".
     state = re.fullmatch(rf"(?=[0+-]){STATE}((?: (?!\d+$)\S+)?)", prose)
-    if state and not values.keys() - {"unit"}:
+    if state and re.match(r"\d+[\s,]+(?!1\.)\d+\.", prose):  # Or the number and distance of a scan.
+        prose += " multiplicity"
+    elif state and not values.keys() - {"unit"}:
         values["charge"], values["multiplicity"], prose = [state[1]], [state[2]], state[3]
     return Statements(
         {UNIT_NAMES[name] for name in values["unit"]},
@@ -147,7 +149,8 @@ def _clause_around(pair: re.Match[str]) -> tuple[str, str]:
 def _is_value(kind: str, value: str, comment: str) -> bool:
     if kind == "unit":
         may_be_hartree = value.lower() in ("au", "a.u.") and re.search(r"\d\.\d", comment)
-        return value.lower() in UNIT_NAMES and not may_be_hartree
+        may_be_of_light = value.lower() == "nm" and re.search(r"(?i)lambda|λ|wavelen", comment)
+        return value.lower() in UNIT_NAMES and not (may_be_hartree or may_be_of_light)
     least = {"charge": -999, "multiplicity": 1, "unpaired": 0}[kind]
     return bool(re.fullmatch(r"[+-]?\d{1,3}(\.0*)?", value)) and float(value) >= least
 

@@ -64,12 +64,15 @@ def stated_columns(text: Text, separator: str, width: int) -> Columns | None:
     names = _names(text.words, separator)
     names = names if len(names) > 1 else _names(text.words, "")
     has_cells = re.search(r"\S(?:[,;]|\t+)\S", text.words.strip(",; \t"))
-    if not re.search(r"\w", text.words) or (is_phrase(text) and not has_cells):
-        return None
-    names_columns = (
-        _site_columns(names) or len(names) == width or (has_cells and len(names) > width)
-    )
-    return _unscaled_columns(names, text.words) if names_columns else None
+    sites, fits = _site_columns(names), len(names) == width
+    if has_cells:
+        names_columns = bool(sites) or len(names) >= width
+    elif is_phrase(text):
+        names_columns = bool(sites) and fits
+    else:  # Two columns are the sites, whatever two words say of them.
+        names_columns = bool(sites) or (fits and width > 2)
+    has_words = re.search(r"\w", text.words)
+    return _unscaled_columns(names, text.words) if names_columns and has_words else None
 
 
 def is_phrase(text: Text) -> bool:
