@@ -44,3 +44,8 @@ All six runs had the bits of a twin without etcd, and the same energies and para
 
 At first a node learned the position only at a heartbeat. One that joined, did ten quick steps and lost power within that second had no record at all.
 An older bug's script showed it, since it found no `ledger.position` to damage. The leader now also sends the position when it admits a node.
+
+## What later testing changed
+
+The count of overrides [became a time stamp](bugs/ledger-old-override-silences-later-witnesses.md), [workers sync the position](bugs/ledger-workers-record-lags-a-report.md) before a report again,
+and [every kind of ledger](bugs/ledger-folder-rollback-unnoticed.md) has the alarm.

@@ -88,11 +88,16 @@ Two of them had other options, which we rejected without building them.
 
 An index that flips downwards is left alone. etcd then repeats entries, but appends fail their comparisons, and the rest are repeated in order. In the test, a whole log applied twice leaves every value as it was.
 
-A name remembers only its last deletion. So a mending folder creates no run under a name that has had one, and is then kept as `superseded`.
+A name whose log was lost forgets its earlier deletions. So a mending folder creates no run under a name that has had one, and is then kept as `superseded`.
 As in any import, the unconfirmed end of its log counts too.
 
 A third independent test found that [a mending folder went too soon](bugs/ledger-mending-folder-removed-too-soon.md), and that the check of the index
 [made a start after a deletion copy every folder](bugs/ledger-start-after-deletion-copies-folders.md).
 
-What remains: a returning folder mends a few seconds after its member serves. If the log lacks the entry that wrote the last value, as just after a member was sent a database, the index is believed
-unless another copy refutes it. The random histories still damage no bytes.
+What remains: a returning folder mends a few seconds after its member serves.
+
+## Reading an import back
+
+Two bugs of the copy in bulk erased whole runs, and their folders were then removed: [a late request](bugs/ledger-late-request-erases-import.md), and [an interrupted copy](bugs/ledger-interrupted-copy-erases-ledger.md).
+So every import now ends by reading each old copy by itself, and looking for each of its runs in the ledger. Comparing the chosen keys would be quicker, but would miss a wrong choice.
+A folder also outlasts its import by one generation.

@@ -1,6 +1,6 @@
 # Coordinators that run while a site's etcd is restored wait for the old one
 
-State: open
+State: fixed
 
 **Found by** an independent attempt to break our fixes, by a model.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** A client stays with the etcd that it first reached, so that it never reads a restored copy. A standby has no reason to end, and so keeps its client.
 
-**Fix.** None was tried. The manual says to restart the nodes.
+**Fix.** A coordinator whose mark has gone ends, and its successor tries the endpoints afresh.
 
-**Test.** `tests/storage/etcd/test_identity.py::test_a_running_coordinator_takes_a_restored_etcd_once_its_mark_is_removed`, which is expected to fail.
+**Test.** `tests/storage/etcd/test_identity.py::test_a_running_coordinator_takes_a_restored_etcd_once_its_mark_is_removed`.

@@ -68,7 +68,8 @@ class Meddler:
             return answer
 
     def deliver(self):
-        for member, method, request in self.held:
+        """Send the oldest last, or the others could put back what it has undone."""
+        for member, method, request in reversed(self.held):
             SEND(self.cluster.client, member, method, request, 60)
 
 
