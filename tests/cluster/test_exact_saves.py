@@ -9,7 +9,14 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.procedures.exact import ONLY_UNASKED, ExactSearch
 from qshard.procedures.procedure import Ask, JointAnswer, next_action
-from qshard.rank.eigen.progress import Application, SearchProgress
+from qshard.rank.eigen.progress import (
+    Application,
+    Attempt,
+    Eigenvalue,
+    Recurrence,
+    SearchProgress,
+    Start,
+)
 from qshard.rank.requests import Outcome
 from qshard.storage.history import Series, StepRecord
 from qshard.storage.manifest import RunSpec, first_entry
@@ -56,3 +63,38 @@ def test_saves_take_a_small_share_of_the_time(save_state, save_s, wanted):
 def test_work_that_a_failure_has_cost_is_not_repeated_a_second_time():
     procedure = ExactSearch(first_entry(SPEC), 99, "final")
     assert [saved_steps(procedure, until) for until in (3, 5)] == [[], [3]]
+
+
+def asks_of_penalised_search(procedure):
+    """Give a procedure new ranks. Yield the number of each application, or "check", before it."""
+    actions, reply = procedure.actions([0]), None
+    while action := next_action(actions, reply):
+        entry, data = procedure.entry, b""
+        if not isinstance(action, Ask):
+            steps = (
+                entry.steps.recent + (StepRecord(0, 0.0, 0.0, 0.0, 0, 1, 0, {}),) * action.is_step
+            )
+            changes = action.advance.fields_for(entry)
+            procedure.entry = replace(entry, steps=Series(recent=steps), **changes)
+            continue
+        request = action.request.data and codec.decode(action.request.data, Application)
+        if request and request.is_check:
+            yield "check"
+            data = codec.encode([Eigenvalue(-request.progress.applications, 0.1)])
+        elif request and not request.is_proof:
+            yield (done := request.progress.applications + 1)
+            attempt = Attempt(Start(1), Recurrence([]), 0.15)
+            data = codec.encode(SearchProgress(done, {0: 7}, [], attempt, Eigenvalue(-9.0, 0.1)))
+        reply = JointAnswer(Outcome(data=data), {"vector 1": SimpleNamespace(digest=5)})
+
+
+def test_an_estimate_is_shown_only_once_it_is_checked_and_the_check_costs_the_vectors():
+    procedure = ExactSearch(first_entry(replace(SPEC, settings=codec.encode(1))), 2, "never")
+    dying = asks_of_penalised_search(procedure)
+    assert [next(dying) for _ in range(3)] == [1, 2, "check"]
+    assert procedure.energy is None and procedure.needs_ranks
+    asks = asks_of_penalised_search(procedure)
+    assert [next(asks) for _ in range(3)] == [1, 2, "check"]
+    procedure.steps = 3
+    assert [*asks] == [1, 2, 3, "check"]
+    assert procedure.energy == -3 and not procedure.needs_ranks
