@@ -3,6 +3,7 @@
 import contextlib
 import io
 import itertools
+import re
 import shutil
 
 import numpy as np
@@ -22,7 +23,18 @@ KINDS = {
     "plain": {"optimizer": "adam"},
     "growing": {"states": 2, "ansatz": {"name": "adapt", "batch": 1}},
     "relaxing": {"states": 2, "optimize_orbitals": True},
+    "relaxed": {"optimize_orbitals": True, "steps": 200},
+    "search": {"vectors": 2, "steps": 200},
 }
+
+
+def begin(kind, molecule, **keywords):
+    (qshard.exact if kind == "search" else qshard.solve)(molecule, **keywords | KINDS[kind])
+
+
+def reported(run, cluster):
+    page = qshard.write_report(run, run.with_name("report.html"), cluster=cluster).read_text()
+    return [*map(float, re.findall(r"-7\.\d{10}", page))]
 
 
 def exported(run, cluster):
@@ -72,16 +84,20 @@ READERS = {
     "export": exported,
     "status": printed_params,
     "to_casscf": lambda run, cluster: qshard.to_casscf(run, cluster=cluster).e_cas,
+    "nuclear_gradient": lambda run, cluster: qshard.nuclear_gradient(run, cluster=cluster),
+    "report": reported,
     "solve": started_by(lambda **keywords: qshard.solve(LIH, **keywords)),
     "exact": started_by(lambda **keywords: qshard.exact(LIH, **keywords)),
     "train": started_by(
         lambda **keywords: qshard.train(qshard.build_ansatz("uccsd", LIH).circuit, LIH, **keywords)
     ),
 }
-OF_STATES = [*READERS][:7]
+OF_STATES, OF_ORBITALS = [*READERS][:7], ["to_casscf", "nuclear_gradient"]
 CASES = [
-    *(("plain", "goes on", name) for name in READERS if name != "to_casscf"),
-    *(("plain", "is replaced", name) for name in READERS if name != "to_casscf"),
+    *(("plain", "goes on", name) for name in READERS if name not in OF_ORBITALS),
+    *(("plain", "is replaced", name) for name in READERS if name not in OF_ORBITALS),
+    *(("relaxed", "is replaced", name) for name in OF_ORBITALS),
+    *(("search", "is replaced", name) for name in OF_STATES[:4]),
     *(("growing", "goes on", name) for name in OF_STATES),
     *(("relaxing", "goes on", name) for name in ("export", "overlap", "to_casscf")),
 ]
@@ -93,7 +109,7 @@ def begun(cluster, tmp_path_factory):
 
     def copy_of(kind, run):
         if not (folder / kind).exists():
-            qshard.solve(LIH, run=folder / kind, steps=2, cluster=cluster, **KINDS[kind])
+            begin(kind, LIH, run=folder / kind, steps=2, cluster=cluster)
         return shutil.copytree(folder / kind, run)
 
     return copy_of
@@ -120,6 +136,11 @@ def before_read(number, run, change):
         yield reads
 
 
+def options_of(run, cluster):
+    stored = goal_of(cluster.client.snapshot(str(run)).entry)
+    return qshard.status(run).steps, stored.steps, stored.save_state, stored.options
+
+
 def agree(one, other):
     return np.shape(one) == np.shape(other) and np.allclose(one, other, rtol=0, atol=1e-11)
 
@@ -131,11 +152,13 @@ def test_an_answer_belongs_to_one_step(cluster, begun, tmp_path, monkeypatch, ki
             qshard.resume(run, steps=20 if kind == "growing" else 3, cluster=cluster)
         else:
             shutil.rmtree(run)
-            qshard.solve(LONGER, run=run, steps=1, cluster=cluster, **KINDS[kind])
+            begin(kind, LONGER, run=run, steps=1, cluster=cluster)
 
     monkeypatch.setattr(qshard, "Connection", lambda *_, **__: contextlib.nullcontext(cluster))
     read, twin = READERS[name], begun(kind, tmp_path / "twin")
+    options = options_of(twin, cluster)
     before, rounds = read(twin, cluster), qshard.status(twin).round
+    assert np.size(before) and options_of(twin, cluster) == options
     change(twin)
     after = read(twin, cluster)
     assert kind != "growing" or qshard.status(twin).round > rounds
@@ -181,15 +204,12 @@ def test_the_parameters_of_several_states_prepare_the_lowest(cluster, tmp_path):
 
 
 def test_reading_a_search_leaves_its_options_alone(cluster, tmp_path):
-    def goal():
-        stored = goal_of(cluster.client.snapshot(found.run).entry)
-        return qshard.status(found.run).steps, stored.steps, stored.save_state, stored.options
-
     own = {"vectors": 2, "steps": 400, "priority": 5, "ranks": 2, "save_state": "never"}
     found = qshard.exact("heisenberg 8", run=tmp_path / "run", cluster=cluster, **own)
-    before = goal()
+    before = options_of(found.run, cluster)
     energy = qshard.analyze(run=found.run, priority=-1, ranks=1, cluster=cluster).energy
-    assert energy == pytest.approx(found.energies[0], abs=1e-9) and goal() == before
+    assert energy == pytest.approx(found.energies[0], abs=1e-9)
+    assert options_of(found.run, cluster) == before
 
 
 @pytest.mark.parametrize("states", [None, 2])

@@ -12,6 +12,7 @@ import qshard
 from qshard.api.inputs import load_operator
 from qshard.chemistry import qubit_map
 from qshard.chemistry.hamiltonian_parts import mean_field_of, repulsion_of
+from qshard.formats import write_fcidump
 
 WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
 COMMANDS = pytest.mark.parametrize("command", [qshard.solve, qshard.exact])
@@ -175,3 +176,38 @@ def test_a_warm_start_that_has_moved_a_little_is_refused(cluster, tmp_path):
     qshard.resume(tmp_path / "source", steps=3, cluster=cluster)
     with pytest.raises(qshard.InputError, match="other inputs"):
         qshard.train(*inputs, **warm, **same)
+
+
+@COMMANDS
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (("1,1,2,3,1", 2), ("1,1,3,2,1", 2)),
+        (("1,1,2,3,1", 2), ("1,1,2,2,1", 2)),
+        (("1,1,2,3,1", 4), ("1,1,4,1,1", 4)),
+    ],
+)
+def test_an_irrep_of_other_labels_is_another_state(cluster, tmp_path, command, first, second):
+    def labelled(labels, irrep):
+        header = f"&FCI NORB=5,NELEC=2,MS2=0,ORBSYM={labels},ISYM={irrep},\n&END"
+        (tmp_path / "FCIDUMP").write_text(header + write_fcidump(uneven).partition("&END")[2])
+        return qshard.load_molecule(tmp_path / "FCIDUMP")
+
+    molecule = qshard.load_molecule("Li 0 0 0; H 0 0 1.6", active_space=(2, 5))
+    uneven = replace(molecule, one_body=molecule.one_body + np.diag([0, 0, 0.1, 0, 0]))
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
+    for _ in range(2):
+        command(labelled(*first), **same)
+    with pytest.raises(qshard.InputError, match="another --run"):
+        command(labelled(*second), **same)
+
+
+@pytest.mark.parametrize("states", [1, 2])
+@pytest.mark.parametrize("spins", [(1, None), (None, 1)])
+def test_a_lattice_of_any_spin_is_not_its_singlet(cluster, tmp_path, states, spins):
+    star = "hubbard 4 bonds=0-1,0-2,0-3"
+    first, second = (qshard.load_molecule(star, multiplicity=each) for each in spins)
+    same = {"run": tmp_path / "run", "states": states, "steps": 1, "cluster": cluster}
+    qshard.solve(first, **same)
+    with pytest.raises(qshard.InputError, match="was started with"):
+        qshard.solve(second, **same)

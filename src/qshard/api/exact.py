@@ -14,6 +14,7 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
 from qshard.api.run_states import RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow
+from qshard.api.same_target import has_target
 from qshard.api.sameness import require_same
 from qshard.api.search_problem import System, Wanted, require_whole_search, search_problem
 from qshard.api.search_results import measured_roots, momentum_of_state
@@ -240,7 +241,8 @@ def _require_alike(
     )
     system = asked.system if isinstance(asked, Question) else asked
     differs = {
-        "filling, spin or symmetry": earlier.notes[KIND] != recipe_of(system, electrons),
+        "filling, spin or symmetry": earlier.notes[KIND] != recipe_of(system, electrons)
+        or not (isinstance(system, PauliSum) or has_target(earlier, system)),
         "--states": states not in (None, count),
         "--spin-order": order not in (None, ChemistryNotes.order_of(earlier) or order),
         "--vectors": vectors not in (None, earlier.space.vectors, earlier.space.vectors + 1),

@@ -34,13 +34,14 @@ from qshard.api.relaxation import (
 )
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
+from qshard.api.same_target import has_target, with_target
 from qshard.api.sameness import relaxation_differences, require_same
 from qshard.api.several_states import aim_at_several, state_count, with_starts
 from qshard.api.solution import Solution, analyses_of, solution_from
 from qshard.api.sources import load_system
 from qshard.api.spectrum import as_one_of_several, solution_of_several
 from qshard.api.starts import start_of_system
-from qshard.api.targets import aim_at, aim_of_run, has_spins_of, is_same_state
+from qshard.api.targets import aim_at, aim_of_run
 from qshard.api.wanted import resolve
 from qshard.api.warm_start import (
     EarlierResult,
@@ -231,7 +232,8 @@ def solve(
         if all_orbitals:
             aim, all_orbitals = with_common_symmetry(question, aim, all_orbitals, earlier)
         usual_weights = stored.penalties if earlier else aim.penalties
-        if earlier and not is_same_state(system, stored.state):  # The run will be refused.
+        is_same = earlier is None or has_target(earlier, system)
+        if not is_same:  # The run will be refused.
             usual_weights = replace(usual_weights, lz=0.0)
         weights = _weights(penalties, usual_weights)
         asked, loaded = _asked_of(loaded, aim.state is not None, stored), aim.system
@@ -260,7 +262,6 @@ def solve(
         basis = loaded.orbital_basis if isinstance(loaded, Molecule) else None
         default_steps = UNLIMITED_STEPS if grows else DEFAULT_STEPS
         if earlier:
-            is_same = is_same_state(system, stored.state) and has_spins_of(system, earlier.circuit)
             others = relaxation_differences(earlier, all_orbitals)
             if not (is_same and stored.recipe in recipes):
                 others.append("another molecule, state, ansatz or optimizer")
@@ -309,7 +310,7 @@ def solve(
             if all_orbitals:  # Their integrals are large, so they are let go.
                 problem, all_orbitals = with_relaxation(problem, loaded, all_orbitals), None
             if entry and damage:
-                candidates = _as_releases_made_it(problem, basis, recipes)
+                candidates = _as_releases_made_it(problem, system, basis, recipes)
                 problem = _with_stored_bytes(run, entry.spec.problem, candidates, damage)
                 notes = ChemistryNotes.of(problem)
                 start, total = (
@@ -317,7 +318,7 @@ def solve(
                     steps or entry.activity.total_steps or total,
                 )
             else:
-                problem = with_orbitals(problem, basis)
+                problem = with_target(with_orbitals(problem, basis), system)
             if damage:
                 notes = notes.with_remarks(client.surviving_history(ref).events)
             events = client.train(ref, problem, start, optimizer, total, save_state, options)
@@ -351,9 +352,10 @@ def solve(
 
 
 def _as_releases_made_it(
-    problem: Problem, basis: OrbitalBasis | None, recipes: list[str]
+    problem: Problem, system: Molecule | SpinLattice, basis: OrbitalBasis | None, recipes: list[str]
 ) -> Iterator[Problem]:
     """Yield the problem with today's notes, and then with older ones, which have fewer fields."""
+    yield with_target(with_orbitals(problem, basis), system)
     yield with_orbitals(problem, basis)
     yield problem
     notes = ChemistryNotes.of(problem)
@@ -407,7 +409,7 @@ def _asked_of(
     if irrep is None and group and group.name == "ORBSYM":
         older.append((None, 0))
     elif irrep is not None and system.target.multiplicity:
-        older.append((None, None))  # `is_same_state` checks that the run found this irrep.
+        older.append((None, None))  # `has_target` checks that the run found this irrep.
     return [(None, irrep), *older * (not stored.is_judged_as_asked)]
 
 

@@ -32,11 +32,11 @@ from qshard.api.molecules import (
 )
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.orbitals import with_orbitals
+from qshard.api.same_target import has_target
 from qshard.api.sameness import system_differences
 from qshard.api.solution import Solution
 from qshard.api.sources import load_system
 from qshard.api.sweep_labels import Label, labelled, run_names
-from qshard.api.targets import is_run_of
 from qshard.api.training import train
 from qshard.arrays import Floats
 from qshard.chemistry import AnsatzName, Molecule, SpinLattice, SpinOrder
@@ -290,7 +290,7 @@ class _Sweeping:
                 stored, start = self._client.problem(ref), tasks[point].params
                 assert entry
                 system, qubits = tasks[point].operator, stored.circuit.qubits
-                if isinstance(system, Molecule | SpinLattice) and not is_run_of(system, stored):
+                if isinstance(system, Molecule | SpinLattice) and not has_target(stored, system):
                     return False
                 qubits = system.qubits if isinstance(system, SpinLattice) else qubits
                 given = problem_of(point, ChemistryNotes.of(stored).spin_order, qubits)

@@ -2,14 +2,12 @@
 
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
-from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
+from qshard.api.notes import ChosenState, Penalties
 from qshard.api.wanted import Question
 from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
 from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.determinants import reference_flips
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.evidence import Expectation
@@ -21,13 +19,8 @@ from qshard.chemistry.states.start import (
     penalty_shift,
     without_forbidden_gates,
 )
-from qshard.chemistry.symmetry import (
-    determinant_of,
-    is_of_target,
-)
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
-from qshard.model.problem import Problem
 from qshard.units import CHEMICAL_ACCURACY
 
 
@@ -123,44 +116,6 @@ def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None) -> Aim
         )
     target = Target(state.multiplicity, system.target.irrep, keeps_reference=True)
     return Aim(replace(system, occupied=state.occupied, target=target), state)
-
-
-def is_same_state(system: Molecule | SpinLattice, state: ChosenState | None) -> bool:
-    """As far as a run's recipe does not tell, which has an irrep's number but not its group."""
-    if isinstance(system, SpinLattice):
-        return True
-    if state is None:
-        return not (system.on_sites and system.target.multiplicity)
-    if system.target.irrep is None:
-        return True
-    if state.group:
-        return state.group == group_of_irrep(system)
-    assert system.point_group
-    groups = [system.point_group] + [system.point_group.abelian] * (not axial_momentum(system))
-    return state.name.split()[-1] in (each.irrep_name(system.target.irrep) for each in groups)
-
-
-def has_spins_of(system: Molecule | SpinLattice, circuit: Circuit) -> bool:
-    """A lattice's recipe lacks its spins down, but each circuit of `solve` flips them first."""
-    return not isinstance(system, SpinLattice) or len(reference_flips(circuit)) == system.down
-
-
-def is_run_of(system: Molecule | SpinLattice, problem: Problem) -> bool:
-    """Whether a run with this Hamiltonian is also for its electrons or spins, and its target."""
-    notes = ChemistryNotes.of(problem)
-    if isinstance(system, SpinLattice):
-        return not notes.recipe or has_spins_of(system, problem.circuit)
-    if notes.electrons != system.electrons:
-        return False
-    if (state := notes.state) is None:
-        return not notes.recipe or is_same_state(system, None)
-    reference = np.array([determinant_of(state.occupied, system.orbitals)])
-    is_allowed = bool(is_of_target(system, reference)[0])
-    return (
-        is_allowed
-        and is_same_state(system, state)
-        and state.group in (None, group_of_irrep(system))
-    )
 
 
 def group_of_irrep(molecule: Molecule) -> str | None:

@@ -64,7 +64,9 @@ def transition(
         if is_plain and (across := across_orbitals(connection, options, left, right)):
             return Transition(across[0], np.zeros(0), across[1])
         check_alike(left.problem, right.problem)
-        known = max(right.problem, left.problem, key=lambda problem: len(problem.notes))
+        known = max(
+            right.problem, left.problem, key=lambda x: (bool(orbitals_of(x)), bool(x.notes))
+        )
         if (stored := ChemistryNotes.order_of(known)) and spin_order not in (None, stored):
             raise InputError(f"the run has {stored} spins, not {spin_order}")
         notes, basis, qubits = ChemistryNotes.of(known), orbitals_of(known), known.circuit.qubits

@@ -1,0 +1,14 @@
+# An FCIDUMP with other `ORBSYM` got the run of the old labels
+
+State: fixed
+
+**Found by** repeating every run of 31 related targets with every other, by a model.
+
+**How it showed.** With the same integrals and `ISYM`, CH2 got -38.3322 for -37.9994 from `solve` and `exact`.
+
+**Cause.** A recipe has the irrep's number, and every file's group has one name.
+
+**Fix.** The run's reference must be of the new target. That does not show a wider target, so `solve` also notes the parities that its target fixes.
+Runs of 0.4.0 lack them.
+
+**Test.** `test_an_irrep_of_other_labels_is_another_state` in `tests/api/test_sameness.py`
