@@ -251,3 +251,9 @@ def test_a_member_that_went_back_with_its_memory_is_noticed_after_it_has_caught_
         rig.alarm.check()
     rig.witnesses.hear("node w", absent)
     assert sounds(rig.alarm)
+
+
+def test_a_ledger_that_never_had_a_run_admits_a_node_with_a_position_from_0_4_0(rig, tmp_path):
+    shutil.rmtree(tmp_path / "ledger/runs")
+    rig.alarm.check()
+    assert rig.alarm._holds(witness.Testimony((2, 40), "new"))

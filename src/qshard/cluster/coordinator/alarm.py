@@ -49,7 +49,7 @@ class Alarm:
     ) -> None:
         self.objection = ""
         """Why the last check failed, if a witness was the reason."""
-        self._checked = GenerationRecord(""), Testimony()
+        self._checked = GenerationRecord(""), Testimony(), NOWHERE
         """The last reading of the ledger that no witness contradicted."""
         self._timeouts, self._word = settings.cluster.timeouts, witnesses.word
         if isinstance(settings.cluster.ledger, OwnEtcd):  # Its member obeys first.
@@ -91,11 +91,11 @@ class Alarm:
         cluster, self.objection = self._witnesses.cluster, ""
         # A ledger that was founded by mistake must not be held against the real one.
         self._has_had_run = self._has_had_run or bool(self._ledger.run_logs())
-        position, last = position if self._has_had_run else NOWHERE, self.testimony
-        seen = Testimony(position, record.generation, last.stamp, cluster)
+        shown, last = position if self._has_had_run else NOWHERE, self.testimony
+        seen = Testimony(shown, record.generation, last.stamp, cluster)
         if seen != last or last.stamp < override:
             seen = replace(seen, stamp=max(override, _stamp_now()))
-        self._checked = record, seen
+        self._checked = record, seen, position
 
     async def admits(self, witness: str, seen: Testimony) -> bool:
         """Whether the leader may serve this witness. If its ledger falls short, its term ends."""
@@ -168,10 +168,10 @@ class Alarm:
         return register
 
     def _holds(self, seen: Testimony) -> bool:
-        record, own = self._checked
+        record, own, position = self._checked
         is_silenced = seen.stamp < self._witnesses.silenced_before
         is_foreign = seen.cluster not in ("", own.cluster)
-        return is_silenced or is_foreign or seen.is_covered_by(record, own.position)
+        return is_silenced or is_foreign or seen.is_covered_by(record, position)
 
 
 def _stamp_now() -> int:
