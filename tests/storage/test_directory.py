@@ -218,6 +218,7 @@ def test_a_plan_that_has_lost_its_copy_is_named_and_mended(tmp_path):
     run = begun_run(DirectoryLog(tmp_path))
     (copy := Path(run.log.locate(run.spec.plan) + ".copy")).unlink()
     (fault,) = run.verify()
+    assert fault.endswith("is intact"), "otherwise a repair takes the plan for lost"
     assert run.restore_copies() == [fault] and copy.exists() and not run.verify()
 
 

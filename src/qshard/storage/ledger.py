@@ -7,9 +7,9 @@ from qshard.errors import AttemptError, InputError, QshardError
 
 KEPT_ENTRIES = 3
 """Each entry is complete in itself. The older ones are kept in case every copy of it is damaged."""
-NO_COPY = "has no copy"
 OTHER_IS_INTACT = "is intact"
 """Ends a message about one bad copy of two."""
+NO_COPY = f"has no copy, but {OTHER_IS_INTACT}"
 NESTED = "run-"
 """With a run's identity, this names its log within the log of its name."""
 
