@@ -5,6 +5,7 @@ import secrets
 
 import pytest
 
+from qshard.storage.envelope import seal
 from qshard.storage.etcd.ledger import OWN_PREFIX, PART_BYTES, EtcdLog
 from qshard.storage.register import Register
 
@@ -14,7 +15,7 @@ def log(shared_etcd):
     return shared_etcd.ledger.run_log(secrets.token_hex(8))
 
 
-@pytest.mark.parametrize("damage", [b"3", b"7", b"x", "no counter", "stray entry"])
+@pytest.mark.parametrize("damage", [b"3", b"7", b"x", "no counter", "stray entry", "foreign entry"])
 def test_the_newest_intact_entry_is_read_and_can_be_followed(shared_etcd, log, damage):
     register, call = Register(log, int), shared_etcd.client.call
     for value in range(5):
@@ -23,6 +24,9 @@ def test_the_newest_intact_entry_is_read_and_can_be_followed(shared_etcd, log, d
         call("kv/deleterange", {"key": log._next_key})
     elif damage == "stray entry":
         call("kv/put", {"key": log.locate(104).encode(), "value": bytes(40)})
+    elif damage == "foreign entry":
+        head = log._write_parts(log.locate(9), seal(9, b"of another log"))
+        call("kv/put", {"key": log.locate(9).encode(), "value": head})
     else:
         call("kv/put", {"key": log._next_key, "value": damage})
     rival = Register(EtcdLog(shared_etcd.client, OWN_PREFIX, log._name), int)

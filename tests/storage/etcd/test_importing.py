@@ -6,6 +6,7 @@ import random
 import signal
 import sys
 from contextlib import ExitStack, suppress
+from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
@@ -129,9 +130,11 @@ def test_a_member_that_lags_mends_the_newest(source, target, damage):
 
 @pytest.fixture(scope="module")
 def one_ahead(tmp_path_factory):
-    """Give the copies of three members with one run. The first's log is an entry longer."""
+    """Give the copies of three members with two runs. The first's log is an entry longer."""
     with PlainEtcd(tmp_path_factory.mktemp("ahead")) as etcd:
         train(etcd.ledger, "r0", STEPS, plan=PLAN)
+        train(etcd.ledger, "r1", 1)
+        delete_run(etcd.ledger.run_log("r1"))
         train(etcd.ledger, "r1", 1)
         for term in range(5):
             lease_of(etcd.ledger).store(Lease(term=term))
@@ -161,6 +164,18 @@ def test_no_damaged_key_of_the_member_that_is_ahead_outvotes_two_sound_ones(one_
             assert not [each for each in expected if found.get(each) != expected[each]], wrong
             is_in_a_log = wrong[-12:].isdigit() and wrong[:-12] in {each[:-12] for each in logs}
             assert wrong in expected or not (is_in_a_log and wrong in found)
+
+
+def test_no_row_of_keys_that_is_hidden_on_the_member_that_is_ahead_is_lost(one_ahead):
+    ahead, *sound = one_ahead
+    expected = values_of(OldLedger(sound, 3))
+    for start, stop in combinations(range(len(expected) + 1), 2):
+        hidden = [*expected][start:stop]
+        keys = {key: value for key, value in ahead.listing.keys.items() if key not in hidden}
+        agreed = OldLedger(
+            [ahead._replace(listing=replace(ahead.listing, keys=keys)), *sound], 3
+        ).agreed
+        assert all(agreed.fingerprint(key) == ahead.listing.keys[key] for key in expected), hidden
 
 
 def values_of(old):

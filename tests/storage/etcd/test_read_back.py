@@ -14,6 +14,7 @@ from qshard.storage.etcd.old_ledger import StoredKeys
 from tests.storage.etcd.test_generations import halting_at, restart
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_importing import PLAN, STEPS, steps_by_name, train
+from tests.storage.etcd.test_unread_folders import give_word
 from tests.support.etcd import EtcdCluster, await_news, await_no_old_folders
 from tests.support.runs import delete_run
 
@@ -55,14 +56,13 @@ def pass_over(patch, dropped):
     patch.setattr(importing, "copy_into_empty", copy_the_others)
 
 
-def test_a_generation_whose_runs_cannot_be_mended_never_serves(alone, monkeypatch):
-    with monkeypatch.context() as patch:
-        pass_over(patch, b"/next/runs/")
-        restart(alone)
-        await_news(alone, "gives up the new generation.* lacks all or part of first, long")
-        assert read_record(alone.client) is None and any(alone.folders[0].glob("sealed.*"))
+def test_a_generation_whose_runs_cannot_be_mended_serves_only_on_a_word(alone, monkeypatch):
+    pass_over(monkeypatch, b"/next/runs/")
     restart(alone)
-    assert steps_by_name(alone.ledger) == RUNS
+    await_news(alone, "waits: the ledger lacks all or part of first, long.* create .*sole-survivor")
+    assert read_record(alone.client) is None and any(alone.folders[0].glob("sealed.*"))
+    give_word(alone)
+    await_news(alone, "has moved its old files to .*superseded")
 
 
 @pytest.mark.parametrize(("dropped", "name"), [(b"runs/first", "first"), (b"/steps-", "long")])

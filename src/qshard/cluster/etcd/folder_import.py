@@ -10,7 +10,12 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import sources
 from qshard.cluster.etcd.folder_copy import open_copy
-from qshard.cluster.etcd.importing import ImportReport, found_ledger, import_ledger
+from qshard.cluster.etcd.importing import (
+    ImportReport,
+    MissingRunsError,
+    found_ledger,
+    import_ledger,
+)
 from qshard.cluster.etcd.remote_copy import open_remote_copy
 from qshard.cluster.etcd.sources import Folder
 from qshard.cluster.etcd.stored_history import StoredHistory
@@ -60,10 +65,8 @@ class FolderImport:
                 is_waived = history.generation in self._record.incomplete
                 shortfall = self._shortfall(history) or self._lack_of_majority(history, folders)
                 if shortfall and not is_waived:
-                    if not has_word:
-                        raise ShortfallError(shortfall)
-                    self._say(f"goes on as it was told, though {shortfall}")
-                self._import(history, self._record, partial(found_ledger, self._client))
+                    self._require_word(shortfall, has_word)
+                self._import(history, self._record, partial(self._fill, has_word))
         fault_point("generation.recording")
         update_record(
             self._client, lambda stored: stored or self._record, serving_key(self._cluster)
@@ -97,6 +100,18 @@ class FolderImport:
         # A member answers a linearizable read only once it holds all that was committed before.
         member_record(self._client, self._index, _CATCH_UP_S)
         return is_whole and report.is_whole
+
+    def _fill(self, has_word: bool, old: OldLedger) -> ImportReport:
+        try:
+            return found_ledger(self._client, old)
+        except MissingRunsError as error:
+            self._require_word(str(error), has_word)
+            return ImportReport([], {old.folder: str(error)}, [])
+
+    def _require_word(self, shortfall: str, has_word: bool) -> None:
+        if not has_word:
+            raise ShortfallError(shortfall)
+        self._say(f"goes on as it was told, though {shortfall}")
 
     def _open(self, group: Sequence[Folder], stack: ExitStack) -> StoredHistory:
         def open_folder(folder: Folder) -> LedgerCopy:

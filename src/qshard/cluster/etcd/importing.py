@@ -12,13 +12,12 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator.election import Lease
 from qshard.cluster.protocol.records import is_unfinished, may_be_queued
-from qshard.errors import InputError
+from qshard.errors import InputError, QshardError
 from qshard.faults import fault_point
 from qshard.procedures.kinds import procedure_of
 from qshard.storage.containment import RunCopy
 from qshard.storage.etcd.bulk_copy import copy_into_empty
 from qshard.storage.etcd.client import EtcdClient
-from qshard.storage.etcd.generation_record import UnfinishedImportError
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.etcd.read_back import missing_runs
@@ -30,6 +29,10 @@ from qshard.storage.run_import import Deletions, ImportedRun, RunImport
 from qshard.storage.view import NoSuchRunError, RunView
 
 _NO_LEADER = Lease().leader
+
+
+class MissingRunsError(QshardError):
+    """The ledger still lacks runs of the old one after their import."""
 
 
 class ImportReport(NamedTuple):
@@ -70,7 +73,7 @@ def import_ledger(
     """Add an old ledger's runs to one that may be in use. Its deletions are not applied.
 
     Only `cluster import` has `deletions` undone. It takes no drains, as its source may be foreign.
-    The ledger is then read back. Raises `UnfinishedImportError` if a run cannot be got into it.
+    The ledger is then read back. Raises `MissingRunsError` if a run cannot be got into it.
     """
     report = ImportReport([], {}, [])
     runs = RunImport(ledger, old.folder, deletions, partial(_end_term, ledger))
@@ -85,18 +88,20 @@ def import_ledger(
                 with suppress(NoSuchRunError):
                     if losses := RunCopy(ledger.run_log(run.kept_as)).losses():
                         report.unread[name] = "; ".join(losses)
-    left_out = {run.name for run in report.runs if run.outcome == "deleted"}
-    if missed := [(name, run) for name, run in missing_runs(old, ledger) if name not in left_out]:
-        report.missed.extend(dict(missed))
-        report.runs.extend(runs.add(name, run) for name, run in missed)
+
+    def find_missing() -> list[tuple[str, RunCopy]]:
         left_out = {run.name for run in report.runs if run.outcome == "deleted"}
-        if dict(missing_runs(old, ledger)).keys() - left_out:
-            raise UnfinishedImportError(
-                f"the ledger lacks all or part of {', '.join(report.missed)} from {old.folder}"
-            )
+        return [(name, run) for name, run in missing_runs(old, ledger) if name not in left_out]
+
+    if missing := find_missing():
+        report.missed.extend(dict(missing))
+        report.runs.extend(runs.add(name, run) for name, run in missing)
+        missing = find_missing()
     fault_point("import.queueing")
     to_queue = [run for run in report.runs if run.is_change or deletions != "kept by name"]
     _merge_lease(ledger, old, to_queue, takes_drains=deletions != "undone")
+    if lacking := ", ".join(dict(missing)):
+        raise MissingRunsError(f"the ledger lacks all or part of {lacking} from {old.folder}")
     return report
 
 

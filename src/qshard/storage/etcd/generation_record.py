@@ -35,10 +35,10 @@ _HEAD_BYTES = 20
 
 
 class UnfinishedImportError(UnavailableError):
-    """etcd holds only a part of an old ledger. A new generation in that state must never serve."""
+    """etcd holds half a copy of an old ledger, so its generation must never serve."""
 
-    def __init__(self, message: str = "the copying of the old ledger was interrupted") -> None:
-        super().__init__(message)
+    def __init__(self) -> None:
+        super().__init__("the copying of the old ledger was interrupted")
 
 
 class GenerationRecord(Struct, frozen=True):

@@ -3,7 +3,7 @@
 import re
 import struct
 from base64 import b64decode
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
@@ -134,16 +134,16 @@ class EtcdLog:
     def entries(self) -> dict[int, bytes]:
         """Read the entries, so that the number after the last can always be appended.
 
-        The counter has no checksum. An intact entry beyond it counts, and any other is a damaged
-        key. An entry that only the counter shows is given as empty, and so as damaged.
+        A last entry that only the counter shows is given as empty, and so as damaged.
         """
         found = self._read(self._read_entries, f"{self._root}/log")
         counter = found.pop(self._next_key.decode(), None)
         generation = found.pop(self._gate.decode(), None)
         following = count_of(counter or b"")
-        numbered = ((int(key[-12:]), data) for key, data in found.items())
-        entries = {n: data for n, data in numbered if n < following or is_intact(n, data)}
-        if max(entries, default=-1) < following - 1:
+        stored = {int(key[-12:]): data for key, data in found.items()}
+        own = own_entries(stored, following, lambda number: is_intact(number, stored[number]))
+        entries = {number: stored[number] for number in own}
+        if entries and max(entries) < following - 1:
             entries[following - 1] = b""
         self._pin = {"gate_value": generation} if generation else {}
         self._counter_before = {max(entries, default=-1) + 1: counter}
@@ -394,6 +394,21 @@ def place_of(key: bytes) -> KeyPlace | None:
 def count_of(counter: bytes) -> int:
     """Read a log's counter, which is its next number. One that is no number gives 0."""
     return int(counter) if counter.isdigit() else 0
+
+
+def own_entries(numbers: Collection[int], count: int, is_sound: Callable[[int], bool]) -> list[int]:
+    """Leave out the entries beyond a log's counter that a damaged key has put there.
+
+    The counter has no checksum, and an entry's does not cover its log. So a sound one counts
+    against the counter, but only if the log shows that it was appended: that drops the oldest.
+    """
+    is_trimmed = not all(number in numbers for number in range(max(0, count - KEPT_ENTRIES), count))
+    return [
+        number
+        for number in numbers
+        if number < count
+        or ((is_trimmed or not count or number < KEPT_ENTRIES) and is_sound(number))
+    ]
 
 
 def matches_own_hash(value: bytes) -> bool:

@@ -8,21 +8,33 @@ from base64 import b64encode
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from functools import cache
 from typing import Any, NamedTuple
 
 import xxhash
 from msgspec import Struct
 
+from qshard.errors import InputError
 from qshard.storage.etcd.ledger import (
     OWN_PREFIX,
     EtcdLog,
     count_of,
     is_intact_key,
     keys_under,
+    own_entries,
     place_of,
     run_name_in,
 )
-from qshard.storage.ledger import KEPT_ENTRIES, NOWHERE, Position, UnavailableError
+from qshard.storage.ledger import (
+    KEPT_ENTRIES,
+    NESTED,
+    NOWHERE,
+    DamagedError,
+    Position,
+    UnavailableError,
+)
+from qshard.storage.names import RunName
 
 _COUNTERS = f"{OWN_PREFIX}/next/".encode()
 
@@ -142,6 +154,7 @@ class OldLedger:
         self._alone = [StoredKeys(dict.fromkeys(copy.listing.keys, copy)) for copy in self._ranked]
         self._given = [self._alone[self._ranked.index(copy)] for copy in copies]
         self._keys_of_name: defaultdict[str, list[bytes]] = defaultdict(list)
+        self._deleted_under = cache(self._find_deleted)
         holders, open_counters = {}, []
         for key in {key for copy in copies for key in copy.listing.keys}:
             self._keys_of_name[name := run_name_in(key)].append(key)
@@ -209,12 +222,12 @@ class OldLedger:
         """Choose the majority's value if it is intact, and otherwise any that is.
 
         A key that the newest copies lack may have been deleted, or be hidden by damage. It counts
-        as deleted if they are a majority, or if all that lay beside it has gone too.
+        as deleted if they are a majority, or if any copy shows that its run was deleted.
         """
         found = [copy.fingerprint(key) for copy in self._alone]
         newest = [value for place, value in enumerate(found) if self._is_newest(place)]
         is_outvoted = 2 * newest.count(None) > self._members and self._is_majority(key, None)
-        if is_outvoted or not (any(newest) or self._has_neighbours(key)):
+        if is_outvoted or not (any(newest) or self._may_be_hidden(key)):
             return None
         majority = [value for value in found if value and self._is_majority(key, value)]
         candidates = [value for value in dict.fromkeys([*majority, *found]) if value]
@@ -231,13 +244,20 @@ class OldLedger:
             self.disputed.append(key)
         return candidates[0]
 
-    def _has_neighbours(self, key: bytes) -> bool:
-        """Tell whether a newest copy has any entry of this entry's log, or likewise any object."""
+    def _may_be_hidden(self, key: bytes) -> bool:
+        """Tell whether a key holds an entry or an object, and is of no run that was deleted."""
         if not (place := place_of(key)):
             return False
-        span = keys_under(f"{OWN_PREFIX}/{place.log}/{place.kind}").values()
-        newest = (copy for rank, copy in enumerate(self._alone) if self._is_newest(rank))
-        return any(copy.between(*span) for copy in newest)
+        identity = "".join(place.log.split("/")[2:]).removeprefix(NESTED)
+        is_of_run = bool(identity) or place.kind == "objects"
+        return not (is_of_run and identity in self._deleted_under(run_name_in(key)))
+
+    def _find_deleted(self, name: str) -> set[str]:
+        deleted: set[str] = set()
+        for copy in self._alone:
+            with suppress(DamagedError, InputError):
+                deleted.update(RunName(copy.run_log(name)).read().deleted)
+        return deleted
 
     def _is_majority(self, key: bytes, value: Fingerprint | None) -> bool:
         """Whether most members hold this value, a newest among them.
@@ -264,11 +284,10 @@ def _as_whole_logs(
     for counter in *open_counters, *(key for key in holders if key.startswith(_COUNTERS)):
         log = counter.replace(b"/next/", b"/", 1) + b"/log"
         entries = [key for key in chosen.between(log + b"/", log + b"0") if key[-12:].isdigit()]
-        strays = [key for key in entries if _is_stray(key, counter, holders[key], chosen)]
+        strays = [key for key in entries if _is_stray(key, entries, counter, holders[key], chosen)]
         entries = [key for key in entries if key not in strays]
         for dropped in *strays, *entries[:-KEPT_ENTRIES]:
             del kept[dropped]
-        kept.pop(counter, None)
         if entries:
             agreed = _count_in(holders[counter], counter) if counter in holders else 0
             values[counter] = b"%d" % max(agreed, int(entries[-1][-12:]) + 1)
@@ -279,9 +298,13 @@ def _as_whole_logs(
     return kept | dict.fromkeys(keys, copy)
 
 
-def _is_stray(key: bytes, counter: bytes, holder: LedgerCopy, chosen: StoredKeys) -> bool:
-    """Tell whether an entry's number is damaged: no counter and no checksum bears it out."""
-    return int(key[-12:]) >= _count_in(holder, counter) and not is_intact_key(chosen, key)
+def _is_stray(
+    key: bytes, log: list[bytes], counter: bytes, holder: LedgerCopy, chosen: StoredKeys
+) -> bool:
+    """Tell whether damage has put a key into its log, as the copy that holds it shows."""
+    held = {int(entry[-12:]): entry for entry in log if entry in holder.listing.keys}
+    own = own_entries(held, _count_in(holder, counter), lambda n: is_intact_key(chosen, held[n]))
+    return int(key[-12:]) not in own
 
 
 def _count_in(copy: LedgerCopy, counter: bytes) -> int:
