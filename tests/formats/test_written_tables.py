@@ -70,6 +70,7 @@ def test_bonds(seed, tmp_path):
         str(named),
         with_csv([names, *rows], quoting=csv.QUOTE_ALL),
         json.dumps(rows),
+        json.dumps(rows, indent=1),
         str(rows),
         str([*map(tuple, np.array(rows))]),
         f"bonds = {np.array(rows)}",
@@ -80,7 +81,6 @@ def test_bonds(seed, tmp_path):
         plain.to_csv(index=False, sep=" "),
         plain.to_csv(header=False),
         str(plain),
-        json.dumps(rows, indent=1),
         json.dumps({"bonds": rows}),
         named.to_json(),
         named.to_json(orient="split"),
@@ -125,8 +125,8 @@ def test_parameters(seed, tmp_path):
         json.dumps({"params": moved, "order": ", ".join(order)}),
         json.dumps({"params": moved, "order": [*map(names.index, order)]}),
         json.dumps({"params": moved, "names": {name: order.index(name) for name in names}}),
-        *(title + text for title in TITLES for text in clear),
     ]
+    clear += [title + text for title in TITLES for text in clear if not text.startswith('{"')]
     check(lambda path: [*read_params(path, names)], [*values], clear, doubtful, tmp_path)
 
 
@@ -141,12 +141,12 @@ def test_determinants(seed, tmp_path):
         *(frame.to_csv(sep=mark, index=False) for mark in ",;\t "),
         frame.to_string(index=False),
         with_csv([row[::-1] for row in rows], quoting=csv.QUOTE_NONNUMERIC),
+        frame.to_csv(),
+        str(frame),
+        *(pd.DataFrame(rows).to_csv(index=index) for index in (True, False)),
     ]
     doubtful = [
-        frame.to_csv(),
-        frame[:2].to_csv(),
-        str(frame),
-        pd.DataFrame(rows).to_csv(index=False),
+        frame[:2].to_csv(header=False),
         weighed.to_csv(index=False),
         weighed.drop(columns="coefficient").to_csv(index=False),
         frame.assign(error=0.01).to_csv(index=False),

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from qshard.errors import InputError
+from qshard.formats.tables import is_index
 from qshard.formats.text import NUMPY_TYPE, located, parse_complex, without_comments
 from qshard.paths import FilePath
 
@@ -32,6 +33,9 @@ _AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
 _COLUMN_AFTER_AMPLITUDES = re.compile(
     r"(?i)\b(?:coef\w*|amp\w*|ci?)\W++(?!coef|amp|det|conf|occ|stat|str|vec)(\w{1,40})\W*$"
 )
+_FIRST_CELL = re.compile(r'(?m)^ *"?([-+\N{MINUS SIGN}]?[\d.][\w.+-]*)"?[,;\t ]')
+_NUMBERED_COLUMNS = re.compile(r"(?m)^([,;\t]?) *0(?:[,;\t]| +)1$")
+_HEADER_WITH_INDEX = re.compile(r'(?im)^"?(?:index)?"?[,;\t]"?[a-z]')
 _IMAGINARY = re.compile(r"(?i)(?<![a-z])im|complex")
 _NAME = re.compile(r"[^\W\d][^\d.]*")
 
@@ -55,7 +59,7 @@ class DeterminantList(NamedTuple):
 def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     """Titles and column names may stand above the first determinant."""
     rows, settings, titles = list[GivenDeterminant](), {}, {}
-    for number, line in enumerate(without_comments(text, source).split("\n"), 1):
+    for number, line in enumerate(_without_index(without_comments(text, source)).split("\n"), 1):
         if (words := " ".join(line.lower().strip(" \t,;:.\"'").split())) in _SETTINGS:
             settings[_SETTINGS[words]] = True
             continue
@@ -79,6 +83,17 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     if any(row.coefficient.imag for row in rows):
         _require_imaginary_column(text.split("\n")[: max(titles, default=0)], source)
     return DeterminantList(rows, **settings)
+
+
+def _without_index(text: str) -> str:
+    """Drop a first column that counts the rows, and pandas' numbers for the other two.
+
+    Without a 2 or a header it stays, since it may be the real parts of complex coefficients.
+    """
+    text = _NUMBERED_COLUMNS.sub(r"\1determinant,value", text, count=1)
+    index = _FIRST_CELL.findall(text)
+    counts_rows = is_index(index) and ("2" in index or _HEADER_WITH_INDEX.search(text))
+    return _FIRST_CELL.sub("", text) if counts_rows else text
 
 
 def _require_imaginary_column(above: list[str], source: FilePath) -> None:

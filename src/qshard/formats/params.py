@@ -15,6 +15,7 @@ from qshard.errors import InputError
 from qshard.formats.parameter_comments import (
     refuse_other_units,
     with_names_uncommented,
+    with_titles_commented,
 )
 from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
 from qshard.formats.parameter_records import is_a_record, values_of_object
@@ -113,6 +114,7 @@ def _text_values(text: str, path: FilePath, names: ParameterNames) -> Any:
     if content is not None:
         raise InputError(f"{path} holds {content}, but parameter values are needed")
     refuse_other_units(text, path, names)
+    text = with_titles_commented(text, names)
     text = _NUMPY_SCALAR.sub(r"\1", with_names_uncommented(text, path, names))
     if printed := _PRINTED_LIST.fullmatch(text):
         return _listed_values(printed["list"], 1 + text.count("\n", 0, printed.start("list")), path)

@@ -14,6 +14,8 @@ VALUE = re.compile(r"(?i)[-+\N{MINUS SIGN}]?\.?\d[-+\d.,de]*|nan|inf|n/?a")
 _SCALAR = re.compile(rf"{NUMPY_TYPE}\(([^()\[\]]*)\)")
 _LABEL = re.compile(r"[^\[]*?(?=(?:\w+\()?[\[(]\s*[\[(]\s*-?\d)(?:\w+\()?")
 """What `print` puts before a list of rows, as in `bonds = array(`."""
+_WRAPPED_ROW = re.compile(r"\[\n(?: *[-+\d.e]+,\n){1,2} *[-+\d.e]+\n *\]")
+"""As indented JSON has it."""
 _BETWEEN_PRINTED = re.compile(r"(?<=[)\]])\s*,?\s*(?=[(\[]\s*-?\d)")
 _PRINTED = re.compile(r"\s*[(\[]+[^()]*[\d.][\s,]+\d[^()]*[)\]]+,?\s*|[\d\s,;]+\{.*\}\s*")
 _WRAPPING = re.compile(r"""['"]weight['"]:|[,;()\[\]{}]""")
@@ -49,15 +51,18 @@ class Table(NamedTuple):
 def parse_table(text: str, source: FilePath) -> Table:
     """Split a table. Its rows are the first line that cannot be a title, and all below that."""
     lines, texts = list[tuple[int, str]](), list[Text]()
-    pairs = zip(without_comments(text, source).split("\n"), text.split("\n"), strict=True)
+    plain = _WRAPPED_ROW.sub(_on_one_line, without_comments(text, source))
+    pairs = zip(plain.split("\n"), text.split("\n"), strict=True)
     for number, (line, written) in enumerate(pairs, 1):
         line = _SCALAR.sub(r"\1", line)
         if not line.strip(' \t,;"[]'):
-            texts += [Text(number, written[len(line) :].lstrip("# \t"), True)] * (line != written)
-        elif not lines and (label := _LABEL.match(line)) and _is_title(label[0]):
+            texts += [Text(number, written.partition("#")[2].lstrip("# \t"), True)] * (
+                "#" in written
+            )
+        elif not lines and (label := _LABEL.match(line)) and is_title(label[0]):
             texts.append(Text(number, label[0], True))
             lines += [(number, each) for each in _BETWEEN_PRINTED.split(line[label.end() :])]
-        elif not lines and _is_title(line):
+        elif not lines and is_title(line):
             texts.append(Text(number, line, False))
         else:
             lines += [(number, each) for each in _BETWEEN_PRINTED.split(line)]
@@ -91,7 +96,7 @@ def is_index(cells: list[str]) -> bool:
     return cells in (counted(len(cells)), counted(len(cells), 1))
 
 
-def _is_title(line: str) -> bool:
+def is_title(line: str) -> bool:
     """Tell whether a line has no number, or only single ones within a phrase."""
     if _TWO_NUMBERS.search(line):
         return False
@@ -106,3 +111,7 @@ def _separator_of(line: str) -> str:
     if _SPACED_VALUES.match(line) or _PRINTED.fullmatch(line) or re.search(r"[^,;\s]\t+\S", line):
         return ""
     return next((mark for mark in ";," if mark in line), "")
+
+
+def _on_one_line(row: re.Match[str]) -> str:
+    return row[0].replace("\n", "") + "\n" * row[0].count("\n")
