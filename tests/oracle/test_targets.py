@@ -123,11 +123,12 @@ def expects_refusal(case, message):
         return len(levels) < case.count
     if momentum_of(case.mole, case.irrep) is None:
         return False
+    highest = levels[case.count - 1] if len(levels) >= case.count else np.inf
     if "penalty on Lz" in message:
-        return case.command == "relax" and intruder < levels[case.count - 1] + 0.15
+        return case.command == "relax" and intruder < highest + 0.15
     are_the_user_s = case.command == "solver" or case.source not in ("geometry", "mole")
     cannot_be_averaged = are_the_user_s or space.lacking.max() > MARGIN
-    is_in_the_way = len(levels) < case.count or intruder < levels[case.count - 1] + 1e-8
+    is_in_the_way = intruder < highest + 1e-8
     names_cause = "not cylindrical" in message or "do not have the symmetry" in message
     return names_cause and cannot_be_averaged and is_in_the_way and not space.keeps_momentum(1e-11)
 

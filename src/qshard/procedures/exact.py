@@ -174,7 +174,7 @@ class ExactSearch(Procedure):
         if self._lacks_its_bound:
             yield from self._check_estimates(latest)
             if self.has_steps_left:  # More were asked for meanwhile, and the vectors are lost.
-                self.is_inside_next_ask = False
+                self.restored_ask = None
                 yield from self.actions(stops)
 
     @property
