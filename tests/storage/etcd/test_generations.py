@@ -181,7 +181,7 @@ def test_a_cold_start_on_full_disks_loses_nothing_and_needs_room_on_a_majority(
         patch.setattr(MemberDisk, "take_seat", take_seat_if_there_is_room)
         restart(cluster)
         for index in full:
-            await_news(cluster, f"{index} has a full disk")
+            await_news(cluster, rf"{index} has a full disk.* imported\.\* .* moved away")
         if len(full) == 1:
             assert saved_steps(cluster) == 3
     cluster.await_serving(0, 1, 2)

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from qshard.cluster.etcd.member_disk import IMPORTED, SEALED
 from qshard.cluster.etcd.member_status import Proposal, Statuses
 from qshard.cluster.etcd.rejoin import MemberAction, have_all_followed
 from qshard.cluster.etcd.sources import ledgers_in
@@ -44,6 +45,13 @@ def describe_shortfall(cause: str, folder: Path) -> str:
     return (
         f"waits: {cause}. Check each coordinator's --name and --data-folder, or restore a backup. "
         f"To go on with what can be read, {_give_word(folder)}"
+    )
+
+
+def describe_full_disk(cause: str, folder: Path) -> str:
+    return (
+        f"has a full disk ({cause}). Make room for {folder}. Any {IMPORTED}* there is an older "
+        f"copy that can be moved away, unlike {SEALED}*"
     )
 
 

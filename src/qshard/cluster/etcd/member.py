@@ -497,9 +497,7 @@ class EtcdMember:
     def _fail(self, reason: str, error: str) -> None:
         self._failures += 1
         if full := FULL_DISK.search(error):
-            self._failure = self._say(
-                f"has a full disk ({full[0].lower()}). Make room for {self._disk.folder}"
-            )
+            self._failure = self._say(advice.describe_full_disk(full[0].lower(), self._disk.folder))
         else:
             self._failure = self._say(f"{reason}: {error}")
 
