@@ -7,6 +7,7 @@ from pyscf import fci, gto, mcscf, qmmm
 import qshard
 from qshard.api import relaxation
 from qshard.chemistry import pyscf_orbitals
+from qshard.chemistry.pyscf_gradient import require_known_derivatives
 from tests.api.test_optimized_orbitals import LIH, mean_field, one_thread, solve
 
 __all__ = ["one_thread"]
@@ -58,6 +59,23 @@ def test_charges_that_no_integral_shows_need_the_mean_field(tmp_path, cluster):
     expected = mcscf.CASSCF(field, 2, 2).run(conv_tol=1e-11).nuc_grad_method().kernel()
     found = qshard.nuclear_gradient(tmp_path, mean_field=field, cluster=cluster)
     assert found == pytest.approx(expected, abs=2e-5)
+
+
+def test_a_bare_molecules_run_does_not_answer_for_such_charges(tmp_path, cluster):
+    bare = mean_field("H 0 0 -0.37; H 0 0 0.37")
+    solve(bare, (2, 2), tmp_path, cluster)
+    field = qmmm.mm_charge(bare.mol.RHF(), [[1.5, 0, 1], [-1.5, 0, 1]], [1.0, -1.0]).run()
+    with pytest.raises(qshard.InputError, match="another field"):
+        solve(field, (2, 2), tmp_path, cluster)
+
+
+def test_the_rounding_of_a_heavy_atom_is_no_field():
+    field = gto.M(atom="I 0 0 0; H 0 0 1.6", basis="3-21g", verbose=0).RHF().sfx2c1e().run()
+    require_known_derivatives(cas := mcscf.CASSCF(field, 2, 2), filled := np.diag([2.0, 0]))
+    bare = field.get_hcore
+    cas._scf.get_hcore = lambda mole: bare(mole) + 1e-5 * mole.intor("int1e_r")[0]
+    with pytest.raises(qshard.InputError, match="no derivative"):
+        require_known_derivatives(cas, filled)
 
 
 @pytest.mark.parametrize("is_old", [False, True])

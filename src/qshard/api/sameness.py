@@ -13,7 +13,7 @@ import numpy as np
 from qshard import codec
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import ALL_ORBITALS, noted_orbitals, orbitals_of
+from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, noted_orbitals, orbitals_of
 from qshard.arrays import Numbers
 from qshard.chemistry import OrbitalBasis, qubit_map
 from qshard.chemistry.hamiltonian_parts import bare_hamiltonian, mean_field_of, repulsion_of
@@ -100,6 +100,7 @@ def relaxation_differences(stored: Problem, found: AllOrbitals | None) -> list[s
     if not _has_same_atoms(own, found.basis):
         return ["other positions of the atoms, or another basis"]
     is_alike = own.active.shape == found.basis.active.shape
+    is_alike &= OWN_TERMS in stored.notes or not found.has_hidden_terms
     if is_alike:
         turn = np.linalg.lstsq(own.active, found.basis.active)[0]
         change = abs(turn @ found.one_body @ turn.T - integrals.one_body)

@@ -12,7 +12,9 @@ from qshard.model.relaxation import PackedIntegrals
 
 _SAME_INTEGRALS = 1e-7
 _SAME_TERMS = 1e-10
-_STEP_BOHR, _SAME_SLOPE = 2e-3, 2e-7
+_STEP_BOHR, _SAME_SLOPE = 5e-3, 2e-7
+_ROUNDED_SLOPE = 2e-10
+"""For each hartree of the energy. X2C gives a heavy atom's a noise of 3e-13 of it."""
 _DIFFERENCE = {-2: 1 / 12, -1: -2 / 3, 1: 2 / 3, 2: -1 / 12}
 """The weight of each multiple of the step, in a central difference of fourth order."""
 GIVE_MEAN_FIELD = (
@@ -20,10 +22,10 @@ GIVE_MEAN_FIELD = (
 )
 
 
-def has_own_terms(mean_field: Any) -> bool:
+def has_own_terms(mean_field: Any, step_bohr: float = 0.1) -> bool:
     """Tell whether a mean field adds to its `Mole`'s one-electron or nuclear energy.
 
-    Symmetry may hide a term at this geometry, so the values at a moved one count too.
+    Symmetry may hide a term at this geometry, so the values one step away count too.
     """
     system = mean_field.mol
     with single_threaded_pyscf("a PySCF molecule") as pyscf:
@@ -39,7 +41,7 @@ def has_own_terms(mean_field: Any) -> bool:
         def is_that_of(mole: Any, name: str, value: Any) -> bool:
             return bool(np.abs(value - getattr(pyscf.scf.hf.RHF(mole), name)()).max() < _SAME_TERMS)
 
-        moved = _moved(system, 0.1 * _direction(system))
+        moved = _moved(system, step_bohr * _direction(system))
         field = mean_field.copy().set(mol=moved)
         # A stored array cannot follow the atoms. Only in s functions can it hide a uniform field.
         shows_fields = any(map(system.bas_angular, range(system.nbas)))
@@ -151,7 +153,8 @@ def require_known_derivatives(cas: Any, one_rdm: Floats) -> None:
         slope = sum(w * energy_at(k * _STEP_BOHR) for k, w in _DIFFERENCE.items()) / _STEP_BOHR
         plain = cas._scf.copy().set(_eri=None)
         change = np.abs(plain.get_j(system, density) - cas._scf.get_j(system, density)).max()
-    if not (abs(slope - np.sum(analytic * direction)) < _SAME_SLOPE and change < _SAME_INTEGRALS):
+        limit = _SAME_SLOPE + _ROUNDED_SLOPE * abs(energy_at(0))
+    if not (abs(slope - np.sum(analytic * direction)) < limit and change < _SAME_INTEGRALS):
         raise InputError(
             "PySCF has no derivative for the mean field's own get_hcore, energy_nuc or _eri, so "
             "the nuclear gradient would be wrong. Take differences of energies at nearby geometries"

@@ -28,7 +28,8 @@ def surroundings_of(
         return Surroundings(partial(_refuse, obstacle))
     orbitals, field = np.array(orbitals), _detached(mean_field)
     core_hamiltonian, constant = np.array(field.get_hcore()), float(field.energy_nuc() + dispersion)
-    own_terms = has_own_terms(field)
+    adds_terms = has_own_terms(field)
+    hides_terms = adds_terms and not has_own_terms(field, step_bohr=0)
 
     def pair_integrals() -> Floats:
         with single_threaded_pyscf("optimised orbitals") as pyscf:
@@ -44,7 +45,9 @@ def surroundings_of(
             basis = orbital_basis(field, real[None, :, :0], real[None])
             one_body = real_array(real.T @ core_hamiltonian @ real, "one-electron integrals")
             irreps = _irreps(pyscf, field.mol, real)
-        return AllOrbitals(basis, int(core), irreps, constant, one_body, pair_integrals, own_terms)
+        return AllOrbitals(
+            basis, int(core), irreps, constant, one_body, pair_integrals, adds_terms, hides_terms
+        )
 
     return Surroundings(find)
 

@@ -25,6 +25,8 @@ class AllOrbitals(NamedTuple):
     """Computes the matrix (pq|rs) over the pairs p >= q, in PySCF's order."""
     has_own_terms: bool = False
     """Whether the source adds to the bare molecule's one-electron or nuclear energy."""
+    has_hidden_terms: bool = False
+    """Whether those terms show only if the atoms move."""
 
     def reordered(self, active: list[int], frozen: int) -> "AllOrbitals":
         """Put the active orbitals in this order, and add the first `frozen` to the core."""
@@ -40,6 +42,7 @@ class AllOrbitals(NamedTuple):
             self.one_body[np.ix_(order, order)],
             lambda: self.pair_integrals()[np.ix_(pairs, pairs)],
             self.has_own_terms,
+            self.has_hidden_terms,
         )
 
 
