@@ -10,4 +10,11 @@ State: fixed
 
 **Fix.** `numerics/custody.py` seals a value by its whole encoding, so no field can be left out. The request has the leader's hash, and the report the rank's. The test does not list the values either: it finds them in the worker and in the variables of the calls under way. It showed three more that we had overlooked: the scales of a sector's density matrices, Davidson's eigenvalues and the factors of Lanczos's second trip. Its first version missed the last of these, since it counted a wrong report as caught if the next request failed.
 
+**Cost.** Seconds a step on 32 quiet vCPUs of an EPYC, each the median of steps 2 to 4, in three alternating runs.
+
+| Code | `ladder-28` | `uccsd-32` | `uccsd-32@16` |
+| --- | --- | --- | --- |
+| 0.4.0 | 7.61, 8.26, 8.29 | 3.38, 3.40, 3.48 | 5.89, 5.82, 5.67 |
+| With [the check of the adjoint's copies](ranks-adjoint-copy-unchecked.md) | 8.43, 7.66, 8.13 | 3.65, 3.31, 3.45 | 5.80, 5.46, 5.61 |
+
 **Test.** `tests/rank/test_resting_values.py`

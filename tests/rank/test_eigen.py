@@ -227,12 +227,12 @@ def test_more_states_than_have_the_spin_are_refused(monkeypatch):
 
 
 @cache
-def planned(name, vectors):
+def planned(name, vectors, orbitals=7):
     system = {
         "complex": random_operator(9, "XYZ"),
         "lattice": qshard.heisenberg(12),
         "irrep": molecule(8, (4, 3), 2).with_occupation(range(4), range(3)),
-    }.get(name) or molecule(7)
+    }.get(name) or molecule(orbitals)
     storage = {"irrep": "irrep", "rotated vector": "full"}.get(name, "auto")
     problem = search_problem(system, Wanted(storage=storage, vectors=vectors))
     own = planner_for(problem, None, gradient=False, storage="auto")
@@ -260,6 +260,20 @@ def test_a_plan_has_the_same_bits_on_any_ranks_and_threads(name, vectors):
     wanted = codec.encode(run_search(plan, 1, steps=5, threads=3))
     assert codec.encode(run_search(plan, 3, steps=5)) == wanted
     assert codec.encode(run_search(plan, 4, steps=5, machines=[2, 2])) == wanted
+
+
+def test_a_rehearsal_that_borrows_in_several_rounds_is_alike_on_any_threads(monkeypatch):
+    plan = planned("rotated sector", 2, orbitals=9)
+    monkeypatch.setattr("qshard.placement.streaming.ROUND_DOUBLES", 1)
+    program = Program(plan, place(plan, 2))
+
+    def rehearse(mesh):
+        workers = [Worker(program, mesh, n, Path(), operations=OPERATIONS) for n in (1, 5)]
+        hashes = {worker.rehearse(np.zeros(0)) for worker in workers}
+        search_on(workers[-1], mesh, 1)
+        return len(hashes)
+
+    assert run_on_mesh(rehearse, [1, 1], threads=5) == [1, 1]
 
 
 @pytest.mark.parametrize("name", STORAGES)

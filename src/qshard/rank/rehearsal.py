@@ -30,7 +30,9 @@ def rehearse(state: LocalState, params: Floats) -> int:
         make_up(work.psi)
         if is_search:
             start = (_rehearse_trip(state),)
+        work.is_rehearsal = True
         state.execute(instructions, phase)
+        work.is_rehearsal, work.copies[:] = False, 0  # Made-up copies match no original.
         memory_fault_point("handover.rehearsed", work.psi)
         digests = state.digest_sums()
     vectors = state.vectors[: 1 + is_search]

@@ -101,6 +101,8 @@ class Workspace:
     """If given, a direct pass calls this in place of `borrow`. Its last round then ends later."""
     overlaps: bool = False
     """Whether some ranks are reached by TCP, so that exchanges can run beside the arithmetic."""
+    is_rehearsal: bool = False
+    """Whether what other machines send is made up, so that nothing can be agreed with them."""
     checksum: Ints = field(default_factory=lambda: np.zeros(1, np.int64))
     """This rank's share of psi's checksum, which gate passes keep up unless they are adjoint."""
     copies: Ints = field(default_factory=lambda: np.zeros(1, np.int64))

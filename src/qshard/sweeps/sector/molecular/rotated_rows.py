@@ -66,7 +66,7 @@ class _RotatedProduct(PanelProduct):
     def run(self, work: Workspace, part: Slice) -> None:
         assert part == WHOLE
         borrowing = self._dealer.borrowing(work.overlaps)
-        if borrowing.rounds > 1:
+        if borrowing.rounds > 1 and not work.is_rehearsal:
             threads = _fewest_threads(work, borrowing.ownership.ranks)
             borrowing = borrowing._replace(batch=panel_batch(threads))
         self._stream(work, borrowing)
