@@ -56,12 +56,19 @@ def test_an_angle_that_a_point_group_holds_stays_at_0(name, unit, slope):
 
 def test_adam_follows_its_formulas_with_the_reference_s_gradients():
     problem, (point, mean, square) = symmetric_problem(), np.zeros((3, len(BREAKS)))
+    energies = []
     for step in range(1, 13):
-        gradient = reference.energy_and_gradient(problem.circuit, problem.hamiltonian, point)[1]
+        energy, gradient = reference.energy_and_gradient(
+            problem.circuit, problem.hamiltonian, point
+        )
+        energies.append(energy)
         mean, square = 0.9 * mean + 0.1 * gradient, 0.999 * square + 0.001 * gradient**2
         point = point - 0.01 * mean / (1 - 0.9**step) / (np.sqrt(square / (1 - 0.999**step)) + 1e-8)
     for ranks in 1, 2:
-        found = point_after(symmetric_plan(), ranks, steps(OptimizerSettings(), 0 * point, 12))
+        reports = run_ranks(symmetric_plan(), ranks, steps(OptimizerSettings(), 0 * point, 12))
+        found = [first.outcome.energy for first, *_ in reports]
+        np.testing.assert_allclose(found, energies, rtol=0, atol=1e-10)
+        found = np.concatenate([each.optimizer.point for each in reports[-1]])
         np.testing.assert_allclose(found, point, rtol=0, atol=1e-10)
 
 
@@ -85,6 +92,15 @@ def test_a_small_true_derivative_moves_its_angle(large, small):
     descent = steps(OptimizerSettings("sgd", 1.0), np.zeros(2), 1)
     point = point_after(make_plan(Problem(circuit, operator), 1), 1, descent)
     assert point[1] / small == pytest.approx(-1, abs=1e-9, rel=0)
+
+
+def test_a_derivative_above_the_tolerance_is_never_taken_for_noise():
+    builder = qshard.CircuitBuilder(2)
+    operator = qshard.PauliSum.from_terms([(-5e9, "Z0"), (4e-7, "X1")])
+    plan = make_plan(Problem(builder.ry(builder.parameter(), 1).build(), operator), 1)
+    requests = steps(OptimizerSettings(gradient_tolerance=1e-8), np.zeros(1), 1)
+    ((report,),) = run_ranks(plan, 1, requests)
+    assert not report.outcome.converged and report.optimizer.point[0] < -0.009
 
 
 def test_a_run_of_an_earlier_release_goes_on_with_the_gradient_as_it_is():

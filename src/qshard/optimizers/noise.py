@@ -11,12 +11,15 @@ _MOST_DROPPED = 9e-11
 """The margin gives way to the promised accuracy of a gradient, as long as the noise allows that."""
 
 
-def without_noise(gradient: Floats, weight: float, slopes: Floats | float) -> Floats:
+def without_noise(
+    gradient: Floats, weight: float, slopes: Floats | float, tolerance: float
+) -> Floats:
     """Set each derivative to 0 that its own rounding cannot tell from 0.
 
     `weight` is the sum of the sizes of the Hamiltonian's terms, and `slopes` has for each
-    parameter that of the angles' derivatives by it.
+    parameter that of the angles' derivatives by it. A derivative that reaches the user's
+    `tolerance` for the gradient stays, since the run would otherwise seem to have converged.
     """
     noise = _NOISE * _ROUNDOFF * weight * slopes
     floor = np.minimum(_MARGIN * noise, np.where(noise < _MOST_DROPPED, _MOST_DROPPED, np.inf))
-    return np.where(np.abs(gradient) <= floor, 0.0, gradient)
+    return np.where(np.abs(gradient) < np.minimum(floor, tolerance or np.inf), 0.0, gradient)

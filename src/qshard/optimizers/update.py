@@ -63,7 +63,7 @@ def update(
     if step == 1:
         state = replace(state, drops_noise=True)
     if state.drops_noise:
-        gradient = without_noise(gradient, weight, slopes)
+        gradient = without_noise(gradient, weight, slopes, settings.gradient_tolerance)
     if step == 1 and settings.name == "lbfgs":
         state = _scaled_start(state, gradient, energy_factor(weight))
     factor = state.energy_factor or 1.0
