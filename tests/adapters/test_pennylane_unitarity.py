@@ -163,3 +163,14 @@ def test_a_matrix_that_is_unitary_to_second_order_has_no_third_derivative_under_
     node, _ = with_gate(lambda x: qml.QubitUnitary((1 + x**3) * qml.RX.compute_matrix(x), 0))
     with refused():
         derivative(node, 0.0, "torch", 3)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("interface", ["autograd", "jax", "torch"])
+def test_a_slope_that_is_no_number_does_not_hide_another(interface):
+    def gate(x):
+        qml.QubitUnitary(qml.RX.compute_matrix(0.5 + qml.math.sqrt(x[0])) * (1 + x[1]), 0)
+
+    pytest.importorskip(interface)
+    with refused():
+        derivative(with_gate(gate)[0], np.zeros(2), interface)

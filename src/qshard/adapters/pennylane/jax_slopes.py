@@ -18,7 +18,7 @@ _Function: TypeAlias = Callable[..., Sequence[Sequence[Any]]]
 
 
 def largest_entry(arrays: Sequence[Any]) -> Any:
-    sizes = [abs(array).max(initial=0) for array in arrays]
+    sizes = [jnp.nan_to_num(abs(array), posinf=0).max(initial=0) for array in arrays]
     return jnp.stack(sizes).max() if sizes else 0.0
 
 

@@ -18,7 +18,8 @@ def steepest_slope(numbers: Any, seed: int = 0, order: int = 1) -> Any:
 
     While JAX compiles it has no value yet. It is 0 where no derivative can be seen, as in a
     function that is compiled first and differentiated afterwards. PyTorch does not show how many
-    derivatives will be taken, so `order` says that.
+    derivatives will be taken, so `order` says that. A derivative that is not finite is left out,
+    since it would hide the others.
     """
     if qml.math.get_interface(numbers) == "jax":
         from qshard.adapters.pennylane.jax_slopes import derivatives, largest_entry
@@ -32,7 +33,7 @@ def steepest_slope(numbers: Any, seed: int = 0, order: int = 1) -> Any:
             return 0.0
         slopes = flatten(backward_pass(np.ones(()), total._node))[0]
         inner = max(steepest_slope(slopes, seed), steepest_slope(total._value, seed))
-        return max(inner, float(np.abs(as_array(slopes)).max(initial=0)))
+        return max(inner, float(np.nan_to_num(np.abs(as_array(slopes)), posinf=0).max(initial=0)))
     if getattr(total, "grad_fn", None) is not None:
         try:
             # In the thread of a backward pass, nodes leave out what that pass does not need.
@@ -69,7 +70,9 @@ def _torch_slope(total: Any, order: int) -> float:
             if is_variable(node):
                 for slope in (slope for slope in given if slope is not None):
                     higher = steepest_slope(slope, 1, order - 1) if order > 1 else 0.0
-                    steepest = max(steepest, higher, float(slope.detach().abs().sum()))
+                    steepest = max(
+                        steepest, higher, float(slope.detach().abs().nan_to_num(posinf=0).sum())
+                    )
                 continue
             found = node(*given)
             parts = found if isinstance(found, tuple) else (found,)
