@@ -1,6 +1,6 @@
 # An FCIDUMP with other `ORBSYM` got the run of the old labels
 
-State: fixed
+State: partly fixed
 
 **Found by** repeating every run of 31 related targets with every other, by a model.
 
@@ -10,5 +10,6 @@ State: fixed
 
 **Fix.** The run's reference must be of the new target. That does not show a wider target, so `solve` also notes the parities that its target fixes.
 Runs of 0.4.0 lack them.
+For them a new survey could not tell either, since `solve` may rightly keep its reference's symmetry in a large space.
 
 **Test.** `test_an_irrep_of_other_labels_is_another_state` in `tests/api/test_sameness.py`

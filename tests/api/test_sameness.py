@@ -178,6 +178,25 @@ def test_a_warm_start_that_has_moved_a_little_is_refused(cluster, tmp_path):
         qshard.train(*inputs, **warm, **same)
 
 
+def labelled(folder, labels, irrep):
+    molecule = qshard.load_molecule("Li 0 0 0; H 0 0 1.6", active_space=(2, 5))
+    uneven = replace(molecule, one_body=molecule.one_body + np.diag([0, 0, 0.1, 0, 0]))
+    header = f"&FCI NORB=5,NELEC=2,MS2=0,ORBSYM={labels},ISYM={irrep},\n&END"
+    (folder / "FCIDUMP").write_text(header + write_fcidump(uneven).partition("&END")[2])
+    return qshard.load_molecule(folder / "FCIDUMP")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="0.4.0 did not note a target's parities"
+)
+def test_an_older_run_is_refused_for_a_wider_irrep_of_the_same_number(cluster, tmp_path, mocker):
+    mocker.patch("qshard.api.molecules.with_target", lambda problem, _: problem)
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
+    qshard.solve(labelled(tmp_path, "1,1,2,3,1", 2), **same)
+    with pytest.raises(qshard.InputError):
+        qshard.solve(labelled(tmp_path, "1,1,2,2,1", 2), **same)
+
+
 @COMMANDS
 @pytest.mark.parametrize(
     ("first", "second"),
@@ -188,18 +207,11 @@ def test_a_warm_start_that_has_moved_a_little_is_refused(cluster, tmp_path):
     ],
 )
 def test_an_irrep_of_other_labels_is_another_state(cluster, tmp_path, command, first, second):
-    def labelled(labels, irrep):
-        header = f"&FCI NORB=5,NELEC=2,MS2=0,ORBSYM={labels},ISYM={irrep},\n&END"
-        (tmp_path / "FCIDUMP").write_text(header + write_fcidump(uneven).partition("&END")[2])
-        return qshard.load_molecule(tmp_path / "FCIDUMP")
-
-    molecule = qshard.load_molecule("Li 0 0 0; H 0 0 1.6", active_space=(2, 5))
-    uneven = replace(molecule, one_body=molecule.one_body + np.diag([0, 0, 0.1, 0, 0]))
     same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
     for _ in range(2):
-        command(labelled(*first), **same)
+        command(labelled(tmp_path, *first), **same)
     with pytest.raises(qshard.InputError, match="another --run"):
-        command(labelled(*second), **same)
+        command(labelled(tmp_path, *second), **same)
 
 
 @pytest.mark.parametrize("states", [1, 2])
