@@ -95,11 +95,23 @@ def test_a_mirrored_charge_is_another_problem(cluster, tmp_path, command, option
 
 
 def test_a_radical_whose_orbitals_came_out_turned_goes_on(cluster, tmp_path):
-    mean_field = gto.M(atom="O 0 0 0; H 0 0 0.97", spin=1, verbose=0).ROHF().run(conv_tol=1e-12)
+    system = gto.M(atom="O 0 0 0; H 0 0 0.97", basis="6-31g", spin=1, verbose=0)
+    mean_field = system.ROHF().run(conv_tol=1e-12)
     same = {"run": tmp_path / "run", "cluster": cluster}
     qshard.solve(mean_field.CASCI(4, 5), steps=1, **same)
-    mean_field.mo_coeff[2:4] = np.array([[0.6, 0.8], [-0.8, 0.6]]) @ mean_field.mo_coeff[2:4]
+    for shell in slice(3, 5), slice(6, 8):
+        mean_field.mo_coeff[shell] = [[0.6, 0.8], [-0.8, 0.6]] @ mean_field.mo_coeff[shell]
     assert qshard.solve(mean_field.CASCI(4, 5), steps=2, **same).status.step == 2
+
+
+@COMMANDS
+def test_the_other_of_two_degenerate_orbitals_is_another_active_space(cluster, tmp_path, command):
+    along_x, along_y = (
+        qshard.load_molecule("Li 0 0 0; H 0 0 1.6", orbitals=[1, k]) for k in (3, 4)
+    )
+    command(along_x, run=tmp_path / "run", steps=1, cluster=cluster)
+    with pytest.raises(qshard.InputError, match="active space"):
+        command(along_y, run=tmp_path / "run", steps=1, cluster=cluster)
 
 
 @pytest.mark.parametrize("compare", [qshard.overlap, qshard.transition])

@@ -170,7 +170,7 @@ def _lies_alike(stored: Problem, given: Problem) -> bool:
     """Tell whether equal terms also mean the same in space, which a mirror image's do not.
 
     Over the basis functions the orbitals' signs cancel. Without a field, degenerate orbitals may
-    also be turned about their centres, as Hartree-Fock does by chance.
+    also be turned among the active ones, as Hartree-Fock does by chance.
     """
     one, other = map(orbitals_of, (stored, given))
     assert one and other
@@ -182,6 +182,9 @@ def _lies_alike(stored: Problem, given: Problem) -> bool:
     limit = _DROPPED * max(1.0, float(abs(one.active).max()) ** 2)
     if _is_close(first, second, limit):
         return True
+    outside = other.active - one.active @ np.linalg.pinv(one.active) @ other.active
+    if (np.linalg.norm(outside, axis=-2) > np.linalg.norm(other.active, axis=-2) / 4).any():
+        return False
     before, now = map(_added_terms, (stored, given))
     if not (before and now and one.dipole and other.dipole):
         return False
