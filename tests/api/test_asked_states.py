@@ -350,3 +350,41 @@ def test_a_symmetry_without_a_guess_is_searched_too(where, monkeypatch):
     repulsion = qshard.load_molecule("hubbard 4 u=1").two_body[0]
     molecule = qshard.Molecule.from_integrals(0, np.zeros((4, 4)), repulsion, (2, 2))
     assert qshard.exact(molecule, **where).energies == pytest.approx([0], abs=1e-10)
+
+
+def test_two_electrons_in_half_of_a_pi_pair_make_no_sigma_state(where):
+    field = gto.M(atom="N 0 0 0; N 0 0 1.1", basis="6-31g", symmetry=True, verbose=0).RHF().run()
+    molecule = qshard.load_molecule(field, active_space=(2, 2), irrep="A1g")
+    assert qshard.exact(molecule, **where).converged
+    cas = mcscf.CASCI(field, 2, 2)
+    with FciSolver().set(nroots=2, wfnsym="A1g") as cas.fcisolver:
+        for ask in cas.kernel, lambda: resolve(molecule, 2):
+            with pytest.raises(qshard.InputError, match="state 1 would have another angular"):
+                ask()
+
+
+def test_an_atom_in_a_linear_group_has_an_axis(where):
+    field = gto.M(atom="F", basis="6-31g", spin=1, symmetry="Coov", verbose=0).RHF().run()
+    molecule = qshard.load_molecule(field, active_space=(7, 5), irrep="E1x")
+    assert qshard.exact(molecule, **where).energies[0] < field.e_tot + 0.05
+
+
+def test_a_weak_hopping_still_couples_the_spins(where):
+    assert qshard.exact("hubbard 6 u=0.5 t=0.000001", **where).spins == [0]
+
+
+def test_a_right_run_in_fewer_symmetries_goes_on(tmp_path, cluster, monkeypatch):
+    ions = qshard.load_molecule("Li 0 0 0; F 0 0 50", active_space=(6, 7))
+    atoms = qshard.load_molecule(
+        "C 0 0 0; F 0 0 30", active_space=(7, 6), multiplicity=4, irrep="E1x"
+    )
+
+    def energies():
+        found = qshard.exact(ions, run=tmp_path / "ions", cluster=cluster)
+        return found.energies, qshard.solve(atoms, run=tmp_path / "atoms", cluster=cluster).energy
+
+    with monkeypatch.context() as earlier:
+        earlier.setattr(symmetry, "_splitting_turns", lambda *_: [])
+        earlier.setattr(search_problem, "NEGLIGIBLE_SHARE", np.inf)
+        before = energies()
+    assert energies() == before

@@ -75,8 +75,9 @@ def test_the_readings_must_agree_on_every_state(command, tmp_path):
     resolve(qshard.load_molecule(path))
     with pytest.raises(qshard.InputError, match=r"ISYM=1.*state 1 has another.*remove ISYM"):
         command(path, states=2, run=tmp_path / "run")
-    path.write_text(path.read_text().replace("ISYM=1,", ""))
-    assert resolve(qshard.load_molecule(path), 2).system.target.irrep is None
+    (plain := tmp_path / "plain").write_text(path.read_text().replace("ISYM=1,", ""))
+    for steps, source in enumerate([plain, path], 1):  # The run then settles the reading.
+        assert command(source, states=2, steps=steps, run=tmp_path / "run").status.step == steps
 
 
 def test_a_closed_shell_that_is_solved_whole_is_refused_if_its_readings_differ(tmp_path):

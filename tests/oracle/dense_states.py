@@ -43,7 +43,11 @@ class DenseSpace:
         unpaired = (space.strings[0][:, None] ^ space.strings[1]).reshape(-1, 1)
         space.unpaired = unpaired >> np.arange(len(one)) & 1
         turned = space.one_electron(inside)
-        space.momentum = turned.T @ turned + np.diag(space.unpaired @ space.lacking)
+        empty = np.linalg.inv(mole.intor("int1e_ovlp")) - orbitals @ orbitals.T
+        to_empty, from_core = turn.T @ empty @ turn, space.core.T @ turn @ active
+        outside = space.one_electron(active.T @ to_empty @ active - from_core.T @ from_core)
+        constant = 2 * np.trace(space.core.T @ to_empty @ space.core) + 2 * np.sum(from_core**2)
+        space.momentum = turned.T @ turned + outside + constant * np.eye(space.size)
         return space
 
     def dense(self, apply):

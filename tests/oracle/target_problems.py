@@ -17,6 +17,7 @@ BOUND = [
     ("B", "H", 1.23, 0, (4, 5)),
     ("N", "O", 1.15, 1, (7, 5)),
     ("O", "O", 1.21, 2, (8, 6)),
+    ("C", "N", 1.17, 1, (3, 3)),
     ("B", "B", 1.6, 0, (2, 3)),
 ]
 """Two atoms, their distance, the unpaired electrons, and an active space."""

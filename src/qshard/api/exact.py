@@ -146,7 +146,7 @@ def exact(  # type: ignore[misc]
         earlier = _intact_problem(connection, ref) if entry else None
         if not isinstance(loaded, PauliSum):
             count = earlier.search.count if earlier and earlier.search else states or 1
-            question = resolve(loaded, count, is_search=True)
+            question = resolve(loaded, count, is_search=True, has_run=bool(entry))
             loaded = question.system
         if earlier:
             _require_alike(

@@ -19,7 +19,6 @@ from qshard.api.in_process.sector import SmallSector, mean_of
 from qshard.api.in_process.training import trained as trained_here
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.pools import with_pool
-from qshard.api.run_states import trained_circuit
 from qshard.api.runs import follow
 from qshard.api.verdict import doubts
 from qshard.api.wanted import Question
@@ -305,7 +304,8 @@ class StateSearch:
         with self._temporary_run() as run:
             events = client.train(run, problem, start.params, optimizer, steps, "never", options)
             follow(self.connection, events, None)
-            return Ansatz(*trained_circuit(run, cluster=self.connection))
+            result, params = client.result(client.snapshot(events.run))
+            return Ansatz(result.circuit, params)
 
     def _small_sector(
         self, circuit: Circuit, operators: list[PauliSum], pool: Circuit | None = None

@@ -60,6 +60,7 @@ from qshard.chemistry import (
     SpinLattice,
     SpinOrder,
 )
+from qshard.chemistry.axial import wanted_momentum, with_any_momentum
 from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.pools import PoolName, build_pool
 from qshard.chemistry.states.momenta import require_same_component
@@ -70,6 +71,7 @@ from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.adaptation import AdaptLimits
 from qshard.model.problem import Problem
+from qshard.model.starts import without_starts
 from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.paths import FilePath
@@ -218,7 +220,7 @@ def solve(
             system = _with_stored_start(system, stored.determinants, stored)
         if earlier and warm_start and stored.warm_start_source:
             require_same_source(connection, run, stored.warm_start_source, warm_start)
-        question = resolve(system, count)
+        question = resolve(system, count, has_run=bool(entry))
         system = question.system
         all_orbitals = all_orbitals_of(system) if relaxes else None
         if earlier:
@@ -239,6 +241,10 @@ def solve(
         asked, loaded = _asked_of(loaded, aim.state is not None, stored), aim.system
         reference = _reference_of(loaded, aim.state, weights)
         built = choice.build(loaded)
+        if earlier and isinstance(loaded, Molecule) and wanted_momentum(loaded) is not None:
+            own = without_starts(earlier.circuit, earlier.starts).parameters
+            if own != built.circuit.parameters:  # Up to 0.4.0, Lz joined no symmetries.
+                built = choice.build(with_any_momentum(loaded))
         built = built if first else aim.start or built
         circuit = first.before(built.circuit) if first else built.circuit
         sizes = (

@@ -15,7 +15,6 @@ from qshard.api.search_space import (
     leaving_weight,
     require_conserved,
     space_holding,
-    span_of,
     vector_count,
     within_counts,
 )
@@ -30,7 +29,7 @@ from qshard.chemistry.operators import (
     state_penalty,
 )
 from qshard.chemistry.selected_ci import Couplings
-from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, lowest_guesses
+from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, joint_energies, lowest_guesses
 from qshard.chemistry.states.rivals import clearing_shifts
 from qshard.chemistry.symmetry import symmetry_labels, target_labels
 from qshard.errors import InputError
@@ -46,7 +45,11 @@ System = Molecule | SpinLattice | PauliSum
 
 _TOLERANCES = 1e-10, 1e-6
 """Residuals: for the energy, and for the state that Lanczos's method makes afterwards."""
-_ACCURACY = 1e-9
+_ACCURACY = 5e-9
+_LEAST_UNIT = 1e-5
+"""Of the largest term. With a smaller one, the preconditioner would mostly magnify rounding."""
+_LEAST_COUPLING = 1e-6
+"""Of the largest term. The gaps that a weaker one opens in second order are lost in rounding."""
 _FIRST_PENALTY = 0.15
 """In hartree. It puts most states of other spins above the wanted ones, and more slows a search."""
 NEGLIGIBLE_SHARE = 0.1
@@ -112,24 +115,16 @@ def require_whole_search(run: str, stored: Problem, question: Question) -> None:
     assert stored.search and stored.hamiltonian
     if not (stored.search.known and isinstance(question.system, Molecule)):
         return
-    wanted = Wanted(stored.search.count, ChemistryNotes.of(stored).spin_order)
-    hamiltonian = load_operator(question.system, wanted.spin_order)
-    span, search = _of_molecule(question.system, hamiltonian, wanted, is_warm=False)
-    if search.known:
-        lost = _known_sum(stored.hamiltonian, stored.search) - _known_sum(hamiltonian, search)
-    else:
-        lost = leaving_weight(hamiltonian, span_of(stored)) - leaving_weight(hamiltonian, span)
-    if lost > _ACCURACY * search.unit:
+    matrix, order = Couplings(stored.hamiltonian).matrix, ChemistryNotes.of(stored).spin_order
+    known = [x.amplitudes @ matrix(x.states).real @ x.amplitudes for x in stored.search.known]
+    change = stored.hamiltonian - load_operator(question.system, order)
+    limit = _ACCURACY * stored.search.unit + abs(change.constant) + abs(change.coefficients).sum()
+    bounds = joint_energies(question.system, len(known))
+    if any(energy > bound + limit for energy, bound in zip(known, bounds, strict=False)):
         raise InputError(
             f"an earlier release began the run {run} in too few symmetries, so it cannot find "
             "the lowest states. Choose another --run"
         )
-
-
-def _known_sum(hamiltonian: PauliSum, search: EigenSearch) -> float:
-    """Add up the energies of the states that a search knows beforehand."""
-    matrix = Couplings(hamiltonian).matrix
-    return math.fsum(x.amplitudes @ matrix(x.states).real @ x.amplitudes for x in search.known)
 
 
 def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> EigenSearch:
@@ -137,13 +132,14 @@ def _plain_search(hamiltonian: PauliSum, span: Span, wanted: Wanted) -> EigenSea
     sizes, is_diagonal = np.abs(hamiltonian.coefficients), hamiltonian.x == 0
     unit = 4 * float(sizes[~is_diagonal].max(initial=0.0) or sizes.max(initial=0.0)) or 1.0
     terms = (part[is_diagonal] for part in (hamiltonian.x, hamiltonian.z, hamiltonian.coefficients))
-    size = 4 * float(sizes.max(initial=0.0)) or 1.0
-    least, most = (tolerance * min(size, 1.0) for tolerance in _TOLERANCES)
+    size = float(sizes.max(initial=0.0))
+    resolved = unit if unit > _LEAST_COUPLING * size else 4 * size
+    least, most = (tolerance * min(resolved, 1.0) for tolerance in _TOLERANCES)
     return EigenSearch(
         count=wanted.states,
         conserved=span.conserved,
         tolerances=(least, most),
-        unit=unit,
+        unit=max(unit, _LEAST_UNIT * size),
         diagonal=PauliSum(hamiltonian.constant, *terms),
     )
 

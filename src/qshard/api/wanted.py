@@ -64,11 +64,13 @@ def resolve(
     *,
     any_spin: bool = False,
     is_search: bool = False,
+    has_run: bool = False,
 ) -> Question:
     """Fill in the defaults of a system's target, and refuse one that is unclear or has no answer.
 
     The spin is by default the least that Sz allows, but any on a lattice or with `any_spin`.
-    `is_search` asks for eigenstates, which a penalty on Lz must not move.
+    `is_search` asks for eigenstates, which a penalty on Lz must not move. If it `has_run`
+    already, that run has settled what PySCF's `ISYM=1` means.
     """
     if isinstance(system, SpinLattice):
         return Question(system, count)
@@ -84,7 +86,8 @@ def resolve(
     if wanted_momentum(molecule) is not None:
         molecule = _with_momentum_held(molecule, count, is_search)
     require_states(molecule, count)
-    if molecule.target.ignores_isym and molecule.point_group and any(molecule.point_group.orbitals):
+    group = molecule.point_group
+    if molecule.target.ignores_isym and group and any(group.orbitals) and not has_run:
         require_one_reading(
             molecule,
             lowest_estimates(molecule, count),

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from qshard.arrays import Floats, Ints, Numbers
+from qshard.arrays import Floats
 from qshard.chemistry.axis_rotation import active_rotation
 from qshard.chemistry.mapping import from_ladder_terms
 from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
@@ -59,20 +59,22 @@ class MomentumMeter(NamedTuple):
 
     axial: AxialMomentum
     """Lz among the active orbitals."""
-    lacking: Floats
-    """What an unpaired electron adds in each orbital, as far as its partner is not active."""
+    outside: Floats
+    constant: float
+    """The rest of Lz^2, which leads out of the active space, as a one-electron operator."""
+    unpaired: Floats
+    """What a single electron adds in each orbital whose partner may be either frozen or empty."""
 
     def operator(self, spin_order: SpinOrder) -> PauliSum:
-        count = len(self.lacking)
-        both = (1 << qubit_map(count, spin_order)).sum(axis=0).tolist()
-        halves = (-self.lacking / 2).tolist()
-        unpaired = PauliSum.from_masks([0] * count, both, halves, -math.fsum(halves))
-        return self.axial.squared(count, spin_order) + unpaired
-
-    def outside(self, determinants: Ints, amplitudes: Numbers) -> float:
-        """Return the part of a state's Lz^2 that `axial` lacks. Alpha orbitals come first."""
-        unpaired, weights = determinants ^ determinants >> len(self.lacking), abs(amplitudes) ** 2
-        return float(sum(x * weights @ (unpaired >> p & 1) for p, x in enumerate(self.lacking)))
+        qubits = qubit_map(count := len(self.unpaired), spin_order)
+        both, halves = (1 << qubits).sum(axis=0).tolist(), (-self.unpaired / 2).tolist()
+        singles = PauliSum.from_masks([0] * count, both, halves, self.constant - math.fsum(halves))
+        hops = from_ladder_terms(
+            (self.outside[p, q], [(row[p], 1), (row[q], 0)])
+            for row in qubits.tolist()
+            for p, q in np.argwhere(self.outside).tolist()
+        )
+        return self.axial.squared(count, spin_order) + singles + hops
 
     def is_wanted(self, squared: float) -> bool:
         return abs(squared - self.axial.wanted**2) <= LARGEST_EXCESS
@@ -121,16 +123,25 @@ def with_any_momentum(molecule: Molecule) -> Molecule:
 def momentum_meter(molecule: Molecule) -> MomentumMeter | None:
     """Return what tells whether a state has the target's Lz, or None if that has none."""
     axial, is_kept = _nearest_momentum(molecule)
-    if axial is None or is_kept:
-        return MomentumMeter(axial, np.zeros(molecule.orbitals)) if axial else None
+    if axial is None:
+        return None
+    nothing = np.zeros(molecule.orbitals)
+    if is_kept:
+        return MomentumMeter(axial, np.diag(nothing), 0.0, nothing)
     if rotation := _rotation_in_space(molecule):
-        inside, lacking = rotation
-        return MomentumMeter(_momentum(axial.wanted, np.triu(inside)), lacking.round(9))
+        inside, outside, constant = rotation
+        outside = ((outside + outside.T) / 2).round(9)
+        return MomentumMeter(_momentum(axial.wanted, np.triu(inside)), outside, constant, nothing)
     assert molecule.point_group
     lacking = np.array([momentum_of(each) ** 2.0 for each in molecule.point_group.orbitals])
     for p, q, size in axial.elements:
         lacking[[p, q]] -= size**2
-    return MomentumMeter(axial, lacking)
+    # As in PySCF's order, the first orbitals' partners are frozen, and those of the last empty.
+    filling = (np.arange(molecule.orbitals)[:, None] < molecule.electrons).sum(axis=1)
+    constant = 2 * float(lacking[filling == 2].sum())
+    return MomentumMeter(
+        axial, np.diag(lacking * (1 - filling)), constant, lacking * (filling == 1)
+    )
 
 
 def broken_axis(molecule: Molecule) -> BrokenAxisError:
@@ -158,7 +169,7 @@ def _momentum(wanted: int, half: Floats) -> AxialMomentum:
     return AxialMomentum(wanted, tuple((p, q, round(float(half[p, q]), 9)) for p, q in pairs))
 
 
-def _rotation_in_space(molecule: Molecule) -> tuple[Floats, Floats] | None:
+def _rotation_in_space(molecule: Molecule) -> tuple[Floats, Floats, float] | None:
     """Return `active_rotation`, if the orbitals' basis functions are known."""
     basis = molecule.orbital_basis
     is_known = basis and basis.mole and basis.mo_coeff.ndim == 2 and has_pyscf()

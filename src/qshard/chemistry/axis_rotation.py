@@ -11,14 +11,21 @@ from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 
 
-def active_rotation(basis: OrbitalBasis) -> tuple[Floats, Floats]:
-    """Return Lz / i among the active orbitals, and each one's Lz^2 that leads out of them."""
+def active_rotation(basis: OrbitalBasis) -> tuple[Floats, Floats, float]:
+    """Return Lz / i among the active orbitals, and the rest of Lz^2 as integrals and a constant.
+
+    That rest moves electrons to the empty orbitals, and from the frozen ones into any holes.
+    """
     with single_threaded_pyscf("a linear molecule's irrep") as pyscf:
         system = _system(pyscf, basis)
-        overlap, active = system.intor("int1e_ovlp"), basis.active.real
-        images = _generator(system) @ active
-        inside = active.T @ overlap @ images
-        return inside, (images * (overlap @ images)).sum(axis=0) - (inside * inside).sum(axis=0)
+        overlap, orbitals = system.intor("int1e_ovlp"), basis.mo_coeff.real
+        images = _generator(system) @ orbitals
+        among = orbitals.T @ overlap @ images
+        to_empty = images.T @ overlap @ images - among.T @ among
+    core, active = slice(basis.ncore), slice(basis.ncore, None)
+    from_core = among[core, active].T @ among[core, active]
+    constant = 2 * float(to_empty[core, core].trace() + from_core.trace())
+    return among[active, active], to_empty[active, active] - from_core, constant
 
 
 def quarter_turned(basis: OrbitalBasis) -> OrbitalBasis:
@@ -49,6 +56,7 @@ def _generator(system: Any) -> Floats:
     """Return how orbitals' coefficients change for each radian. It mixes only within a shell."""
     places = system.atom_coords()
     axis = max(places - places[0], key=lambda offset: float(offset @ offset))
+    axis = axis if axis.any() else np.eye(3)[2]  # PySCF gives a single atom this one.
     with system.with_common_origin(places[0]):
         momentum = np.tensordot(axis / np.linalg.norm(axis), system.intor("int1e_cg_irxp"), 1)
     shells = np.repeat(np.arange(system.nbas), np.diff(system.ao_loc))

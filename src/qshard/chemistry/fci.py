@@ -190,10 +190,7 @@ def _lowest_state(
                 _, state = _davidson(apply, diagonal, in_irrep, molecule.is_complex, near=pure)
         # Davidson's own value has the projector's error, times the width of the spectrum.
         energy = molecule.constant + unit * float(np.vdot(state, apply(state)).real)
-        squared = 0.0
-        if meter:
-            both = np.ravel(alpha[:, None] | beta << molecule.orbitals)
-            squared = project.mean_momentum_squared(state, meter.axial) + meter.outside(both, state)
+        squared = project.mean_momentum_squared(state, meter) if meter else 0.0
         return energy, _new_direction(pure, np.reshape(below, (-1, size)), np.asarray), squared
 
     try:

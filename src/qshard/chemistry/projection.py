@@ -1,12 +1,12 @@
 """Projects a CI vector on the spin and symmetry of a molecule's target."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
 import numpy as np
 
 from qshard.arrays import Floats, Ints, Numbers
-from qshard.chemistry.axial import AxialMomentum, axial_momentum
+from qshard.chemistry.axial import AxialMomentum, MomentumMeter, axial_momentum
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.point_groups import momentum_of
 from qshard.chemistry.symmetry import is_of_target
@@ -39,9 +39,20 @@ class Projector:
             matrix = (apply(matrix) - removed * matrix) / (kept - removed)
         return matrix.ravel()
 
-    def mean_momentum_squared(self, state: Numbers, axial: AxialMomentum) -> float:
+    def mean_momentum_squared(self, state: Numbers, meter: MomentumMeter) -> float:
         matrix = state.reshape(len(self._alpha), -1)
-        return float(np.vdot(matrix, self._momentum_squared(axial, matrix)).real)
+        image = self._momentum_squared(meter.axial, matrix) + meter.constant * matrix
+        hops = [
+            (p, q, meter.outside[p, q]) for p, q in np.argwhere(np.triu(meter.outside, 1)).tolist()
+        ]
+        image += _hopped(hops, 1, self._alpha, matrix) + _hopped(hops, 1, self._beta, matrix.T).T
+        for p, (each, single) in enumerate(
+            zip(meter.outside.diagonal(), meter.unpaired, strict=True)
+        ):
+            if each or single:
+                up, down = self._alpha[:, None] >> p & 1, self._beta >> p & 1
+                image += (each * (up + down) + single * (up ^ down)) * matrix
+        return float(np.vdot(matrix, image).real)
 
     def _spin_excess(self, matrix: Numbers) -> Numbers:
         """S^2 above its least value: one spin is flipped towards the fuller side, and one back."""
@@ -66,7 +77,8 @@ class Projector:
 
     def _momentum_squared(self, axial: AxialMomentum, matrix: Numbers) -> Numbers:
         for _ in range(2):
-            matrix = _turned(axial, self._alpha, matrix) + _turned(axial, self._beta, matrix.T).T
+            turned = partial(_hopped, axial.elements, -1)
+            matrix = turned(self._alpha, matrix) + turned(self._beta, matrix.T).T
         return -matrix
 
 
@@ -76,15 +88,17 @@ def _flips(strings: Ints, orbital: int, is_filled: bool) -> tuple[Ints, Ints, Fl
     return places, strings[places] ^ 1 << orbital, _signs(strings[places], (1 << orbital) - 1)
 
 
-def _turned(axial: AxialMomentum, strings: Ints, matrix: Numbers) -> Numbers:
-    """Lz / i of one spin, applied along the rows."""
+def _hopped(
+    hops: Sequence[tuple[int, int, float]], sign: int, strings: Ints, matrix: Numbers
+) -> Numbers:
+    """Apply along the rows the sum over these (p, q, k) of k (p†q + sign q†p), for one spin."""
     image = np.zeros_like(matrix)
-    for p, q, size in axial.elements:
+    for p, q, size in hops:
         both, between = 1 << p | 1 << q, (1 << max(p, q)) - (2 << min(p, q))
         (old,) = np.nonzero(strings & both == 1 << q)
         new, factors = strings.searchsorted(strings[old] ^ both), _signs(strings[old], between)
         image[new] += size * factors[:, None] * matrix[old]
-        image[old] -= size * factors[:, None] * matrix[new]
+        image[old] += sign * size * factors[:, None] * matrix[new]
     return image
 
 

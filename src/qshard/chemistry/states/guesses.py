@@ -6,7 +6,7 @@ the guesses have the same bits on every CPU. See journal/exact-starts.md.
 
 import math
 from functools import lru_cache
-from itertools import islice
+from itertools import combinations_with_replacement, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -75,6 +75,19 @@ def lowest_guesses(
     if not all(space.roots or space.is_exact for space in spaces):  # That one may hold lower ones.
         guesses = [x._replace(doubt=x.doubt or _LEAST_DOUBT * spaces[0].scale) for x in guesses]
     return sorted(guesses, key=lambda guess: guess.estimate)
+
+
+def joint_energies(molecule: Molecule, count: int) -> Floats:
+    """Bound the lowest energies from above, also by mixing guesses that weak terms of H join."""
+    guesses = lowest_guesses(molecule, count, "blocked")[: count + 3 * _SPARE_ROOTS]
+    hamiltonian, matrix = Couplings(jordan_wigner(molecule, "blocked")), np.eye(len(guesses))
+    for (row, bra), (column, ket) in combinations_with_replacement(enumerate(guesses), 2):
+        differences = bra.states[:, None] ^ ket.states
+        flips = hamiltonian.flips.searchsorted(differences) % len(hamiltonian.flips)
+        to, of = np.nonzero(hamiltonian.flips[flips] == differences)
+        elements = hamiltonian.elements(ket.states[of], flips[to, of]).real
+        matrix[column, row] = bra.amplitudes[to] @ (elements * ket.amplitudes[of])
+    return np.asarray(np.linalg.eigvalsh(matrix)[:count], float)
 
 
 class _SpinAdaptedCi(SelectedCi):
