@@ -388,3 +388,11 @@ def test_a_right_run_in_fewer_symmetries_goes_on(tmp_path, cluster, monkeypatch)
         earlier.setattr(search_problem, "NEGLIGIBLE_SHARE", np.inf)
         before = energies()
     assert energies() == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only saved states are measured")
+def test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty(where):
+    chain = qshard.load_molecule("hubbard bonds=0-1,1-2,2-3,3-4 t=1 u=8", multiplicity=2)
+    found = qshard.exact(chain, tolerance=1e-4, vectors=2, **where)
+    variance = qshard.analyze(variance=True, **where).variance
+    assert found.residuals[0] == pytest.approx(variance**0.5, abs=1e-9, rel=0)
