@@ -101,3 +101,13 @@ What remains: a returning folder mends a few seconds after its member serves.
 Two bugs of the copy in bulk erased whole runs, and their folders were then removed: [a late request](bugs/ledger-late-request-erases-import.md), and [an interrupted copy](bugs/ledger-interrupted-copy-erases-ledger.md).
 So every import now ends by reading each old copy by itself, and looking for each of its runs in the ledger. Comparing the chosen keys would be quicker, but would miss a wrong choice.
 A folder also outlasts its import by one generation.
+
+The costs below include those of [the wider alarm](ledger-alarm.md#what-later-testing-changed) and of other fixes since 0.4.0. Three coordinators and a worker shared one quiet machine of 32 vCPUs, and the two versions took turns.
+The run is a whole `train` command of 1,000 steps of LiH on one rank, so it shows what a commit and its report cost.
+
+| | 0.4.0 | After |
+| --- | --- | --- |
+| The run, with a ledger folder | 4.34, 4.82, 4.57 s | 6.11, 6.37, 5.76 s |
+| The run, with etcd | 15.1, 15.2, 15.5 s | 17.1, 17.2, 17.7 s |
+| `cluster up` after `cluster down`, median of six | 3.0 s | 3.1 s |
+| One `etcd/` after two cold starts | 123 MiB | 184 MiB |

@@ -21,7 +21,8 @@ from tests.support.runs import begun_run, commit_step, delete_run, flip_a_bit, m
 class Fork:
     """Two ledgers that shared a run up to step 2: `live`, and the folder `old`."""
 
-    def __init__(self, live, folder):
+    def __init__(self, live, folder, deletions):
+        self.deletions = deletions
         self.live, self.old, self.folder = live, DirectoryLedger(folder / "old"), folder
         self.name = secrets.token_hex(4)
         begun_run(self.old.run_log(self.name))
@@ -44,9 +45,11 @@ class Fork:
                 run.note()
         return run
 
-    def add(self, source=None, name=None, deletions="undone"):
+    def add(self, source=None, name=None, deletions=None):
         old = RunCopy((source or self.old).run_log(name or self.name))
-        imported = RunImport(self.live, "a backup", deletions).add(name or self.name, old)
+        imported = RunImport(self.live, "a backup", deletions or self.deletions).add(
+            name or self.name, old
+        )
         return imported.outcome, imported.kept_as
 
     def view(self, suffix=""):
@@ -58,9 +61,9 @@ class Fork:
         )
 
 
-@pytest.fixture
-def fork(ledger, tmp_path):
-    return Fork(ledger, tmp_path)
+@pytest.fixture(params=["kept", "undone"])
+def fork(ledger, tmp_path, request):
+    return Fork(ledger, tmp_path, request.param)
 
 
 def facts(run):
@@ -162,7 +165,7 @@ def test_an_import_may_be_killed_after_any_write(fork, monkeypatch, live):
 
 def test_a_deleted_run_returns_under_an_identity_that_no_tombstone_names(fork):
     delete_run(log := fork.live.run_log(fork.name))
-    assert fork.add() == ("copied", fork.name)
+    assert fork.add(deletions="undone") == ("copied", fork.name)
     RunName(log).tidy()
     assert identity_of(fork.view().spec) not in RunName(log).read().deleted
     fork.go_on(fork.old, 1)
@@ -174,7 +177,7 @@ def test_a_deleted_run_returns_only_on_command_and_stays_stopped(fork):
     begun_run(log)
     assert fork.add(deletions="kept")[0] == "deleted"
     delete_run(log)
-    assert [fork.add(deletions="kept")[0], fork.add()[0]] == ["deleted", "copied"]
+    assert [fork.add(deletions="kept")[0], fork.add(deletions="undone")[0]] == ["deleted", "copied"]
     assert fork.view().activity.state == "stopped"
     fork.go_on(fork.old, 1)
     assert fork.add(deletions="kept")[0] == "advanced" and fork.view().activity.state == "stopped"
@@ -185,7 +188,7 @@ def test_a_deleted_fork_returns_only_on_command(fork):
     fork.go_on(fork.old, 1)
     delete_run(fork.live.run_log(fork.add(deletions="kept")[1]))
     fork.go_on(fork.old, 1)
-    assert [fork.add(deletions="kept")[0], fork.add()[0]] == ["deleted", "forked"]
+    assert [fork.add(deletions="kept")[0], fork.add(deletions="undone")[0]] == ["deleted", "forked"]
 
 
 def test_a_deletion_bars_no_other_run_from_the_name(fork, tmp_path):
@@ -197,7 +200,9 @@ def test_a_deletion_bars_no_other_run_from_the_name(fork, tmp_path):
 def test_another_run_of_the_same_name_is_kept_beside_it(fork):
     delete_run(log := fork.live.run_log(fork.name))
     other = begun_run(log)
-    assert fork.add() == ("forked", f"{fork.name}.fork1")
+    assert fork.add(deletions="undone") == ("forked", f"{fork.name}.fork1")
+    begun_run((third := DirectoryLedger(fork.folder / "third")).run_log(fork.name))
+    assert fork.add(third) == ("forked", f"{fork.name}.fork2")
     assert (identity_of(fork.view().spec), fork.view().step) == (other.identity, 0)
 
 

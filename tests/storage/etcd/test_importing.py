@@ -225,6 +225,21 @@ def test_a_second_copy_is_refused_and_takes_nothing_from_the_first(source, targe
     assert refusals and all_values(target) == source.values
 
 
+def test_a_copy_that_has_lost_its_token_writes_no_more(source, target, monkeypatch):
+    writes, at_the_loss = iter(range(100)), {}
+
+    def take_the_token(_):
+        if next(writes) == 2:
+            target.client.call("kv/put", {"key": bulk_copy.COPIER_KEY, "value": b"another"})
+            at_the_loss.update(all_values(target))
+
+    monkeypatch.setattr(bulk_copy, "_WRITERS", 1)
+    monkeypatch.setattr(bulk_copy, "fault_point", take_the_token)
+    with pytest.raises(UnavailableError, match="was interrupted"):
+        found_ledger(target.client, source.old())
+    assert all_values(target) == at_the_loss
+
+
 def test_a_ledger_in_use_keeps_its_runs_and_gains_the_queue_and_the_term(source, target):
     train(target.ledger, "deleted", 4, "running")
     lease_of(target.ledger).store(Lease(term=2, leader=0, queue=("deleted",)))

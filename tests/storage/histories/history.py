@@ -11,7 +11,9 @@ from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member_status import ask_member_statuses
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
+from qshard.storage.containment import RunCopy
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
+from qshard.storage.run_import import RunImport
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
 from tests.storage.histories import judge
 from tests.storage.histories.machines import Machine, Network, cluster_file, say
@@ -107,8 +109,8 @@ class History:
         eventually(self._is_settled, timeout_s=150)
         with closing(open_ledger(cluster_file(self.members, ledger_s=90))) as ledger:
             held = set().union(*(machine.held for machine in self.listed()))
-            served = judge.facts_in(ledger)
-            judge.assert_kept(held, served, self.deleted | self._deleted_but_kept(held, served))
+            self._ask_for_deleted(held, ledger)
+            judge.assert_kept(held, judge.facts_in(ledger), self.deleted)
             judge.assert_in_force(ledger)
             if self.is_exact:
                 self._assert_exact(ledger)
@@ -126,17 +128,19 @@ class History:
                 say(f"the operator's word for m{members[index]}")
                 (self.machines[members[index]].folder / SOLE_SURVIVOR_FILE).touch()
 
-    def _deleted_but_kept(self, held, served):
-        """List what `cluster import` gets from superseded folders of runs that a user deleted."""
+    def _ask_for_deleted(self, held, ledger):
+        """Import the runs that were deleted without their later steps. Only a command does that."""
         gone = {version.submission for version in self.deleted}
-        if not any(fact.submission in gone for fact in judge.lost(held, {*served, *self.deleted})):
-            return set()
+        lost = judge.lost(held, {*judge.facts_in(ledger), *self.deleted})
+        if self.is_exact or not (wanted := [fact for fact in lost if fact.submission in gone]):
+            return
         (scratch := self.folder / f"scratch{next(self.numbers)}").mkdir()
-        coordinators, ledger = (Coordinator("127.0.0.1", 1),), SharedDirectory(str(scratch))
-        file = ClusterFile(data_folder="unused", coordinators=coordinators, ledger=ledger)
+        coordinators, place = (Coordinator("127.0.0.1", 1),), SharedDirectory(str(scratch))
+        file = ClusterFile(data_folder="unused", coordinators=coordinators, ledger=place)
         import_folders(file, [old for one in self.listed() for old in one.folder.glob("supers*")])
-        versions = map(judge.Version.of, judge.runs_in(open_ledger(file)).values())
-        return {version for version in versions if version.submission in gone}
+        for name, run in judge.runs_in(found := open_ledger(file)).items():
+            if any(fact.begins(judge.Version.of(run)) for fact in wanted):
+                say(RunImport(ledger, "", "undone").add(name, RunCopy(found.run_log(name))))
 
     def _is_settled(self):
         time.sleep(0.2)  # Each look costs a TLS handshake with every machine.

@@ -70,6 +70,32 @@ def test_the_judge_finds_the_steps_that_a_weakened_import_loses(tmp_path, capfd)
     assert "LOST: <a#1 with 5 steps" in capfd.readouterr().err
 
 
+def delete_a_run_that_has_gone_further_elsewhere(folder):
+    history = History(Path(folder), ONE)
+    history.settle()
+    with history.leading(ONE) as leader:
+        leader.submit("a")
+    snapshot = history.snapshot(0)
+    history.change_members(THREE)
+    history.settle()
+    with history.leading(THREE) as leader:
+        leader.train("a", 3)
+    history.change_members(ONE)
+    history.machines[0].roll_back(snapshot, looks_original=True)
+    history.settle()
+    with history.leading(ONE) as leader:
+        leader.delete("a")
+    (history.machines[1].folder / "data").rename(history.machines[0].folder / "sealed.late")
+    assert history.settle() == []
+    history.machines[0].held |= history.machines[1].held
+    assert history.settle() == ["a"]
+
+
+def test_later_steps_of_a_deleted_run_are_kept_and_return_only_on_command(tmp_path, capfd):
+    call_in_namespaces(delete_a_run_that_has_gone_further_elsewhere, tmp_path)
+    assert "a was at step 3: the ledger has deleted such a run" in capfd.readouterr().out
+
+
 def write_late_into_another_history(folder):
     """A leader is paused, and finds that another history has reached its entry's number."""
     history = History(Path(folder), ONE)

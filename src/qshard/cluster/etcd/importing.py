@@ -52,7 +52,7 @@ class ImportReport(NamedTuple):
 
     @property
     def notices(self) -> list[str]:
-        changes = [str(run) for run in self.runs if run.is_change]
+        changes = [str(run) for run in self.runs if run.outcome != "present"]
         changes += [f"{name} was missing when the import was read back" for name in self.missed]
         return changes + [
             f"{name} could not be read whole: {why}" for name, why in self.unread.items()
