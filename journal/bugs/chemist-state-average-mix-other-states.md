@@ -9,5 +9,6 @@ State: fixed
 **Cause.** Spin and symmetry were read from the first solver alone, and the weights not at all.
 
 **Fix.** A run has one spin and equal weights, so several solvers are refused, and so are unequal weights if orbitals are optimised. A plain average may hold a triplet too, so the spin of each solved root is measured.
+We first missed the single root that `state_specific_` keeps.
 
 **Test.** `tests/api/test_whole_pyscf_objects.py::test_an_average_that_a_run_cannot_have_is_refused`

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** A column was idle by its name alone. A scale in brackets was dropped like a unit.
 
-**Fix.** In a table without strengths, a skipped column of numbers must be an index. A number in a header's brackets is refused.
+**Fix.** In a table without strengths, a skipped column of numbers must be an index. A bracket in a header that begins with a factor is refused. We first refused any number there, and so `(S=1/2)` and `(1/cm)`.
 
 **Test.** `tests/formats/test_nothing_skipped.py::test_bonds_in_doubt`

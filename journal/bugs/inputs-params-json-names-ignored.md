@@ -9,5 +9,6 @@ State: fixed
 **Cause.** Only exact names of single inputs counted, and only at the top level.
 
 **Fix.** Every entry is checked as a text file's comments are. We first refused a list of some frozen inputs too, which states no order.
+We also missed objects of slices or sizes, and inputs whose own keys contradict `params`.
 
 **Test.** `tests/formats/test_nothing_skipped.py::test_an_entry_that_puts_params_in_doubt`, `tests/formats/test_written_tables.py::test_parameters`

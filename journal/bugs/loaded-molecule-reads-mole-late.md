@@ -9,5 +9,6 @@ State: fixed
 **Cause.** The molecule kept a shallow copy of the mean field, and read it only in `solve`.
 
 **Fix.** The `Mole`, the one-electron terms and stored repulsions are copied on loading.
+That first broke a CAS object whose own `get_hcore` needs its argument.
 
 **Test.** `tests/api/test_whole_pyscf_objects.py::test_a_loaded_molecule_keeps_its_geometry_and_its_field`

@@ -6,7 +6,7 @@ from pyscf import fci, gto, mcscf, qmmm
 
 import qshard
 from qshard.api import relaxation
-from qshard.chemistry import pyscf_orbitals
+from qshard.chemistry import exact_energy, pyscf_orbitals
 from qshard.chemistry.pyscf_gradient import require_known_derivatives
 from tests.api.test_optimized_orbitals import LIH, mean_field, one_thread, solve
 
@@ -115,6 +115,7 @@ def mixed(cas):
 @pytest.mark.parametrize(
     ("averaged", "cause"),
     [
+        (lambda cas: cas.state_specific_(1), r"S\^2 = 2.00"),
         (mixed, "mixes several solvers"),
         (lambda cas: cas.fix_spin_(ss=0).state_average_([0.9, 0.1]), "same weight"),
         (lambda cas: cas.state_average_([0.5, 0.5]), r"S\^2 = 2.00"),
@@ -124,3 +125,10 @@ def test_an_average_that_a_run_cannot_have_is_refused(averaged, cause, tmp_path,
     cas = averaged(mcscf.CASSCF(mean_field(LIH), 2, 2)).run()
     with pytest.raises(qshard.InputError, match=cause):
         qshard.solve(cas, states=2, optimize_orbitals=True, run=tmp_path, cluster=cluster)
+
+
+def test_an_own_get_hcore_may_require_its_argument():
+    field = mean_field(LIH)
+    one_body = 1.001 * field.get_hcore()
+    cas = mcscf.CASCI(field.set(get_hcore=lambda mole: one_body).run(), 2, 2).run()
+    assert exact_energy(qshard.load_molecule(cas)) == pytest.approx(cas.e_tot, abs=1e-9)

@@ -7,6 +7,7 @@ import pytest
 import qshard
 from qshard import InputError, formats
 from qshard.chemistry.geometry import parse_geometry
+from qshard.formats.determinants import load_determinants
 
 RING = "0 1 1.0\n1 2 0.5\n2 3 1.0\n3 0 0.5\n"
 QAOA = ["beta[0]", "beta[1]", "gamma[0]", "gamma[1]"]
@@ -26,6 +27,10 @@ def saved(tmp_path):
     "title",
     [
         "plaquette",
+        "# i j J (S=1/2)",
+        "i j J (1/cm)",
+        "# A-B sublattice bonds",
+        "# It is a ring",
         "Dimerised ring",
         "Dimerised Heisenberg ring",
         "Bonds of the ring",
@@ -50,6 +55,8 @@ def test_titles_above_bonds(title, saved):
         ("# i j J\n0 1 2.0\n# J i j\n3 1 2", "line 3: .*another order"),
         ("i j bond length\n0 1 1.4", "not clear"),
         ("chain i j\n7 0 1\n7 1 2", "not clear"),
+        ("3 2\n0 1\n1 2", "numbers of sites and bonds"),
+        ("0,1,2\n0,3,2\n3,1,1", "as pandas writes"),
         ("weak bond 0 1\n1 2", "line 1"),
         ("O 1\n1 2", "line 1"),
     ],
@@ -73,6 +80,10 @@ def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
         {"unit": "cycles"},
         {"info": [{"units": {"params": "grad"}}]},
         {"scale": 3.14},
+        {"slices": {"beta": [2, 4], "gamma": [0, 2]}},
+        {"sizes": {"gamma": 2, "beta": 2}},
+        {"names": dict(enumerate(QAOA[::-1]))},
+        {"gamma": [1, 2], "beta": [3, 4]},
         {"names": ["gamma", "beta"]},
         {"labels": ["Gamma", "Beta"]},
         {"labels": ["gamma1", "gamma2", "beta1", "beta2"]},
@@ -129,3 +140,40 @@ def test_two_words_above_two_columns(title, saved):
 def test_an_xyz_comment_with_two_readings(comment):
     with pytest.raises(InputError, match="nothing states"):
         parse_geometry(f"2\n{comment}\nO 0 0 0\nO 0 0 1.2")
+
+
+def test_remarks_between_bonds(saved):
+    text = "0 1 1.0\n# exchange Cu1-Cu2\n1 2 0.5\n#TODO?\n"
+    assert qshard.read_bonds(saved(text)) == {(0, 1): 1, (1, 2): 0.5}
+
+
+def test_the_units_and_scales_of_other_things_leave_params_alone(saved):
+    record = {"params": [1, 2, 3, 4], "scheduler": {"factor": 0.5}, "time": {"unit": "days"}}
+    record |= {"orbitals": {"indices": [2, 1, 3]}, "bounds": {"gamma": [0, 3], "beta": [0, 6]}}
+    assert [*formats.read_params(saved(json.dumps(record)), QAOA)] == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "coefficient determinant error\n0.9 20 0.1\n-0.3 02 0.2",
+        "determinant,coefficient,importance (%)\n20,0.9,0.1\n02,-0.3,0.2",
+        "determinant fraction\n20 0.85\n02 0.08",
+    ],
+)
+def test_a_column_that_is_no_amplitude(text, saved):
+    with pytest.raises(InputError, match=r"imaginary part|may hold weights"):
+        load_determinants(saved(text), 4, "blocked")
+
+
+@pytest.mark.parametrize(
+    ("source", "plain"),
+    [
+        ("amplitude bitstring\n(0.9+0.1j) 20\n0.3 02", {"20": 0.9 + 0.1j, "02": 0.3}),
+        ("# S^2 = 0\n0.9 20\n0.05 02", {"20": 0.9, "02": 0.05}),
+        ({(0, 0, 1, 1): 1}, {0b1100: 1}),
+    ],
+)
+def test_determinants_with_one_reading(source, plain, saved):
+    source = saved(source) if isinstance(source, str) else source
+    assert load_determinants(source, 4, "blocked") == load_determinants(plain, 4, "blocked")

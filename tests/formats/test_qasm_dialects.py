@@ -128,6 +128,7 @@ def test_only_unknown_pragmas_are_reported(caplog):
     ("header", "gate", "phase"),
     [
         (STANDARD, f"ctrl @ U({A}, {B}, {C})", A / 2),
+        ("gate x a { U(pi, 0, pi) a; }", f"ctrl @ U({A}, {B}, {C})", A / 2),
         ("", f"ctrl @ U({A}, {B}, {C})", A / 2),
         (STANDARD + f"gate g(a) r {{ U(a, {B}, {C}) r; }}", f"ctrl @ g({A})", A / 2),
         (STANDARD + f"gate g r, s {{ ctrl @ U({A}, {B}, {C}) r, s; }}", "g", A / 2),
@@ -146,7 +147,7 @@ def test_a_controlled_u_with_two_readings_is_refused(header, gate, phase):
     ("header", "phase"),
     [
         ("gate braket r { v r; }", 0),
-        ("gate x a { U(pi, 0, pi) a; }", 0),
+        ("gate x a { U(pi, 0, pi) a; } gate cx a, b { ctrl @ x a, b; }", 0),
         ("gate x a { U(pi, 0, pi) a; gphase(-pi / 2); }", A / 2),
     ],
 )

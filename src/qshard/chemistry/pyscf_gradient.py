@@ -35,7 +35,7 @@ def has_own_terms(mean_field: Any, step_bohr: float = 0.1) -> bool:
             getattr(getattr(mean_field, x), "__func__", None) is getattr(bare, x) for x in names
         ):
             return False
-        if not system.natm or np.shape(mean_field.get_hcore()) != (system.nao, system.nao):
+        if not system.natm or np.shape(mean_field.get_hcore(system)) != (system.nao, system.nao):
             return True
 
         def is_that_of(mole: Any, name: str, value: Any) -> bool:
@@ -46,7 +46,10 @@ def has_own_terms(mean_field: Any, step_bohr: float = 0.1) -> bool:
         # A stored array cannot follow the atoms. Only in s functions can it hide a uniform field.
         shows_fields = any(map(system.bas_angular, range(system.nbas)))
         for name in names:
-            here, there = getattr(mean_field, name)(), getattr(field, name)()
+            here, there = (
+                x.get_hcore(x.mol) if name == "get_hcore" else x.energy_nuc()
+                for x in (mean_field, field)
+            )
             is_stored = shows_fields and is_that_of(system, name, there)
             if not (
                 is_that_of(system, name, here) and (is_stored or is_that_of(moved, name, there))

@@ -219,11 +219,12 @@ def _other_states(pyscf: Any, cas: Any, molecule: Molecule) -> str | None:
             "each solver's states, in the same orbitals, with mcscf.CASCI(cas._scf, cas.ncas, "
             "cas.nelecas).set(mo_coeff=cas.mo_coeff, fcisolver=solver)"
         )
-    if molecule.target.multiplicity or not (molecule.restricted and isinstance(cas.ci, list)):
+    if molecule.target.multiplicity or not molecule.restricted or molecule.roots == 1:
         return None
     alpha, beta = molecule.electrons
     spin, size = abs(alpha - beta) / 2, comb(cas.ncas, alpha) * comb(cas.ncas, beta)
-    for vector in (each for each in cas.ci if getattr(each, "size", 0) == size):
+    vectors = cas.ci if isinstance(cas.ci, list | tuple) else [cas.ci]
+    for vector in (each for each in vectors if getattr(each, "size", 0) == size):
         found, _ = pyscf.fci.spin_op.spin_square0(vector, cas.ncas, (alpha, beta))
         if abs(found - spin * (spin + 1)) > _OTHER_SPIN:
             return (

@@ -27,7 +27,10 @@ def surroundings_of(
     if obstacle := _obstacle(mean_field, cas):
         return Surroundings(partial(_refuse, obstacle))
     orbitals, field = np.array(orbitals), _detached(mean_field)
-    core_hamiltonian, constant = np.array(field.get_hcore()), float(field.energy_nuc() + dispersion)
+    core_hamiltonian, constant = (
+        np.array(field.get_hcore(field.mol)),
+        float(field.energy_nuc() + dispersion),
+    )
     adds_terms = has_own_terms(field)
     hides_terms = adds_terms and not has_own_terms(field, step_bohr=0)
 

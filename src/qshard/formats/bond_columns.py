@@ -12,7 +12,11 @@ from qshard.formats.tables import VALUE, Text, cells_of
 ADVICE = "Name the columns like 'i j strength', and begin any other text with #"
 
 _UNIT = re.compile(r" *(\(.*?\)|\[.*?\])")
-_SCALE = re.compile(r"[(\[][^)\]]*(?:%|(?<![\w^{-])(?!0[ -]?(?:based|index))\d|x\d)")
+_SCALE = re.compile(
+    r"(?i)[(\[] *(?:in )?(?:units of |times |[x\N{MULTIPLICATION SIGN}*/] ?)?"
+    r"(?:%|\d(?!/[a-z]|d\b|\d*[ -]?(?:based|index|site|bond|spin)))"
+)
+"""A bracket that begins with a factor, unlike `(1/cm)` or `(S=1/2)`."""
 _SPACED_NAME = re.compile(
     r"(?i)\b(site|node|spin|atom) (?=\w\b)"
     r"|\b(first|second|left|right) (?:site|node|spin|atom)\b|\b(bond|edge) (?:number|index|id)\b"
@@ -92,8 +96,11 @@ def mentioned_columns(text: Text, width: int) -> Iterator[Columns]:
 
 def begins_with_sites(text: Text) -> bool:
     """Tell whether a line begins as a header does, and goes on."""
-    words = re.findall(r"\w+", _SPACED_NAME.sub(r"\1\2\3", text.words))
-    return len(words) > 2 and not words[0].isdigit() and bool(_site_columns(words[:2]))
+    words = re.split(r"[\s,;]+", _SPACED_NAME.sub(r"\1\2\3", _UNIT.sub("", text.words)).strip())
+    if len(words) < 3 or (text.is_comment and (len(words) > 4 or is_phrase(text))):
+        return False
+    is_known = _SITE_NAMES.fullmatch(" ".join(sorted(words[:2])).lower()) or words[1][-1:] in "12jb"
+    return bool(is_known and _site_columns(words[:2])) and not words[0].isdigit()
 
 
 def _names(line: str, separator: str) -> list[str]:

@@ -1,5 +1,6 @@
 """Reads a lattice's bonds from a table, and refuses one that has two readings."""
 
+import math
 import re
 from contextlib import suppress
 
@@ -48,7 +49,7 @@ class _BondFile:
         header = self._numbered_header() or self._header()
         columns = header or Columns(min(self._width, 3), [0, 1, 2][: self._width])
         self._refuse_other_orders(columns, has_header=bool(header))
-        bonds = self._bonds(columns)
+        bonds = self._bonds(columns, self._rows)
         if header:
             self._require_idle_rest(header)
         else:
@@ -89,7 +90,7 @@ class _BondFile:
             hints = [*mentioned_columns(text, self._width)]
             if columns in hints or (has_header and is_above):
                 continue
-            if any(map(self._fitting, hints)) if is_above else hints:
+            if any(self._fitting(hint, text.line) for hint in hints):
                 cause = f"this text may give the columns another order. {_NAME_THEM}"
                 raise located(self._path, text.line, cause)
             if is_above and self._width > 2 and begins_with_sites(text):
@@ -113,12 +114,13 @@ class _BondFile:
         (first, *rows), (pair, *others) = self._rows, bonds
         if first.is_printed or not rows:
             return
-        strengths = [row.cells[-1] for row in rows]
-        if first.cells == counted(3) and "2" not in strengths:
+        twos = [row.cells[-1] == "2" for row in rows]
+        is_usual_strength = all(twos) if self._separator == "," else any(twos)
+        counts = [str(1 + max(map(max, others))), str(len(others))]
+        is_apart = not any(site in pair for bond in others for site in bond)
+        if first.cells == counted(3) and not is_usual_strength:
             meaning = "the numbers of the columns, as pandas writes them"
-        elif sorted(pair) == sorted((len(others), 1 + max(map(max, others)))) and len(rows) > 2:
-            if any(site in pair for bond in others for site in bond):
-                return
+        elif first.cells == counts or (first.cells == counts[::-1] and is_apart):
             meaning = "the numbers of sites and bonds"
         else:
             return
@@ -147,15 +149,21 @@ class _BondFile:
     def _counts_rows(self, place: int) -> bool:
         return is_index(self._column(place))
 
-    def _fitting(self, columns: Columns) -> BondStrengths:
-        """Return the bonds that these columns hold, or none if they cannot be read so."""
+    def _fitting(self, columns: Columns, first_line: int = 0) -> BondStrengths:
+        """Return the bonds that these columns hold, or none if they cannot be read so.
+
+        After a line between the bonds, only those up to the next text count.
+        """
+        later = [text.line for text in self._texts if text.line > first_line > self._rows[0].line]
+        rows = [row for row in self._rows if row.line >= first_line]
+        end = next((line for line in later if rows and line > rows[0].line), math.inf)
         with suppress(InputError):
-            return self._bonds(columns)
+            return self._bonds(columns, [row for row in rows if row.line < end])
         return {}
 
-    def _bonds(self, columns: Columns) -> BondStrengths:
+    def _bonds(self, columns: Columns, rows: list[TableRow]) -> BondStrengths:
         strengths: BondStrengths = {}
-        for row in self._rows:
+        for row in rows:
             try:
                 add_bond(strengths, [*map(_number, self._chosen(row, columns))])
             except InputError as error:

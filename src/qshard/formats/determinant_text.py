@@ -28,15 +28,17 @@ _BRACKETED = re.compile(r"(?<!\w)\(\d*\.\d+\)")
 _AT_MOST_ONE = re.compile(r"[+-]?(?:0?\.\d|1\.00|1(?:\.0?)?(?![\d.])|0[+-]|[\d.]+[eEdD]-)")
 _PRINTED_WEIGHT = 0.015
 """How far a weight may be from its coefficient's square, if both have two decimals."""
-_WEIGHTS = re.compile(r"(?i)weight|\bwg?t?\b|\bprob|popul|contrib|squar|(?:\^|\*\*) ?2|²|\bci?2\b")
-_AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
-_COLUMN_AFTER_AMPLITUDES = re.compile(
-    r"(?i)\b(?:coef\w*|amp\w*|ci?)\W++(?!coef|amp|det|conf|occ|stat|str|vec)(\w{1,40})\W*$"
+_WEIGHTS = re.compile(
+    r"(?i)weight|\bwg?t?\b|\bprob|popul|contrib|squar|(?<!\b[sl])(?:(?:\^|\*\*) ?2|²)|\bci?\|?2\b"
 )
+_AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
+_DETERMINANTS = re.compile(r"(?i)\b(?:det|conf|occ|state|string|bit)")
+_PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?)\b")
+_WORD_OF_A_PHRASE = re.compile(r"(?i) (?:of|the|and|for|with|from|in) ")
 _FIRST_CELL = re.compile(r'(?m)^ *"?([-+\N{MINUS SIGN}]?[\d.][\w.+-]*)"?[,;\t ]')
 _NUMBERED_COLUMNS = re.compile(r"(?m)^([,;\t]?) *0(?:[,;\t]| +)1$")
 _HEADER_WITH_INDEX = re.compile(r'(?im)^"?(?:index)?"?[,;\t]"?[a-z]')
-_IMAGINARY = re.compile(r"(?i)(?<![a-z])im|complex")
+_IMAGINARY = re.compile(r"(?i)(?<![a-z])im(?:ag|(?![a-z]))|complex")
 _NAME = re.compile(r"[^\W\d][^\d.]*")
 
 
@@ -79,8 +81,8 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
             cause = "this may be a title or a determinant; put # before a title or a remark"
             raise located(source, number, cause)
     remarks = [*titles.values(), *re.findall("#.*", text)]
-    _refuse_weights([row.coefficient for row in rows], " ".join(remarks), source)
-    if any(row.coefficient.imag for row in rows):
+    _refuse_weights([row.coefficient for row in rows], remarks, source)
+    if any(row.coefficient.imag for row in rows) and not re.search(r"[\d.][ij]\b", text):
         _require_imaginary_column(text.split("\n")[: max(titles, default=0)], source)
     return DeterminantList(rows, **settings)
 
@@ -97,14 +99,18 @@ def _without_index(text: str) -> str:
 
 
 def _require_imaginary_column(above: list[str], source: FilePath) -> None:
-    """Refuse a header that names another column after the coefficient than its imaginary part."""
+    """Refuse a header that gives a second column of numbers another name than imaginary parts."""
     for number, line in enumerate(above, 1):
-        if (found := _COLUMN_AFTER_AMPLITUDES.search(line)) and not _IMAGINARY.search(line):
-            cause = f"a second number is an imaginary part; name {found[1]!r} so, or leave it out"
+        names_numbers = _AMPLITUDES.search(line) or _PLAIN_NUMBERS.search(line)
+        is_header = (
+            names_numbers and _DETERMINANTS.search(line) and not _WORD_OF_A_PHRASE.search(line)
+        )
+        if is_header and len(re.findall(r"\w+", line)) > 2 and not _IMAGINARY.search(line):
+            cause = "a second number is an imaginary part; name its column 'imag', or leave it out"
             raise located(source, number, cause)
 
 
-def _refuse_weights(values: list[complex], remarks: str, source: FilePath) -> None:
+def _refuse_weights(values: list[complex], lines: list[str], source: FilePath) -> None:
     """Refuse numbers that may be squared coefficients, by their values and the file's words."""
     largest = sorted(values, key=abs, reverse=True)[:2]
     if all(z.imag and abs(z.imag - z.real * z.real) < _PRINTED_WEIGHT for z in largest):
@@ -117,11 +123,23 @@ def _refuse_weights(values: list[complex], remarks: str, source: FilePath) -> No
     if not are_positive or total > 1 + _PRINTED_WEIGHT or sum(map(bool, values)) < 2:
         return
     sums_to_one = abs(total - 1) < min(_PRINTED_WEIGHT, abs(sum(z.real**2 for z in values) - 1))
-    if _WEIGHTS.search(remarks) or (sums_to_one and not _AMPLITUDES.search(remarks)):
+    remarks, is_odd = " ".join(lines), sums_to_one or any(map(_names_other_numbers, lines))
+    if _WEIGHTS.search(remarks) or (is_odd and not _AMPLITUDES.search(remarks)):
         raise InputError(
             f"{source} may hold weights, which have lost their signs. Give amplitudes, not "
             "weights. If these are amplitudes, let their only title be 'coefficient'"
         )
+
+
+def _names_other_numbers(line: str) -> bool:
+    """Tell whether a line heads two columns, such as `determinant fraction`."""
+    names = re.findall(r"[^\s,;#]+", line)
+    has_determinant = any(_DETERMINANTS.search(name) and name[-1] != "s" for name in names)
+    return (
+        len(names) == 2
+        and has_determinant
+        and not (_PLAIN_NUMBERS.search(line) or re.search(r"(?i) \d|\w state", line))
+    )
 
 
 def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant]:

@@ -35,6 +35,10 @@ _FILLED_FROM_THE_LEFT = re.compile("(11+0+)?1+0+")
 _SPINS = {"0": (0, 0), "u": (1, 0), "a": (1, 0), "d": (0, 1), "b": (0, 1), "2": (1, 1)}
 
 
+class _ListedQubits(str):
+    """The digits of qubits that were listed from qubit 0, and so have only one order."""
+
+
 def load_determinants(
     source: DeterminantsLike, qubits: int, spin_order: SpinOrder, orbitals: int | None = None
 ) -> Determinants:
@@ -95,7 +99,7 @@ def _spelling(key: Any) -> Spelling:
     if isinstance(key, Integral):
         return (bin(key),)
     if len(key) != 2:
-        return ("".join({0: "0", 1: "1"}.get(bit, "?") for bit in key)[::-1],)
+        return (_ListedQubits("".join({0: "0", 1: "1"}.get(bit, "?") for bit in key)[::-1]),)
     return tuple(
         "".join(_spelling(each)) if isinstance(each, str | Integral) else [*map(index, each)]  # type: ignore[arg-type]
         for each in key
@@ -190,7 +194,8 @@ def _refuse_other_meanings(listing: DeterminantList) -> None:
         )
     largest = max(abs(row.coefficient) for row in listing.rows)
     heaviest = [row for row in listing.rows if abs(row.coefficient) == largest]
-    if not listing.is_reversed and all(
+    has_order = listing.is_reversed or isinstance(heaviest[0].determinant[0], _ListedQubits)
+    if not has_order and all(
         _FILLED_FROM_THE_LEFT.fullmatch(str(row.determinant[0])) for row in heaviest
     ):
         place, (digits, *_), _ = heaviest[0]

@@ -9,7 +9,7 @@ import numpy as np
 from qshard.errors import InputError
 from qshard.formats.parameter_comments import has_other_unit, lower_words
 from qshard.formats.parameter_mentions import InputMentions
-from qshard.formats.parameter_names import ParameterNames, without_repeats
+from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
 from qshard.formats.parameter_tables import words_of
 
 _OF_VALUES = r"(?i)(?:(?:param(?:eter)?|angle|value)s?[ _-]?)?"
@@ -17,9 +17,13 @@ _KEY_OF_NAMES = re.compile(r"(?:param(?:eter)?_?)?(?:names|labels|keys|columns|o
 _KEY_OF_PLACES = re.compile(rf"{_OF_VALUES}(?:order|ind(?:ex|ices)|idx|perm(?:utation)?)")
 _KEY_OF_UNIT = re.compile(rf"{_OF_VALUES}units?")
 _KEY_OF_SCALE = re.compile(rf"{_OF_VALUES}(?:scal(?:e|ing)(?:_?factor)?|(?:pre)?factor|multiplier)")
+_KEY_OF_DESCRIPTION = re.compile(rf"{_OF_VALUES}(?:|_?meta(?:data)?|info|header|attr\w*|format)")
+"""Its object speaks of `params`. That of any other key, such as `scheduler`, has its own units."""
+_KEY_OF_BOUNDS = re.compile(r"(?i)bound|limit|domain")
 _RADIANS = re.compile(r"(?i)rad|radians?|as-is")
 _NO_UNIT_OF_ANGLES = re.compile(
     r"(?i)|none|1|dimensionless|hartrees?|ha|eh|m?ev|a\.?u\.?|atomic.*|[aå]ngstr[oö]ms?|bohr"
+    r"|k(?:j|cal).*|cm.*|[mnf]?s|sec.*"
 )
 _SET, _UNSET = ("true", "yes", "1", "1.0"), ("false", "no", "0", "0.0")
 
@@ -35,7 +39,7 @@ def values_of_object(content: dict[str, Any], names: ParameterNames) -> Any:
         return content
     rest = {key: _plain(value) for key, value in content.items()}
     values, entries = rest.pop("params"), [*_entries(rest)]
-    _refuse_other_units(entries, names)
+    _refuse_other_units(entries, [*_entries(rest, _KEY_OF_DESCRIPTION)], names)
     if not isinstance(values, list):
         return values
     for key, words in sorted(rest.items(), key=lambda each: each[0] != "names"):
@@ -47,7 +51,11 @@ def values_of_object(content: dict[str, Any], names: ParameterNames) -> Any:
                 raise InputError(f"{key!r} has {len(words)} names, but 'params' has not as many")
             return without_repeats(zip(words, values, strict=True))
     for key, value in entries:
-        if _moves_places(key, value) or _may_be_other_order(key, _words_in(value), names):
+        words = [] if _KEY_OF_BOUNDS.search(key) else _words_in(value)
+        is_moved = _moves_places(key, value, len(values)) or _is_elsewhere(
+            key, value, values, names
+        )
+        if is_moved or _may_be_other_order(key, words, names):
             raise InputError(
                 f"{key!r} lists the inputs in another order than the circuit does, so it may be "
                 "that of 'params'; give their order as 'names', with an exact name for each value"
@@ -70,24 +78,46 @@ def _plain(value: Any) -> Any:
     return (value.astype(str) if value.dtype.kind == "S" else value).tolist()
 
 
-def _entries(record: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
-    """Yield the keys and values at any depth, but for a run's name, which describes nothing."""
+def _entries(
+    record: Mapping[str, Any], owners: re.Pattern[str] | None = None
+) -> Iterator[tuple[str, Any]]:
+    """Yield the keys and values within any `owners`, but for a run's name, which says nothing."""
     for key, value in record.items():
         if not (key in ("name", "run") and isinstance(value, str) and " " not in value):
             yield key, value
         for inner in value if isinstance(value, list) else [value]:
-            if isinstance(inner, Mapping):
-                yield from _entries(inner)
+            if isinstance(inner, Mapping) and (owners is None or owners.fullmatch(key)):
+                yield from _entries(inner, owners)
 
 
 def _words_in(value: Any) -> list[str]:
     """List the words of text, of a list, or of an object that gives each of its keys a place."""
-    if isinstance(value, Mapping) and _are_places([*value.values()]):
-        return sorted(value, key=value.__getitem__)
+    if isinstance(value, Mapping):
+        if all(isinstance(each, str) for each in value.values()):
+            return _words_in([*value.values()]) if all(map(str.isdigit, value)) else []
+        return _laid_out(value)
     if isinstance(value, list):
         parts = ([*each.values()] if isinstance(each, Mapping) else each for each in value)
         return [word for part in parts for word in _words_in(part)]
     return words_of(value) if isinstance(value, str) else []
+
+
+def _laid_out(layout: Mapping[str, Any]) -> list[str]:
+    """Order an object's keys by their places or slices. Those with sizes keep their order."""
+    spans = {key: each if isinstance(each, list) else [each] for key, each in layout.items()}
+    if not all(span and all(type(x) is int for x in span) for span in spans.values()):
+        return []
+    firsts = [span[0] for span in spans.values()]
+    return sorted(spans, key=spans.__getitem__) if 0 in firsts or _are_places(firsts) else [*spans]
+
+
+def _is_elsewhere(key: str, value: Any, values: list[Any], names: ParameterNames) -> bool:
+    """Tell whether an entry gives an input values that `params` has at other places."""
+    if names.first_place(key) is None:
+        return False
+    places = [(names.place(name), own) for name, own in elements(key, value)]
+    is_moved = any(k is not None and own not in values[k : k + 1] for k, own in places)
+    return is_moved and all(k is not None and own in values for k, own in places)
 
 
 def _are_places(values: list[Any]) -> bool:
@@ -96,20 +126,24 @@ def _are_places(values: list[Any]) -> bool:
     return sorted(values) in ([*range(len(values))], [*range(1, len(values) + 1)])
 
 
-def _moves_places(key: str, value: Any) -> bool:
+def _moves_places(key: str, value: Any, count: int) -> bool:
     is_listed = _KEY_OF_PLACES.fullmatch(key) and isinstance(value, list) and _are_places(value)
-    return bool(is_listed) and value != sorted(value)
+    return bool(is_listed) and len(value) == count and value != sorted(value)
 
 
-def _refuse_other_units(entries: list[tuple[str, Any]], names: ParameterNames) -> None:
-    """Refuse a unit, scale or flag that is not that of radians, and text that speaks of one."""
+def _refuse_other_units(
+    entries: list[tuple[str, Any]], own: list[tuple[str, Any]], names: ParameterNames
+) -> None:
+    """Refuse text of another unit than radians, and such a unit or scale in `own` entries."""
     is_settled = any(
-        _KEY_OF_UNIT.fullmatch(key) and _RADIANS.fullmatch(str(value)) for key, value in entries
+        _KEY_OF_UNIT.fullmatch(key) and _RADIANS.fullmatch(str(value)) for key, value in own
     )
     for key, value in entries:
-        prose = " ".join(word for word in _words_in(value) if names.first_place(word) is None)
+        words = [] if isinstance(value, Mapping) else _words_in(value)
+        prose = " ".join(word for word in words if names.first_place(word) is None)
         has_word = has_other_unit(prose) and (not isinstance(value, str) or has_other_unit(value))
-        if _states_other_unit(key, value) or (has_word and not is_settled):
+        is_own = has_other_unit(key) or re.match(r"(?i)angle|param|rad", key) or (key, value) in own
+        if (is_own and _states_other_unit(key, value)) or (has_word and not is_settled):
             raise InputError(
                 f"{key!r} is {str(value)[:80]}, but values are never converted, and gates take "
                 "radians. Give them as the circuit takes them, without that key"

@@ -24,8 +24,11 @@ log = logging.getLogger("qshard.api")
 _GZIP_MAGIC = b"\x1f\x8b"
 _SPELLINGS = str.maketrans("dD\N{MINUS SIGN}", "ee-")
 _COMMENT = re.compile("#[^\n]*")
-_ERROR_CELL = re.compile(r'#(?:N/[AD]|NV|[¡¿]?[A-ZÀ-ÞА-Я][A-ZÀ-ÞА-Я/0_]+[!?])(?=[\s,;"]|$)')
-"""What a spreadsheet saves for a failed formula, such as #DIV/0!, in any of its languages."""
+_ERROR_CELL = re.compile(
+    r'#(?:N/[AD]|NV|(?:DIV/0|REF|VALUE|NUM|NULL|SPILL|CALC|ERROR)!|NAME\?)(?=[\s,;"]|$)'
+    r'|#[¡¿]?(?:[^\Wa-z]|/){3,20}[!?](?=[\t,;"])'
+)
+"""What a spreadsheet saves for a failed formula. In other languages, a separator must follow."""
 _NUMPY_SCALAR = re.compile(NUMPY_TYPE)
 _SPACED_SIGN = re.compile(r"(?<![ \t])[ \t]*([+-])[ \t]*")
 

@@ -25,7 +25,8 @@ def has_specified_phase(definitions: Mapping[str, GateDefinition | None]) -> boo
         qubits, controls = ((0, 1), ()) if name in _NAMES_OF_CX else ((1,), ((0, 1),))
         if (gate := definitions.get(name)) and (gate.angles, gate.qubits) == (0, len(qubits)):
             call = GateCall(gate, (), qubits, controls)
-            if len(fitting := [each for each in (True, False) if _is_cnot(call, each)]) == 1:
+            fitting = [each for each in (True, False) if _is_cnot(call, each)]
+            if fitting == [True] or (fitting == [False] and not controls):  # Either U is a NOT.
                 return fitting[0]
     return None
 
