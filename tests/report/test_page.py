@@ -34,6 +34,8 @@ def page_of(count, notes=EXACT):
     energy = 1 / count if count else None
     status = qshard.RunStatus("stopped", count, 20000, energy, np.zeros(0), False, None, None)
     problem = Problem(qshard.Circuit(2), notes=notes.stored())
+    if notes.exact_energy is not None:
+        steps.append(qshard.Notice("yardstick", notes.remark, 0, 1.0))
     return render(HOSTILE, status, problem, [qshard.Notice("failed", HOSTILE, 0, 1.0), *steps])
 
 
