@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from pyscf import gto, qmmm
+from pyscf.mcscf import avas
 from scipy.linalg import expm
 
 import qshard
@@ -44,9 +45,13 @@ def test_orbitals_that_round_otherwise_go_on_but_a_weak_field_does_not(
 def test_a_heavy_atoms_relativistic_core_may_round_otherwise(cluster, tmp_path):
     system = gto.M(atom="Br 0 0 0; H 0 0 1.4", symmetry=True, verbose=0)
     here = qshard.load_molecule(system.RHF().x2c().run(), active_space=(8, 5))
-    there = replace(here, constant=here.constant + 3e-10)
+    rounded = replace(here.orbital_basis, mo_coeff=here.orbital_basis.mo_coeff * (1 + 1e-15))
+    there = replace(here, constant=here.constant + 3e-10, orbital_basis=rounded)
     qshard.solve(here, run=tmp_path / "run", steps=1, cluster=cluster)
     assert qshard.solve(there, run=tmp_path / "run", steps=2, cluster=cluster).status.step == 2
+    shifted = replace(here, constant=there.constant)
+    with pytest.raises(qshard.InputError, match="another Hamiltonian"):
+        qshard.solve(shifted, run=tmp_path / "run", cluster=cluster)
 
 
 @COMMANDS
@@ -235,3 +240,86 @@ def test_a_lattice_of_any_spin_is_not_its_singlet(cluster, tmp_path, states, spi
     qshard.solve(first, **same)
     with pytest.raises(qshard.InputError, match="was started with"):
         qshard.solve(second, **same)
+
+
+def test_a_weak_field_outside_the_active_space_is_another_relaxation(cluster, tmp_path):
+    mean_field = gto.M(atom="H 0 0 0; H 0 0 0.74", basis="cc-pvdz", verbose=0).RHF().run()
+    same = {"run": tmp_path / "run", "steps": 1, "optimize_orbitals": True, "cluster": cluster}
+    for _ in range(2):
+        qshard.solve(mean_field.CASCI(2, 2), **same)
+    one_body = mean_field.get_hcore() + 1e-5 * mean_field.mol.intor("int1e_r")[0]
+    mean_field.get_hcore = lambda *_: one_body
+    with pytest.raises(qshard.InputError, match="another field"):
+        qshard.solve(mean_field.CASCI(2, 2), **same)
+
+
+def test_a_rounded_geometry_goes_on_relaxing(cluster, tmp_path):
+    atoms = "O 0 0 0; H 0 0.76 0.59; H 0 -0.760001 0.59"
+    molecule = qshard.load_molecule(atoms, basis="6-31g", active_space=(4, 4))
+    same = {"run": tmp_path / "run", "optimize_orbitals": True, "cluster": cluster}
+    assert [qshard.solve(molecule, steps=steps, **same).status.step for steps in (1, 2)] == [1, 2]
+
+
+def test_spinors_that_round_otherwise_go_on(cluster, tmp_path, caplog):
+    mean_field = gto.M(atom="H 0 0 0; H 0 0 1; H 0 1.1 0.3", spin=1, verbose=0).GHF().x2c1e().run()
+    same = {"run": tmp_path / "run", "steps": 1, "exact": False, "cluster": cluster}
+    qshard.solve(mean_field, **same)
+    generator = 1e-10 * np.random.default_rng(0).normal(size=(6, 6))
+    mean_field.mo_coeff = mean_field.mo_coeff @ expm(generator - generator.T)
+    qshard.solve(rounded := qshard.load_molecule(mean_field), **same)
+    assert "rounded otherwise" in caplog.text
+    with pytest.raises(qshard.InputError, match="another Hamiltonian"):
+        qshard.solve(replace(rounded, constant=rounded.constant + 1e-8), **same)
+
+
+@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="AVAS keeps LAPACK's signs")
+def test_avas_orbitals_that_came_out_with_other_signs_go_on(cluster, tmp_path, mocker):
+    def with_other_signs(*inputs, **keywords):
+        count, electrons, orbitals, *rest = kernel(*inputs, **keywords)
+        return count, electrons, orbitals * np.where(np.arange(7) == 5, -1, 1), *rest
+
+    same, kernel = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}, avas._kernel
+    qshard.solve(qshard.load_molecule(WATER, avas=["O 2p", "H 1s"]), **same)
+    mocker.patch.object(avas, "_kernel", with_other_signs)
+    qshard.solve(qshard.load_molecule(WATER, avas=["O 2p", "H 1s"]), **same)
+
+
+@pytest.mark.parametrize("symmetry", [True, False])
+def test_orbitals_that_may_leave_the_point_group_make_another_problem(cluster, tmp_path, symmetry):
+    systems = (
+        gto.M(atom=WATER, basis="6-31g", symmetry=x, verbose=0) for x in (symmetry, not symmetry)
+    )
+    first, second = (qshard.load_molecule(system, active_space=(4, 4)) for system in systems)
+    same = {"run": tmp_path / "run", "steps": 1, "optimize_orbitals": True, "cluster": cluster}
+    for _ in range(2):
+        qshard.solve(first, **same)
+    with pytest.raises(qshard.InputError, match=r"point group|another circuit"):
+        qshard.solve(second, **same)
+
+
+def test_a_search_is_refused_for_another_warm_start(cluster, tmp_path):
+    for steps in 1, 3:
+        qshard.solve("lih", run=tmp_path / str(steps), steps=steps, cluster=cluster)
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
+    for _ in range(2):
+        qshard.exact("lih", warm_start=tmp_path / "1", **same)
+    with pytest.raises(qshard.InputError, match="without --warm-start"):
+        qshard.exact("lih", warm_start=tmp_path / "3", **same)
+
+
+@COMMANDS
+def test_an_ion_is_orthogonal_to_its_molecule_in_any_orbitals(cluster, tmp_path, command):
+    for charge in 0, 1:
+        molecule = qshard.load_molecule("Li 0 0 0; H 0 0 1.6", charge=charge, spin=charge)
+        command(molecule, run=tmp_path / str(charge), cluster=cluster)
+    assert qshard.overlap(tmp_path / "0", tmp_path / "1", cluster=cluster) == 0
+
+
+@pytest.mark.parametrize("source", [WATER, gto.M(atom=WATER, verbose=0)])
+@pytest.mark.parametrize(
+    "options", [{"ansatz": "lucj"}, {"ansatz": "uccsd", "states": 2}, {"states": 2}]
+)
+def test_a_relaxing_circuit_that_mixes_irreps_goes_on(cluster, tmp_path, source, options):
+    molecule = qshard.load_molecule(source, active_space=(4, 4))
+    same = {"run": tmp_path / "run", "optimize_orbitals": True, "cluster": cluster, **options}
+    assert [qshard.solve(molecule, steps=steps, **same).status.step for steps in (1, 2)] == [1, 2]

@@ -37,3 +37,9 @@ def test_a_full_disk_leaves_the_earlier_files_whole(tmp_path, mocker):
     with pytest.raises(OSError, match="No space"):
         write_files({tmp_path / "a": b"new", tmp_path / "b": b"newer"}, force=True)
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
+
+
+def test_a_private_file_stays_private(tmp_path):
+    (path := tmp_path / "params.txt").touch(0o600)
+    write_files({path: b"1.0"}, force=True)
+    assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"1.0", 0o600)

@@ -8,6 +8,7 @@ from typing import Any, Literal, Unpack, overload
 from msgspec import Struct
 from msgspec.structs import replace
 
+from qshard import codec
 from qshard.api.connection import Connection, Resources, log, run_name, run_ref, started
 from qshard.api.inputs import read_operator
 from qshard.api.notes import ChemistryNotes
@@ -21,6 +22,7 @@ from qshard.api.search_results import measured_roots, momentum_of_state
 from qshard.api.search_runs import recipe_of, start_search
 from qshard.api.sources import load_system
 from qshard.api.wanted import Question, other_momentum, resolve
+from qshard.api.warm_start import is_start_of
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
 from qshard.chemistry.molecule import electron_counts
@@ -29,7 +31,7 @@ from qshard.chemistry.states.survey import state_name
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
-from qshard.cluster.protocol.options import SaveState, check_schedule, whole_number
+from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
 from qshard.errors import InputError
 from qshard.formats.fcidump import is_fcidump
 from qshard.formats.text import read_text
@@ -40,6 +42,7 @@ from qshard.paths import FilePath
 from qshard.procedures.exact import KIND
 from qshard.rank.eigen.progress import Eigenvalue
 from qshard.storage.ledger import DamagedError
+from qshard.storage.manifest import RunEntry
 
 _MOST_STATES, _MOST_VECTORS = 100, 400
 _PURE_SPIN = 1e-3
@@ -148,7 +151,9 @@ def exact(  # type: ignore[misc]
             count = earlier.search.count if earlier and earlier.search else states or 1
             question = resolve(loaded, count, is_search=True, has_run=bool(entry))
             loaded = question.system
-        if earlier:
+        if warm_start is not None and not isinstance(warm_start, RunState):
+            warm_start = RunState(warm_start)
+        if entry and earlier:
             _require_alike(
                 run,
                 earlier,
@@ -159,10 +164,13 @@ def exact(  # type: ignore[misc]
             if question:
                 require_same_component(question.system, orbitals_of(earlier))
                 require_whole_search(os.fspath(run), earlier, question)
+            if warm_start and not _began_at(connection, options, earlier, entry, warm_start):
+                raise InputError(
+                    f"the run {run} was not started from that result. Go on with it without "
+                    "--warm-start, or choose another --run"
+                )
             events = client.resume(ref, steps, save_state, options)
         else:
-            if warm_start is not None and not isinstance(warm_start, RunState):
-                warm_start = RunState(warm_start)
             warm = None
             if warm_start:
                 origin = client.snapshot(run_ref(warm_start.run))
@@ -251,6 +259,19 @@ def _require_alike(
     }
     names = " and ".join(name for name in differs if differs[name])
     require_same(run, earlier, problem, [f"another {names}"] if names else [])
+
+
+def _began_at(
+    connection: Connection, options: Options, search: Problem, entry: RunEntry, given: RunState
+) -> bool:
+    """Tell whether a search had this warm start. One that has been deleted since may be any."""
+    origin, exists = connection.client.look_up(run_ref(given.run))
+    is_warm = bool(search.search and search.search.is_warm)
+    if not (is_warm and exists):
+        return is_warm
+    warm = state_of(connection, options, connection.client.snapshot(origin), given.state)
+    has_circuit = codec.encode(warm.problem.circuit) == codec.encode(search.circuit)
+    return has_circuit and is_start_of(entry.spec.initial_params, [warm.params])
 
 
 def _result(roots: list[Eigenvalue], name: str, system: System, status: RunStatus) -> ExactStates:

@@ -223,6 +223,7 @@ def solve(
         question = resolve(system, count, has_run=bool(entry))
         system = question.system
         all_orbitals = all_orbitals_of(system) if relaxes else None
+        others = relaxation_differences(earlier, all_orbitals) if earlier else []
         if earlier:
             require_same_component(system, orbitals_of(earlier))
             aim = aim_of_run(system, stored.state)
@@ -268,7 +269,6 @@ def solve(
         basis = loaded.orbital_basis if isinstance(loaded, Molecule) else None
         default_steps = UNLIMITED_STEPS if grows else DEFAULT_STEPS
         if earlier:
-            others = relaxation_differences(earlier, all_orbitals)
             if not (is_same and stored.recipe in recipes):
                 others.append("another molecule, state, ansatz or optimizer")
             problem = with_orbitals(replace(problem, notes=notes.stored()), basis)

@@ -37,6 +37,8 @@ def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> c
         left, right = load_states(connection, options, bra, ket)
         if across := across_orbitals(connection, options, left, right):
             return across[0]
+        if _have_other_electrons(left, right):
+            return 0j
         check_alike(left.problem, right.problem)
         if left.stored or right.stored:
             from qshard.api.stored_pairs import answer_between_stored  # It needs Numba.
@@ -71,6 +73,16 @@ def across_orbitals(
     if min(np.vdot(each, each).real for each in (left, right)) < 1 - _LOST_WEIGHT:
         return None
     return overlap_and_dipole((one, other), (left, right), electrons)
+
+
+def _have_other_electrons(bra: StateSource, ket: StateSource) -> bool:
+    """Tell whether two runs' sectors make their states orthogonal in any orbitals."""
+    sectors = [side.shape and side.shape.sector for side in (bra, ket)]
+    counts = [sorted(each.counts[0]) for each in sectors if each and len(each.counts) == 1]
+    one, other = (ChemistryNotes.of(side.problem).electrons for side in (bra, ket))
+    if len(counts) < 2 or bra.problem.circuit.qubits != ket.problem.circuit.qubits:
+        return False
+    return bool(one and other and counts == [sorted(one), sorted(other)] and counts[0] != counts[1])
 
 
 def paired(bra: Circuit, ket: Circuit, *further: str) -> Problem:

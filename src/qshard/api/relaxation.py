@@ -16,7 +16,7 @@ from qshard.chemistry.molecule import LARGEST_ROUNDING, SYMMETRY_TOLERANCE
 from qshard.chemistry.states.momenta import first_intruder
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
 from qshard.chemistry.symmetry import irreps_in
-from qshard.errors import RefusedError
+from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import EXCITATIONS
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
@@ -67,7 +67,7 @@ def with_common_symmetry(
         if aim.penalties.lz and first_intruder(asked, question.states, by_guesses=True) is None:
             aim = aim._replace(penalties=replace(aim.penalties, lz=0.0))
     elif (space := earlier.orbital_space) and len(space.relaxation.irreps) == len(found.irreps):
-        found = found._replace(irreps=space.relaxation.irreps)
+        found = found._replace(irreps=_irreps_of_run(question, found, earlier))
     if molecule.target.irrep is None or any(found.irreps):
         active = found.irreps[found.core :][: molecule.orbitals]
         aim = aim._replace(system=replace(molecule, relaxing_irreps=active))
@@ -106,6 +106,25 @@ def with_relaxation(
     if found.has_own_terms:
         problem = replace(problem, notes={**problem.notes, OWN_TERMS: "true"})
     return replace(with_orbitals(problem, found.basis, ALL_ORBITALS), orbital_space=space)
+
+
+def _irreps_of_run(question: Question, found: AllOrbitals, earlier: Problem) -> tuple[int, ...]:
+    """Find those that a run's circuit was built for, and refuse it if a new run's would differ."""
+    asked, stored = question.system, earlier.relaxation
+    assert isinstance(asked, Molecule) and stored
+    irreps, differs = stored.irreps, False
+    if any(irreps):
+        differs = gains_without_symmetry(asked, found._replace(irreps=irreps), question.states)
+    elif asked.point_group and any(found.irreps) and asked.orbitals == stored.active:
+        irreps = _kept_irreps(found, found.pair_integrals(), asked.energy_unit)
+        active = irreps[found.core :][: stored.active]
+        differs = any(irreps) and not _mixes_irreps(earlier.circuit, active, stored.spin_order)
+    if differs:
+        raise InputError(
+            f"the run's orbitals relax {'within' if any(stored.irreps) else 'without'} a point "
+            "group, unlike this molecule's. Go on with qshard resume, or choose another --run"
+        )
+    return irreps
 
 
 def _require_room(irreps: tuple[int, ...]) -> None:

@@ -92,7 +92,10 @@ def system_differences(stored: Problem, given: Problem) -> list[str]:
 
 
 def relaxation_differences(stored: Problem, found: AllOrbitals | None) -> list[str]:
-    """Compare the spaces in which orbitals relax. The orbitals' signs and order may differ."""
+    """Compare the spaces in which orbitals relax. The orbitals' signs and order may differ.
+
+    What the given orbitals' own labels forbid is left out, as a new run would do.
+    """
     integrals = stored.orbital_space.integrals if stored.orbital_space else None
     if not (integrals and found):
         return ["--optimize-orbitals"] * bool(integrals) + ["no --optimize-orbitals"] * bool(found)
@@ -103,9 +106,9 @@ def relaxation_differences(stored: Problem, found: AllOrbitals | None) -> list[s
     is_alike &= OWN_TERMS in stored.notes or not found.has_hidden_terms
     if is_alike:
         turn = np.linalg.lstsq(own.active, found.basis.active)[0]
-        change = abs(turn @ found.one_body @ turn.T - integrals.one_body)
-        is_kept = np.equal.outer(integrals.irreps, integrals.irreps)
-        is_alike = bool((change < np.where(is_kept, _DROPPED, LARGEST_ROUNDING)).all())
+        is_forbidden = np.not_equal.outer(found.irreps, found.irreps) & any(integrals.irreps)
+        kept = np.where(is_forbidden & (abs(found.one_body) <= LARGEST_ROUNDING), 0, found.one_body)
+        is_alike = _is_close(turn @ kept @ turn.T, integrals.one_body, _DROPPED)
     if is_alike and not own.mole:  # Nothing else tells what the repulsion is.
         by_pairs, numbers = found.pair_integrals(), OrbitalPairs((0,) * len(found.irreps)).numbers
         pairs = OrbitalPairs(integrals.irreps)
@@ -154,15 +157,17 @@ def _has_same_hamiltonian(stored: Problem, given: Problem) -> bool:
     one, other = map(orbitals_of, (stored, given))
     if not (one and other and _has_same_atoms(one, other)):
         return False
-    if _sizes(change).max() >= _OTHER_MACHINE * scale:
+    is_alike = one.mo_coeff.shape == other.mo_coeff.shape
+    moved = float(abs(one.mo_coeff - other.mo_coeff).max()) if is_alike else 0.0
+    if not moved or _sizes(change).max() >= _OTHER_MACHINE * scale:
         return False
     before, now = map(_added_terms, (stored, given))
-    if not (before and now):
-        return False
+    if not (before and now):  # As for spinors and cells. Only the sizes can be compared.
+        return bool(_sizes(change).max() <= min(100 * moved, _OTHER_MACHINE / 100) * scale)
     rest, present = before - now, {*zip(change.x.tolist(), change.z.tolist(), strict=True)}
     terms = zip(rest.x.tolist(), rest.z.tolist(), rest.coefficients.tolist(), strict=True)
     unexplained = abs(rest.constant) + math.fsum(abs(c) for x, z, c in terms if (x, z) in present)
-    scale = max(scale, math.fsum(_sizes(now)))  # Large added terms, as of X2C, are rounded too.
+    scale += math.fsum(_sizes(now)) / 5  # Large added terms, as of X2C, are rounded too.
     return unexplained <= _ACCURACY * scale + math.fsum(_sizes(change)) / 100
 
 

@@ -4,6 +4,7 @@ import csv
 import logging
 import os
 import re
+import shutil
 import sys
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
@@ -81,6 +82,9 @@ def write_files(files: dict[Path, bytes], force: bool) -> None:
     try:
         for path, draft in drafts.items():
             path.parent.mkdir(parents=True, exist_ok=True)
+            draft.touch()
+            if path.exists():
+                shutil.copymode(path, draft)
             draft.write_bytes(files[path])
         for path, draft in drafts.items():
             draft.replace(path.resolve())
