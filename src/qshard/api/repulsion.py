@@ -22,7 +22,8 @@ def is_spin_free(hamiltonian: PauliSum, orbitals: int, spin_order: SpinOrder) ->
 def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: SpinOrder) -> bool:
     """Tell whether terms of unknown origin are a molecule's, with other orbitals for each spin.
 
-    A molecule has only integrals over one and two electrons, of which some move two.
+    A molecule has only integrals over one and two electrons, of which some move two, and all its
+    orbitals repel each other. Any other operator may simply act differently on the two spins.
     """
     if (
         not (np.bitwise_count(operator.x) == 4).any()
@@ -30,7 +31,9 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
     ):
         return False
     integrals = _integrals(operator, qubits := qubit_map(orbitals, spin_order))
-    return not len(integrals.rest.x) and not _repel_alike(integrals, qubits, _PRINTED_ROUNDING)
+    repulsions = np.einsum("pqpq->pq", integrals.two_body[0])[np.ix_(*qubits)]
+    is_molecule = not len(integrals.rest.x) and bool((repulsions > _PRINTED_ROUNDING).all())
+    return is_molecule and not _repel_alike(integrals, qubits, _PRINTED_ROUNDING)
 
 
 def _integrals(hamiltonian: PauliSum, qubits: Ints) -> Integrals:
