@@ -16,5 +16,9 @@ State: fixed
 | --- | --- | --- | --- |
 | 0.4.0 | 7.61, 8.26, 8.29 | 3.38, 3.40, 3.48 | 5.89, 5.82, 5.67 |
 | With [the check of the adjoint's copies](ranks-adjoint-copy-unchecked.md) | 8.43, 7.66, 8.13 | 3.65, 3.31, 3.45 | 5.80, 5.46, 5.61 |
+| 0.4.0, in a second series | 9.33, 8.17, 8.40 | 4.75, 3.58, 3.46 | 6.24, 6.15, 5.66 |
+| Also with the seals, the limit on noise and [the check of rotated bases](ranks-swap-in-rotated-basis-unseen.md) | 8.60, 8.53, 7.66 | 4.05, 3.84, 3.33 | 6.21, 6.22, 6.09 |
+
+The last medians are 2%, 7% and 1% higher, and all within the old range, since the host was noisy. Those three fixes were not timed one by one.
 
 **Test.** `tests/rank/test_resting_values.py`
