@@ -17,4 +17,6 @@ before it has read the call. The client then asks it to describe a run, which gi
 
 At first the greeting had a write of its own. That shifted the delays in the leader's simulation, so that two pinned seeds no longer reached their cases. It now goes out with the first call, and costs no round trip.
 
+An independent attempt to break this, by a model, found that `stop` could no longer end a local command of 0.4.0. It now shuts that command out through the run's folder.
+
 **Test.** `tests/cluster/test_mixed_releases.py`

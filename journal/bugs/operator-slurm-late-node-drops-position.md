@@ -11,4 +11,7 @@ State: fixed
 **Fix.** While a position exists, it decides the launch. The run waits for its ranks for as long as the saved work took, and says so. It then takes just so many, dealt as they were, and grows after the step.
 A longer wait would lose more than the position saves. If no machine comes, that wait is the cost.
 
-**Test.** `tests/cluster/test_seating.py::test_a_restarted_cluster_waits_for_a_late_node_of_the_position`, and the two tests before it
+The first version waited inside the sizing. An independent attempt to break it, by a model, found two new faults. The run held its idle machines against all other jobs meanwhile.
+And a refused run began the wait anew at each try, whose notice kept its command from ever giving up. The run now waits in the queue, once for each failure, and only if it could otherwise start.
+
+**Test.** `tests/cluster/test_seating.py::test_a_restarted_cluster_waits_for_a_late_node_of_the_position`, the two tests before it, and `test_a_run_that_lacks_the_ranks_of_its_position_lets_others_pass`

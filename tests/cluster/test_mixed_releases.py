@@ -12,14 +12,22 @@ from msgspec.structs import replace
 
 from qshard import __version__
 from qshard.cluster.admin.standing import cluster_down
-from qshard.cluster.client import Client
+from qshard.cluster.client import Client, live
 from qshard.cluster.client.leader import Leader, dial
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Process
-from qshard.errors import InputError
+from qshard.errors import InputError, QshardError
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
 from qshard.wire.errors import WireError
-from tests.support.clusters import LENIENT, assert_matches_reference_run, said, steps_in, train
+from tests.support.clusters import (
+    ENDLESS,
+    LENIENT,
+    assert_matches_reference_run,
+    said,
+    steps_in,
+    train,
+    until_step,
+)
 from tests.support.etcd import eventually
 
 RUN = calls.RunRef("a")
@@ -97,3 +105,16 @@ def test_a_client_names_the_release_of_a_leader_that_hangs_up_on_it(call, hangup
 def test_a_change_of_leader_is_still_waited_for(reply):
     leader = leader_that_says([HANGUP, reply, calls.Done()])
     assert isinstance(leader.ask(calls.Stop(RUN), calls.Done), calls.Done)
+
+
+def test_a_local_command_of_an_earlier_release_is_named_and_can_be_stopped(tmp_path, monkeypatch):
+    """A coordinator that knows no greeting stands in for it."""
+    with Client() as earlier, Client() as client:
+        until_step(events := train(earlier, run := str(tmp_path / "run"), ENDLESS, ranks=1))
+        found = calls.Description(None, coordinator=Process("n0", 1), release="0.4.0")
+        monkeypatch.setattr(live, "_leader_of", lambda _: leader_that_says([HANGUP, found]))
+        with pytest.raises(InputError, match=r"a command of an earlier release .* qshard stop"):
+            client.status(run)
+        client.stop(run)
+        with pytest.raises(QshardError, match="another coordinator has"):
+            list(events)

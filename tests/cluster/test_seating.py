@@ -9,7 +9,7 @@ from qshard.cluster.coordinator.seating import Seating
 from qshard.forecast.measured import speeds_at
 from tests.cluster.test_measured_speeds import change_lease
 from tests.cluster.test_replacing import Spot
-from tests.cluster.test_saved_positions import ForcedSave, finish, went_on
+from tests.cluster.test_saved_positions import ForcedSave, finish, lose_with_its_disk, went_on
 from tests.support.clusters import assert_matches_reference_run, descendant, said, train, until
 from tests.support.etcd import eventually
 
@@ -88,5 +88,27 @@ def test_adopted_ranks_save_their_position_with_the_speeds_of_their_launch(stand
     hung = descendant(save.make().pid)
     assert spot.client.look_up("a")[1].saved_position.speeds == codec.encode(speeds)
     hung.kill()
+    finish(spot)
+    assert went_on(spot.client) == [True]
+
+
+def lose_a_machine_after_a_save(standing, arm, **options):
+    spot, save = Spot(standing, spares=0), ForcedSave(arm, step=2, phase="backward")
+    spot.train(2, **options)
+    lose_with_its_disk(spot.cluster, save.make().where["node"])
+    spot.seen += until(
+        spot.events, lambda event: getattr(event, "kind", "") in ("queued", "refused")
+    )
+    return spot
+
+
+@pytest.mark.parametrize(("min_ranks", "state"), [(1, "queued"), (2, "refused")])
+def test_a_run_that_lacks_the_ranks_of_its_position_lets_others_pass(
+    standing, arm, min_ranks, state
+):
+    spot = lose_a_machine_after_a_save(standing, arm, min_ranks=min_ranks)
+    assert spot.seen[-1].kind == state
+    assert not said(train(spot.client, "b", 1, ranks=1), "queued")
+    spot.cluster.start(3)
     finish(spot)
     assert went_on(spot.client) == [True]

@@ -19,6 +19,7 @@ from qshard.cluster.node.limits import exceeded_limit
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Notice
+from qshard.cluster.protocol.releases import MixedReleasesError
 from qshard.errors import InputError, RefusedError
 from qshard.storage.directory import RunFolder
 from qshard.storage.ledger import FencedError, UnavailableError
@@ -80,7 +81,13 @@ def describe(run: RunRef, with_figures: bool = False) -> calls.Description | Non
     deadline = time.monotonic() + _RESTART_S
     while time.monotonic() < deadline and (leader := _leader_of(run.name)):
         with closing(leader), suppress(OSError):
-            found = leader.ask_once(calls.Describe(run, with_figures), calls.Description)
+            try:
+                found = leader.ask_once(calls.Describe(run, with_figures), calls.Description)
+            except MixedReleasesError as error:
+                raise MixedReleasesError(
+                    f"a command of an earlier release of qshard is working on {run.name}. Use that "
+                    f"release, wait for the command, or end it with: qshard stop {run.name}"
+                ) from error
             if found.state:
                 return found
             if not (found.entry and records.is_unfinished(found.entry)):
@@ -92,11 +99,14 @@ def describe(run: RunRef, with_figures: bool = False) -> calls.Description | Non
 def stop(run: RunRef) -> None:
     """The other command may end its cluster before the answer is sent, and a third resume.
 
-    One that does not answer may be paused, or on another machine, so it is fenced out.
+    One that does not answer may be paused, elsewhere or of an earlier release, and is fenced out.
     """
     call = calls.Stop(run)
     while True:
-        if leader := _leader_of(run.name) if describe(run) else None:
+        leader = None
+        with suppress(MixedReleasesError):
+            leader = _leader_of(run.name) if describe(run) else None
+        if leader:
             with closing(leader), suppress(UnreachableError):
                 leader.ask(call, calls.Done)
         stored = records.open_run(Run, RunFolder(Path(run.name)), run)

@@ -10,6 +10,7 @@ from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.sizing import Sizer, Sizing
 from qshard.cluster.protocol.orders import Roster
+from qshard.units import duration
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 
@@ -36,6 +37,8 @@ class Reservation:
         self._is_queued = False
         self._fewer: Sizing | None = None
         """The sizing behind the claim's fallback."""
+        self._awaited_position: tuple[object, float] = None, 0.0
+        """Which one the job waits for since its last failure, and until when."""
         allocator.claims[self.claim] = self._hear
 
     def use_for(self, job: Job) -> None:
@@ -52,6 +55,8 @@ class Reservation:
         while True:
             try:
                 whole = await self._sizer.for_cluster(job)
+                if await self._await_ranks_of_position(job):
+                    continue
                 while self._membership.adopting:  # The room of those ranks is not yet claimed.
                     await self._await_update()
                 sizing = await self._await_grant(job, whole)
@@ -121,6 +126,29 @@ class Reservation:
     def close(self) -> None:
         self.give_up()
         self._allocator.claims.pop(self.claim, None)
+
+    async def _await_ranks_of_position(self, job: Job) -> bool:
+        """Wait for as many ranks as saved the position, and tell whether there was any wait.
+
+        It lasts as long as the saved work took, and lets other jobs pass. After a start of the
+        whole cluster, nodes also get as long as before a refusal.
+        """
+        saved, began_at, timeouts = job.saved_position, clock.now(), self._timeouts
+        if not (saved and self._sizer.lacks_ranks_of_position(job)):
+            return False
+        if self._awaited_position[0] != (occasion := (saved.folder, job.retries)):
+            gathered_at = self._membership.listening_since + timeouts.refuse_s
+            self._awaited_position = occasion, max(began_at + saved.work_seconds, gathered_at)
+        until = self._awaited_position[1]
+        while clock.now() < until and self._sizer.lacks_ranks_of_position(job):
+            if clock.now() - began_at > timeouts.settle_s:
+                wait, ranks = duration(until - clock.now()), sum(job.seating.counts)
+                self.give_up()
+                await self._wait_in_queue(
+                    job, f"up to {wait} for the {ranks} ranks of its position"
+                )
+            await self._membership.await_change(timeouts.heartbeat_s)
+        return began_at < until
 
     async def _await_grant(self, job: Job, whole: Sizing) -> Sizing | None:
         """None if the job must be sized again."""
@@ -194,7 +222,7 @@ class Reservation:
             await self._wait_in_queue(job)
         return is_changed
 
-    async def _wait_in_queue(self, job: Job) -> None:
+    async def _wait_in_queue(self, job: Job, reason: str = "") -> None:
         """A job that cannot run on what it holds gives it up, or two might wait for each other."""
         if self.claim.granted:
             self.give_up()
@@ -203,7 +231,8 @@ class Reservation:
             self._is_queued = job.has_waited = True
             holders = (claim for claim in self._allocator.claims if claim.granted)
             others = sum(claim.state is not ClaimState.IDLE for claim in holders)
-            job.announce("queued", f"waiting for slots or memory, beside {others} other job(s)")
+            reason = reason or f"for slots or memory, beside {others} other job(s)"
+            job.announce("queued", f"waiting {reason}")
         if job.state != "queued":
             await job.enter("queued")
 

@@ -42,7 +42,6 @@ from qshard.forecast.machines import (
 )
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
-from qshard.units import duration
 from qshard.wire import clock
 
 _KEPT_PLACEMENTS = 16
@@ -89,7 +88,6 @@ class Sizer:
     async def for_cluster(self, job: Job) -> Sizing:
         """Raises `RefusedError` once it is clear that no more machines are about to join."""
         await self._await_file_holders(job)
-        await self._await_ranks_of_position(job)
         asked_at = clock.now()
         while True:
             await self._await_machines(job, asked_at)
@@ -103,6 +101,10 @@ class Sizer:
                         raise RefusedError(f"{refusal}. On {stuck}, {orders.STUCK}") from None
                     raise
                 await self._membership.await_change(self._timeouts.heartbeat_s)
+
+    def lacks_ranks_of_position(self, job: Job) -> bool:
+        ranks = sum(job.seating.counts)
+        return _allows(job, ranks) and job.options.min_ranks <= self._usable_slots() < ranks
 
     async def for_room(self, job: Job, whole: Sizing, room: Room, spares: int) -> Sizing | None:
         """Fewer ranks than on the `whole` cluster, which fit beside the other jobs."""
@@ -178,24 +180,6 @@ class Sizer:
             if not awaited or any(membership.deadline_of(each) < math.inf for each in present):
                 return
             await membership.await_change(self._timeouts.heartbeat_s)
-
-    async def _await_ranks_of_position(self, job: Job) -> None:
-        """Wait for as many ranks as saved the position, for as long as its work took.
-
-        After a start of the whole cluster, nodes also get as long as before a refusal.
-        """
-        ranks, now, timeouts = sum(job.seating.counts), clock.now(), self._timeouts
-        if not (job.saved_position and _allows(job, ranks)):
-            return
-        gathered_at = self._membership.listening_since + timeouts.refuse_s
-        until, is_announced = max(now + job.saved_position.work_seconds, gathered_at), False
-        while self._usable_slots() < ranks and clock.now() < until:
-            if not is_announced and clock.now() - now > timeouts.settle_s:
-                wait, is_announced = duration(until - clock.now()), True
-                job.announce(
-                    "queued", f"waiting up to {wait} for the {ranks} ranks of its position"
-                )
-            await self._membership.await_change(timeouts.heartbeat_s)
 
     async def _await_machines(self, job: Job, asked_at: float) -> None:
         """A machine that has just left or joined may be ready in a moment."""
