@@ -12,7 +12,7 @@ from qshard.api.evaluation import Cost
 from tests.cluster.test_storage_option import HAMILTONIAN, circuit_of
 from tests.support.clusters import small_problem
 
-_NO_FIGURES = {"status", "run", "orbital_basis", *Cost.__struct_fields__}
+_NO_FIGURES = {"status", "run", "snapshot", "orbital_basis", *Cost.__struct_fields__}
 LIH = Path(qshard.__file__).parent / "formats/molecules/lih.fcidump"
 CHOICES = {
     "uccsd": {},
@@ -51,6 +51,7 @@ def connection():
 )
 def test_solve_ends_with_the_twins_figures(connection, tmp_path, monkeypatch, name, first, last):
     monkeypatch.setattr("qshard.api.yardsticks.is_exact_quick", lambda _: False)
+    monkeypatch.setattr("qshard.api.exact_yardstick.is_exact_quick", lambda _: False)
     molecule = qshard.load_molecule(LIH, active_space=(2, 5) if name == "orbitals" else None)
     exact = name in ("uccsd", "states")
     solve = partial(qshard.solve, molecule, exact=exact, threads=1, cluster=connection)
