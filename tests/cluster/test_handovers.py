@@ -2,7 +2,9 @@
 
 import asyncio
 import subprocess
+from contextlib import suppress
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -42,8 +44,10 @@ def test_each_shortage_that_begins_with_a_round_is_announced(standing, arm):
     events = client.resume("a", ENDLESS)
     for number, change in enumerate([client.drain, client.lift, client.drain]):
         measuring = eventually(lambda number=number: fault.firings[number:])[0]
+        rank = descendant(measuring.pid)
         change("n1")
-        descendant(measuring.pid).resume()
+        with suppress(psutil.NoSuchProcess):  # After the lift, the round may start again on more.
+            rank.resume()
     eventually(lambda: fault.firings[3:])
     client.stop("a")
     assert len(said(list(events), "degraded")) == 2
