@@ -5,20 +5,41 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Open
 
+- [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
+- [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
+- [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
-- [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
+- [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
+- [A machine that always computes H psi wrongly can pass the test of a new machine](ranks-defect-in-h-psi-passes-rehearsal.md)
+- [The same command with `--avas` is refused on another CPU](runs-avas-refused-on-another-cpu.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
+- [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
 - [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
+- [A trained state on used qubits has a NaN gradient where an amplitude leaves zero](trained-state-has-no-gradient-at-zero.md)
 
 ## Partly fixed
 
+- [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
+- [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
+- [A long `evaluate` started again every 30 s if standard error could not be written](client-dead-stderr-restarts-evaluate.md)
+- [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
 - [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
+- [`exact` gave a rough hint of a lower spin, and mixes spins of one level](exact-K120-mixed-spins-and-a-rough-hint.md)
+- [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
+- [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
+- [pandas' numbered header became a bond](inputs-bond-pandas-header-becomes-bond.md)
+- [A disk with room for two copies filled up at the second cold start](ledger-cold-start-needs-a-third-copy.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
-- [Nodes and clients of different releases were not refused](operator-mixed-releases-are-not-refused.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
+- [Damage to the plan or a table while the others were built was sealed in](ranks-tables-unsealed-while-built.md)
+- [An FCIDUMP with other `ORBSYM` got the run of the old labels](runs-irrep-of-other-labels-got-the-old-run.md)
 - [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
+- [A low `ulimit -v` was not named](stress-address-limit-not-named.md)
+- [Beyond full CI, `solve` kept the reference's symmetry against its estimates](targets-K118-reference-s-symmetry-kept.md)
+- [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
+- [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
 ## Cannot be fixed here
@@ -27,7 +48,10 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`train` from an excited eigenstate is converged at once](chemist-k9-stationary-start-converged.md)
 - [A ready `EstimatorPub` loses small terms, and `to_circuit` takes a product formula](connectors-k14-qiskit-small-terms-and-evolution.md)
 - [`qml.gradients.param_shift` of the variance of a sum is wrong](connectors-k7-param-shift-variance.md)
+- [A search can miss a lower state by chance](exact-K119-lower-state-missed-by-chance.md)
+- [A ledger whose only copy is rolled back serves old steps](ledger-only-copy-rolled-back.md)
 - [The changelog promised a variance with the same bits on any number of ranks](ranks-variance-bits-depend-on-ranks.md)
+- [Without an exact energy, a higher state can be called converged](targets-K117-converged-without-an-exact-energy.md)
 
 ## Not reproduced
 
@@ -46,6 +70,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Fixed
 
+- [An adapter used another folder's cluster](adapter-keeps-cluster-of-another-folder.md)
 - [A batch of one crashed in a rotation with two controls](adapters-batch-of-one-through-two-controls.md)
 - [A power or exponential of a matrix plus `qml.I()` had a wrong value](adapters-constant-on-no-wires-in-a-matrix.md)
 - [`convert` added lists of angles where the QNode joins them](adapters-convert-adds-lists.md)
@@ -64,13 +89,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
-- [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
+- [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [A spreadsheet's strength was read as another in silence](bond-strengths-were-misread.md)
 - [A file of bonds missed a commented header, and took a bond's type for its strength](bond-tables-missed-a-header.md)
 - [A file of bonds took prose for a header, and ignored a header above printed bonds](bond-tables-took-prose-for-a-header.md)
 - [A table of bonds with a gap or other columns was misread in silence](bond-tables-were-read-by-position.md)
 - [Calibrating the forecast changed plans, and so the bits of growing runs](calibration-changes-plans.md)
+- [CASSCF's orbitals were sorted as Hartree-Fock's](casscf-orbitals-taken-for-hartree-fock.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
 - [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
 - [Names in comments were missed if they had a capital, a unit or a tag](chem-params-capital-names-above-each-value.md)
@@ -82,19 +108,29 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A crash in CCSD(T) cost the trained result](chemist-ccsd-traceback.md)
 - [CCSD(T) of Δ was the yardstick for Σ⁺](chemist-ccsdt-of-another-state.md)
 - [A run for B1u answered a request for A1u](chemist-changed-irrep-not-refused.md)
+- [A `Mole`'s common origin changed the dipole](chemist-dipole-common-origin.md)
 - [A broken bond ended in excited atoms, as the exact and converged state](chemist-dissociated-bond-wrong-state.md)
 - [The two spins got different active spaces of a restricted FCIDUMP](chemist-fcidump-active-space-differs-by-spin.md)
 - [A first determinant with a remark was skipped as a title](chemist-first-determinant-taken-for-title.md)
+- [The nuclear gradient left out a field or point charges](chemist-gradient-drops-weak-field.md)
 - [The exact energy of a lattice without hopping was that of the Néel state's sector](chemist-hubbard-exact-energy-of-one-sector.md)
+- [A lattice's lowest states were doubted for their spins](chemist-hubbard-states-never-converged.md)
+- [A linear radical's B2 state was its B1 state](chemist-irrep-b2-gives-b1.md)
 - [An FCIDUMP's spin orbitals could be read as orbitals, and its ISYM be dropped](chemist-k10-fcidump-guesses.md)
 - [PySCF's constant ISYM=1 chose an excited state](chemist-k10-pyscf-isym.md)
 - [Above 100,000 determinants, a state of the wrong symmetry was called converged](chemist-k8-wrong-symmetry-converged.md)
 - [LDA or PBE orbitals at k-points ended in a KeyError](chemist-kpoint-dft-crash.md)
 - [Singlet oxygen could not be asked for as E2g](chemist-linear-irrep-refused.md)
 - [A multigrid Kohn-Sham cell lost a part of its nuclei's potential](chemist-multigrid-cell-wrong-energy.md)
+- [With optimised orbitals, a Σ state was returned for a Δ state](chemist-relaxed-orbitals-swap-sigma-delta.md)
+- [A reversed field got the run, and the dipole, of the first field](chemist-reversed-field-old-dipole.md)
 - [A linear molecule's Δ state was given for Σ⁺](chemist-sigma-state-is-delta.md)
 - [`FciSolver.kernel` ignored `wfnsym=`, `orbsym=` and `nroots=`](chemist-solver-ignores-wfnsym-keyword.md)
+- [A CAS object's average became one of other states](chemist-state-average-mix-other-states.md)
+- [A radical's second Σ state was a Δ state](chemist-states-give-delta-as-sigma.md)
+- [Several states got no word of a lower spin, or of an unclear `ISYM`](chemist-states-skip-the-survey.md)
 - [`sweep` called converged what `solve` did not](chemist-sweep-says-converged.md)
+- [A warm start of several states began above the usual start](chemist-warm-start-of-states-begins-higher.md)
 - [An XYZ file in ångström was read in bohr](chemist-xyz-angstrom-read-as-bohr.md)
 - [`--spin 0` and `--charge 0` were dropped](chemist-zero-spin-option-ignored.md)
 - [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
@@ -125,7 +161,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The processes that compile kernels outlived a killed command](client-compilers-outlive-command.md)
 - [A connection answered with a matrix that was changed after an earlier call](client-connection-keeps-changed-matrix.md)
 - [Ctrl-C during planning sometimes raised SystemError](client-ctrl-c-in-planning-systemerror.md)
-- [A long `evaluate` started again every 30 s if standard error could not be written](client-dead-stderr-restarts-evaluate.md)
 - [The error "the run has been deleted" hung a `multiprocessing.Pool`](client-deleted-run-error-hangs-pool.md)
 - [A Connection kept an open file for each run that it had trained](client-descriptor-per-run.md)
 - [Output to a closed pipe or a full disk gave exit code 120](client-exit-120-closed-output.md)
@@ -146,7 +181,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
-- [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
+- [Density matrices turned a bare circuit's spin correlations into those of orbitals](clients-density-matrices-change-correlations.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
 - [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
 - [A batch of coefficients in `qml.evolve`, and trained fractional powers, crashed](clients-exponentials-and-powers-crash.md)
@@ -156,19 +191,28 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Names in a parameter file's comments were ignored if they had a unit, a capital or a remark](clients-params-comment-with-units-ignored.md)
 - [A PennyLane `Molecule` with its own exponents got the standard basis](clients-pennylane-molecule-own-basis-ignored.md)
 - [Two Qiskit angles that print alike got one value](clients-qiskit-angles-that-print-alike.md)
+- [Qiskit's primitives read a gate after `run` had returned](clients-qiskit-job-reads-gate-late.md)
 - [After Qiskit's `reverse_ops()`, a controlled circuit ran in its old order](clients-qiskit-reverse-ops-of-controlled-gate.md)
 - [A Qiskit angle from a recurrence of 34 steps or more was refused as nested too deep](clients-qiskit-running-average-now-refused.md)
 - [With shots, an observable that is controlled on 0 was measured as if on 1](clients-sampled-open-controlled-observable.md)
+- [A settings object that changed `history` to None, or a penalty to 0, was ignored](clients-settings-object-change-ignored.md)
+- [A signal while a command's interpreter ended printed a traceback](clients-signal-at-exit-traceback.md)
 - [A lattice in small units had a wrong exact energy, and went on with another's run](clients-small-unit-lattice-wrong-exact-and-old-run.md)
 - [Without device wires, a snapshot lacked the wires that are used later](clients-snapshot-lacks-later-wires.md)
 - [`solve` of a spin lattice with another `down` returned the run of the old one](clients-solve-other-filling-gets-old-run.md)
+- [A lattice with further sites got the run of the smaller one](clients-solve-other-site-count-old-answer.md)
 - [`FciSolver.make_rdm2(reorder=False)` returned the reordered matrix](clients-solver-rdm2-ignores-reorder.md)
+- [A stopped `solve` submitted a search for the exact energy](clients-stopped-solve-starts-a-search.md)
 - [`Superposition` and a sparse `StatePrep` failed under `jax.jit`](clients-superposition-crashes-under-jit.md)
+- [A point that was added to a sweep took the first point's run](clients-sweep-added-point-takes-the-run.md)
+- [A sweep reported a failed point at step 0](clients-sweep-failed-point-at-step-zero.md)
 - [In OpenQASM, a `default` before the matching `case` won](clients-switch-default-before-case.md)
 - [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
 - [`train` did not store the spin order of a qubit operator](clients-train-forgets-spin-order.md)
+- [`overlap` and `transition` took their two states from different steps of one run](clients-transition-mixes-two-steps.md)
 - [Density matrices in unrestricted orbitals were summed over two different bases](clients-uhf-density-matrices-mix-two-bases.md)
 - [An XYZ file "in atomic units" was read in ångström](clients-xyz-in-atomic-units-read-as-angstrom.md)
+- [A started simulation was refused when its workers left (K145)](cluster-K145-started-simulation-refused.md)
 - [A repeated drain or lift took effect twice after 256 others (K30)](cluster-K30-late-drain-applied-twice.md)
 - [A run without `--ranks` stayed on one rank after its machines had returned](cluster-auto-ranks-never-grow-back.md)
 - [`cluster down` could kill a node that had just obeyed it](cluster-down-kills-a-node-that-obeyed.md)
@@ -224,6 +268,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Gradients by a prepared state's amplitudes lacked their part along the norm](connectors-trained-state-gradient.md)
 - [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
 - [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
+- [Spin couplings, and digits from the left, gave other starts](determinants-of-other-programs.md)
 - [Each run whose folder was out of use cost `cluster clear` or a scrape a minute](each-unusable-folder-cost-a-minute.md)
 - [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
 - [An etcd member that aborted on its damaged database was restarted for ever](etcd-damaged-member-restarts-for-ever.md)
@@ -234,23 +279,33 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sound member gave up its database for a damaged one and its copy](etcd-returning-member-copies-damage.md)
 - [Beside a member that hung, an empty one needed up to four tries to join the survivor](etcd-revived-member-needs-several-tries.md)
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
+- [`exact` answered for the old operator after small terms were added](exact-changed-hamiltonian-old-answer.md)
 - [`exact` damped a state out of its start, or left out its symmetry](exact-damped-or-left-out-a-state.md)
+- [Distant atoms lost some of their Σ and Δ states](exact-dissociated-linear-irrep-skips-states.md)
 - [The exact energy used a point group that the orbitals had left](exact-energy-in-a-point-group-that-the-orbitals-left.md)
 - [The command's own full CI ended on a mixture of close states](exact-energy-of-the-client-too-loose.md)
 - [With nearly cylindrical orbitals, an exact energy was no eigenvalue](exact-energy-with-nearly-cylindrical-orbitals.md)
+- [A repeated `exact` ignored another `--warm-start`](exact-ignored-another-warm-start.md)
 - [`exact` in two vectors did not check its state's spin or angular momentum](exact-in-two-vectors-checked-no-spin.md)
+- [A model in meV had "no singlet"](exact-large-units-no-singlet.md)
 - [`exact` ended on a mixture of nearly equal states](exact-mixed-nearly-equal-states.md)
+- [An energy that was no eigenvalue had a residual of 2e-16](exact-nearly-symmetric-false-residual.md)
 - [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
+- [An unfinished search's upper bound lay 331 mHa too low](exact-quick-estimate-of-another-spin.md)
+- [`exact` refused a CAS object with several roots](exact-refuses-averaged-cas.md)
 - [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
+- [A symmetry that got no guess was left out of a search](exact-symmetry-without-a-guess-left-out.md)
 - [`exact` trusted its guesses, and skipped ground states](exact-trusted-its-guesses.md)
 - [`exact` did not test new machines, and unseen damage stopped it](exact-untested-machines.md)
+- [A very weak field stalled a search](exact-weak-field-stalls.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
 - [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
 - [Without encryption, chunks that changed places between links passed their checksums](exchange-crossed-links-pass-checksum.md)
 - [A shard that was damaged while it was saved was committed and returned](exchange-damaged-checkpoint-committed.md)
 - [A step was committed although one rank's parameters, moments or weights were damaged](exchange-damaged-parameter-committed.md)
-- [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
+- [A repeated `export` made private files readable](export-again-opened-private-files.md)
+- [`export` on a full disk left a cut file](export-on-a-full-disk-cut-a-file.md)
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
 - [The final figures of `solve` depended on the ranks that the run ended on](final-figures-depended-on-the-last-ranks.md)
 - [The client's full CI skipped a degenerate state](full-ci-of-the-client-skipped-a-degenerate-state.md)
@@ -260,18 +315,33 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A handover was missing from the history after a change of leader](handover-missing-from-history.md)
 - [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
 - [Nearly cylindrical orbitals gave a Δ state for Σ, and moved close levels](higher-states-with-nearly-cylindrical-orbitals.md)
+- [`cluster import` called a damaged run copied](import-calls-a-damaged-run-copied.md)
+- [`cluster import` drained the nodes of the running cluster](import-drains-nodes.md)
 - [An import dropped the plan before an ADAPT run's last growth](import-dropped-the-plan-before-a-growth.md)
+- [`cluster import` left out the last steps in silence](import-drops-last-steps-in-silence.md)
+- [An import replaced a finished search by one without its states](import-drops-stored-states.md)
+- [`cluster import` wrote into an empty mount point](import-into-an-empty-mount-point.md)
+- [An import never won against a quick run](import-loses-race-with-run.md)
+- [`cluster import` started a run that it had left alone](import-restarts-a-run-that-it-leaves-alone.md)
 - [The etcd that applies an old log could take a private cluster's port](import-took-a-private-clusters-port.md)
 - [Sampled indices would have been rounded above 53 qubits](indices-were-rounded-as-doubles.md)
 - [A simulation that a new leader inherited got a wrong state, or came back unasked](inherited-simulations.md)
+- [A smaller space of PySCF's FCIDUMP passed over `ISYM=1`](inputs-K127-isym-of-smaller-space.md)
 - [`jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md)
 - [Under `jax.jit`, a real `BasisRotation` has a wrong value](inputs-basis-rotation-wrong-value-under-jit.md)
 - [One flipped bit in OpenFermion's binary file crashed Python](inputs-binary-operator-segfault.md)
+- [Strengths under the name `bond` were skipped](inputs-bond-column-taken-for-index.md)
+- [A commented header of bonds was ignored](inputs-bond-commented-header-ignored.md)
+- [The bond behind a label was lost](inputs-bond-on-label-line-dropped.md)
+- [Titles above bonds were refused](inputs-bond-titles-refused.md)
 - [A bracket that had wrapped to the next line was added instead of multiplied](inputs-bracket-on-next-line-becomes-a-term.md)
 - [Some inputs were changed or passed over in silence](inputs-changed-in-silence.md)
 - [An operator that was cut short was computed, though its title counted its terms](inputs-cut-operator-with-count-accepted.md)
 - [A damaged `.npy` or `.npz` ended in a traceback](inputs-damaged-numpy-file-traceback.md)
+- [A spreadsheet's error cell removed its row](inputs-determinant-error-cell-dropped.md)
+- [Weights of determinants were read as amplitudes](inputs-determinant-weights-as-amplitudes.md)
 - [The XYZ comment `E = -7.88 (a.u.)` put the positions in bohr](inputs-energy-in-atomic-units-put-xyz-in-bohr.md)
+- [Sorted ROHF orbitals were said not to be Hartree-Fock's](inputs-fcidump-rohf-called-not-hartree-fock.md)
 - [A first determinant with a remark was still dropped as a title](inputs-first-determinant-with-remark-dropped.md)
 - [`angle[n]`, `uint[n]` and `bit[n]` lost their width in `/` and `<<`](inputs-fixed-width-arithmetic.md)
 - [A product that went on with a bracket in the next line was split into two terms](inputs-formula-wrapped-before-bracket-split.md)
@@ -284,6 +354,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Qiskit Nature's constant term, and PennyLane's tensors, were refused](inputs-nature-constant-refused.md)
 - [A compressed `.npz` was unpacked whole, whatever its size](inputs-npz-ignores-size-limit.md)
 - [`np.cos(0.3)` was read as 0.3](inputs-numpy-function-dropped.md)
+- [Degrees beside JSON parameters went unnoticed](inputs-params-json-degrees-unnoticed.md)
+- [Names beside JSON parameters were ignored](inputs-params-json-names-ignored.md)
 - [A reversed controlled gate that was controlled again, or renamed, still ran in its old order](inputs-qiskit-control-of-reversed-controlled-gate.md)
 - [A deep Qiskit angle with large offsets was multiplied out, and lost digits](inputs-qiskit-deep-angle-multiplied-out.md)
 - [With shots, an open control inside `exp` or an overlapping sum is measured as closed](inputs-sampled-open-control-inside-sum-or-exp.md)
@@ -293,8 +365,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
+- [ASE's charges and magnetic moments were dropped](inputs-xyz-ase-charges-dropped.md)
+- [A metal with k-points got other electrons](k-points-metal-gets-extra-electrons.md)
+- [PySCF's padding of a dependent basis became orbitals](k-points-padding-becomes-orbitals.md)
 - [A process that outlived an upgrade could store old code under the new sources' key](kernel-cache-filled-by-an-old-process.md)
 - [Compiled code stayed in use after an edit to a module that it imports](kernel-cache-misses-imported-modules.md)
+- [A repeated `solve` answered for its stored integrals, determinants or circuit](known-K123-finite-difference-is-zero.md)
 - [A handover was blamed for a stall that had begun before it](late-handover-blamed-for-a-stall.md)
 - [A command whose run was swapped for a backup could end without an error, or go on in the backup](late-watcher-was-told-of-a-backup.md)
 - [`delete` held up other runs' commands while it waited for a hung node](leader-delete-waits-for-hung-writer-under-lock.md)
@@ -312,31 +388,41 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A generation that never had a quorum outranked the logs that had gone on](ledger-abandoned-generation-wins.md)
 - [An etcd that aborted while another member was away stopped the ledger](ledger-aborted-member-waits-for-the-missing.md)
 - [Workers' fresh calls pile up at a paused coordinator](ledger-calls-pile-up-at-a-paused-coordinator.md)
+- [The manual said that a connected worker follows other coordinators](ledger-connected-worker-refuses-new-members.md)
 - [A coordinator led a restored copy of a site's etcd](ledger-copy-of-site-etcd-is-led.md)
 - [A power cut while etcd grew from one member stopped it for good](ledger-crash-while-growing-wedges-etcd.md)
 - [A folder ledger's leader that lost only the network handed over late, and recorded a false loss](ledger-cut-off-folder-leader-hands-over-late.md)
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
 - [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
 - [A dead coordinator's objection kept a new one from leading the right ledger](ledger-dead-coordinators-objection-stays.md)
+- [A deleted run came back, and went on](ledger-deleted-run-returns.md)
 - [An earlier folder made a member with a damaged log count as sound](ledger-earlier-folder-speaks-for-damaged-log.md)
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
+- [A read-only disk held up every cold start](ledger-failed-disk-blocks-founding.md)
 - [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
 - [A site's etcd was read through its first endpoint, though that led to a restored copy](ledger-first-endpoint-of-site-etcd-is-believed.md)
 - [A flipped applied index made a lagging copy the newest](ledger-flipped-applied-index.md)
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
+- [A folder or a site's etcd that went back raised no alarm](ledger-folder-rollback-unnoticed.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
 - [A worker that had served another cluster under 0.3.0 would stop a sound one](ledger-foreign-old-position-stops-a-cluster.md)
+- [A plan that was found in place was not synced](ledger-found-blob-not-synced.md)
 - [Coordinators that were short of processor time took over a minute to found a ledger](ledger-founding-starves-itself.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
 - [A ledger got a new identity if its first generation ended within a second](ledger-identity-changed-after-a-short-first-generation.md)
 - [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)
+- [A flipped applied index was believed after a member was sent a database](ledger-index-believed-after-a-copy.md)
+- [An interrupted copy made a later start erase every run](ledger-interrupted-copy-erases-ledger.md)
 - [Each interrupted cold start left one more copy of the ledger](ledger-interrupted-imports-pile-up.md)
 - [A label vouched for an import that a damaged log had lost](ledger-label-vouches-for-lost-import.md)
+- [A healthy run with large entries was called damaged](ledger-large-entry-called-damaged.md)
+- [A late request erased runs during a cold start](ledger-late-request-erases-import.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
 - [A flipped applied index made a lone member skip confirmed steps](ledger-lone-member-skips-entries.md)
 - [After a power cut, a snapshot from before etcd grew led alone, and then displaced the real ledger](ledger-lone-snapshot-displaced-the-grown-ledger.md)
 - [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
+- [One flipped bit on the member that was ahead outvoted two sound members](ledger-longest-log-outvotes-majority.md)
 - [A lost page of notices hid a `--replan`, and the run then blamed a CPU](ledger-lost-page-hides-replan.md)
 - [A returning folder was removed before its runs were safe](ledger-mending-folder-removed-too-soon.md)
 - [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
@@ -345,10 +431,15 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`--offline` believed one damaged member, and called it complete](ledger-offline-believes-one-damaged-member.md)
 - [`--offline` took the folders of removed members for those of missing ones](ledger-offline-counts-removed-members.md)
 - [`--offline` could not read an intact database beside a damaged old log](ledger-offline-fails-on-damaged-old-log.md)
+- [Releases of etcd that do not work were accepted](ledger-old-etcd-is-accepted.md)
+- [An old `sole-survivor` silenced later witnesses](ledger-old-override-silences-later-witnesses.md)
+- [One start of 0.3.0 on an upgraded cluster raised a false alarm](ledger-old-release-relabels-folders.md)
 - [One flipped bit on one member made every read fail with a KeyError](ledger-one-bit-keyerror-stops-cluster.md)
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One damaged copy was imported alone, in place of two sound ones](ledger-one-damaged-copy-imported-alone.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
+- [The check of an import blocked every cold start](ledger-read-back-blocks-every-cold-start.md)
+- [A failed ext4 showed a step that was not on the disk](ledger-read-only-disk-shows-unsaved-step.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
 - [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
 - [Lookups of a dead coordinator's name hold up a small worker's record](ledger-redials-starve-a-small-workers-record.md)
@@ -357,6 +448,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
 - [A member that was rolled back to when it was alone passed for the quorum](ledger-rolled-back-lone-member-takes-over.md)
 - [`delete` left what a cluster's run had saved as a folder](ledger-run-resumed-as-folder-leaves-shards.md)
+- [A ledger without runs turned upgraded nodes away](ledger-runless-ledger-shuts-out-nodes.md)
+- [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
 - [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)
 - [Asking every endpoint of a site's etcd chose a dead one, and met typing mistakes](ledger-site-endpoint-probe-regressions.md)
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
@@ -369,15 +462,20 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster status` called the ledger healthy while a member held nothing](ledger-status-healthy-with-empty-member.md)
 - [A moment without threads ended a node's etcd supervisor for good](ledger-supervisor-dies-node-lives.md)
 - [One member that its peers could not reach kept the other two from a quorum](ledger-third-member-never-tries.md)
+- [A torn last write needed an operator](ledger-torn-write-needs-operator.md)
 - [Two replacement coordinators led another ledger than the third had](ledger-two-new-coordinators-lead-another-ledger.md)
 - [Going back to five members after a shrink can be taken for a split, and waits](ledger-undone-shrink-is-taken-for-a-split.md)
 - [The next generation forgot which folders had not been read whole](ledger-unread-folder-forgotten-by-next-generation.md)
 - [A member whose log gave a read error never joined anew](ledger-unreadable-log-member-never-rejoins.md)
+- [A ledger that was founded by mistake went on stopping the real one](ledger-unwanted-ledger-stays-a-witness.md)
 - [After an upgrade, three sound etcd members waited for an operator](ledger-upgrade-waits-for-old-copy.md)
 - [An upgraded cluster in which a host had been replaced could fail to start](ledger-upgraded-cluster-with-old-member-never-starts.md)
 - [A waiting member with a damaged log filled its disk with copies](ledger-waiting-member-fills-disk-with-copies.md)
+- [A worker's record could lag behind a reported step](ledger-workers-record-lags-a-report.md)
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
+- [A loaded molecule followed later changes to its `Mole`](loaded-molecule-reads-mole-late.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
+- [One slope that was no number turned off the check of a trained matrix](nan-slope-hides-a-drifting-matrix.md)
 - [A new leader started a drain's notice again](new-leader-restarts-a-drains-notice.md)
 - [A node on crowded cores could miss its SIGTERM](notice-lost-in-a-timeout.md)
 - [A given mean field could spoil the nuclear gradient](nuclear-gradient-of-a-given-mean-field.md)
@@ -395,6 +493,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster down` left a worker running that only the first coordinator could not hear](operator-down-misses-worker-cut-from-a-standby.md)
 - [Coordinators that were once started on empty folders wiped the real disks](operator-empty-start-destroys-etcd-ledger.md)
 - [Nodes on one host that started in another order never formed a quorum](operator-etcd-nodes-started-in-other-order-never-lead.md)
+- [A cluster's search, read as a directory, was said to have lost its files](operator-exact-as-directory-called-missing.md)
+- [`export` wrote the Hamiltonian of one step beside the parameters of another](operator-export-mixes-steps.md)
 - [A hung mount on the first node by name held up every `stop` for 30 s](operator-first-named-hung-node-holds-commands.md)
 - [On a full disk, `delete` could not remove the run that filled it](operator-full-folder-ledger-cannot-delete.md)
 - [4f6ec22 accepted a newer ADAPT-VQE run, and changed its end](operator-going-back-changes-adapt-run.md)
@@ -406,7 +506,10 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A backup of a running etcd cluster restored members that differed](operator-live-etcd-backup-restores-differing-members.md)
 - [A run whose name's log was gone started again at step 1](operator-lost-name-log-restarts-run.md)
 - [After a new plan and a repair, `status` named files that had been removed](operator-manifest-names-removed-shards.md)
+- [Without a quorum, a scrape of `metrics` took up to 98 s](operator-metrics-stall-without-quorum.md)
+- [Nodes and clients of different releases were not refused, and gave wrong values](operator-mixed-releases-are-not-refused.md)
 - [Lost amplitudes on a small disk stopped a run, even with `--save-state never`](operator-never-still-writes-lost-amplitudes.md)
+- [`export --offline` of several states wrote none of them](operator-offline-export-other-state.md)
 - [An older run whose problem was damaged could no longer be resumed](operator-old-run-with-damaged-problem-refused.md)
 - [`cluster clear` and `metrics` gave up at one run whose folder was out of use](operator-one-runs-trouble-taken-for-the-clusters.md)
 - [One run that the nodes may not read made commands on all other runs fail](operator-one-unreadable-run-blocks-cluster.md)
@@ -424,44 +527,71 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
 - [A restored copy of an etcd cluster removed its original's stored amplitudes](operator-restored-etcd-copy-removes-originals-shards.md)
 - [A run that was moved to a younger cluster could never be resumed](operator-restored-run-hangs-on-younger-cluster.md)
+- [A returning node kept states that its run had replaced](operator-returning-node-keeps-replaced-states.md)
 - [`--offline` read another cluster's run](operator-shared-data-folder-offline-reads-other-cluster.md)
+- [A late node of a requeued SLURM job cost the saved position](operator-slurm-late-node-drops-position.md)
+- [A SLURM job with an old job's ID did not start](operator-slurm-old-job-id.md)
 - [The SLURM script replaced a standing cluster's file](operator-slurm-script-overwrites-cluster-file.md)
 - [`solve` took another warm start for the stored one](operator-solve-accepts-other-warm-start.md)
 - [`stop` exited 0 and stopped nothing, if the run's command was paused](operator-stop-of-paused-command-does-nothing.md)
+- [`stop` of a ledger's folder did nothing if the run waited for machines](operator-stop-of-waiting-run-did-nothing.md)
 - [A sweep labelled u=0.5 as u_0, and an added point restarted all others](operator-sweep-labels-cut-and-changed.md)
 - [One unreadable run stopped a whole sweep](operator-sweep-one-damaged-point-stops-all.md)
 - [A sweep of a circuit cut its stored runs to 200 steps](operator-sweep-resets-steps-to-200.md)
 - [An I/O error in one run's `log` folder blocked new runs, `delete` and `drain`](operator-unlistable-run-blocks-cluster.md)
 - [A shard folder that was not really shared filled disks, and was called intact](operator-unshared-shard-folder-fills-disks.md)
 - [A queued run that the nodes may not write held up the others, and restarted the leader](operator-unwritable-run-restarts-leader.md)
+- [A wrong exact energy of an earlier release came back with `--exact`](operator-upgrade-keeps-wrong-exact-energy.md)
 - [A lone etcd member that was upgraded and grown to three at once never started](operator-upgraded-lone-member-cannot-grow.md)
 - [`verify` called a cluster's sound run damaged when it was given as a folder](operator-verify-as-directory-calls-shards-missing.md)
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
 - [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
 - [Optimised orbitals left a symmetry that the circuit kept](orbitals-left-the-circuit-s-symmetry.md)
+- [`overlap` compared amplitudes that were in different orbitals](overlap-ignored-other-orbitals.md)
 - [The overlap of two runs changed its last bits with the ranks](overlap-of-runs-changed-with-the-ranks.md)
+- [`overlap` of a molecule with its ion was refused](overlap-refused-an-ion.md)
+- [A batch of observables was summed](pennylane-batched-observable-is-summed.md)
+- [Sampling dropped the gates of another thread's QNode](pennylane-sampling-drops-gates-of-other-thread.md)
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
+- [Each CX of Qiskit's self-contained export became a controlled iX](qiskit-own-cx-gets-a-phase.md)
+- [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
+- [Damage to the adjoint's copy of psi gave a wrong derivative at a small angle](ranks-adjoint-copy-unchecked.md)
 - [A direct pass in the background could lose another pass's addition to a derivative](ranks-background-pass-loses-an-addition.md)
 - [Damage to tables that a rank builds on first use was missed](ranks-cached-tables-unchecked.md)
 - [With half storage, ranks compare the pieces of another program](ranks-compare-the-pieces-of-another-program.md)
+- [Damaged integrals of optimised orbitals passed a handover, or the first sweep of new ranks](ranks-damaged-integrals-survive-handover.md)
 - [Damage to the sums of the derivatives was missed while they were added up](ranks-derivative-sums-unchecked.md)
+- [A healthy handover over TCP was reported as damaged memory](ranks-healthy-handover-called-damaged.md)
 - [A high-spin sector took many times the memory that `plan` and admission allowed](ranks-high-spin-sector-exceeds-plan.md)
 - [Ranks that share a sweep mix their schedules of panels](ranks-in-threads-mix-their-panel-schedules.md)
+- [A gradient failed where late terms cancelled the rest of H psi](ranks-late-terms-negative-square.md)
+- [A flipped bit in psi's norm gave a wrong energy](ranks-norm-not-sealed.md)
+- [A flipped bit in an optimizer's scalars was committed](ranks-optimizer-scalars-not-sealed.md)
+- [A position's record could be played into a later request](ranks-position-played-into-later-request.md)
 - [Reading a state took memory that nothing counted, and `--largest` grew with the square of the ranks](ranks-reading-a-state-exceeds-memory.md)
+- [The ranks of `exact` could not be handed over if H psi borrowed rotated rows](ranks-rehearsal-of-exact-divides-by-zero.md)
+- [A flipped sign of H psi passed while ADAPT-VQE measured its pool](ranks-sign-of-h-psi-in-screening.md)
 - [`simulate` refused a small sector that has a frozen core](ranks-simulate-refuses-frozen-core.md)
+- [Elements between a state of `exact` and a circuit left out the circuit's global phase](ranks-stored-vector-takes-other-phase.md)
+- [Two values of H psi could change places unnoticed in a pass through rotated bases](ranks-swap-in-rotated-basis-unseen.md)
+- [Transition density matrices of a real run with tapered storage were only their symmetric part](ranks-tapered-transition-matrices-symmetric.md)
 - [Many small ranks that talk by TCP took up to 20% more memory than was reserved](ranks-tcp-small-ranks-exceed-plan.md)
 - [Counting the noise of rebuilding cost a transpiled Trotter circuit its sector](ranks-transpiled-trotter-loses-sector.md)
+- [The variance of HI was off by 1e-8](ranks-variance-of-heavy-atoms.md)
+- [A wide, dilute sector on two ranks planned 2^25 rounds, and filled the memory](ranks-wide-sector-rounds-fill-memory.md)
 - [Ranks that had read a state of `exact` outlived their client](readers-of-exact-states-outlived-their-client.md)
+- [Before a run's first step, its analysis changed with the ranks](record-analysis-before-first-step-other-bits.md)
 - [`cluster clear` gave up halfway if a run was deleted meanwhile](record-clear-leaves-runs.md)
 - [A converged run ended as failed, from a step that was no part of it](record-converged-run-fails-on-one-rank.md)
 - [A bit that flipped in amplitudes from another rank was committed as a step](record-damaged-copy-of-psi-committed.md)
 - [Nodes raced in `delete`, printed tracebacks, and did not answer](record-delete-races-in-shared-folder.md)
+- [A search that was deleted under its reader was reported as damaged](record-deleted-search-called-missing-shards.md)
 - [A run that retried against a full disk kept all slots idle for 12 minutes](record-failing-run-holds-idle-cluster.md)
 - [A failure was announced but never recorded, if the options were changed just afterwards](record-failure-missing-from-history.md)
 - [A machine that was mended and lifted was left out of the next run, and quarantined](record-lifted-machine-quarantined-by-old-search.md)
@@ -470,12 +600,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A standing cluster refused a circuit whose angles are not finite where all parameters are 1](record-probe-refuses-valid-angles.md)
 - [The command of a queued run gave up with a refusal that had passed](record-queued-command-gives-up.md)
 - [`--ranks all` missed a machine that became usable while the run was being sized](record-ranks-all-misses-machine.md)
+- [Reading a search overwrote its steps, priority and ranks](record-reading-a-search-rewrites-its-options.md)
 - [A new leader dropped a repair, and called the run done](record-repair-dropped-by-new-leader.md)
 - [A command whose run had been taken over took it back](record-replaced-command-takes-run-back.md)
 - [`evaluate` gave a silent cluster 60 s instead of `patience_s`](record-request-ignores-patience.md)
 - [`resume` of a run that was just being created was refused](record-resume-during-creation.md)
 - [`resume` of a run that was shown as failed was accepted, and did nothing](record-resume-of-failed-run-swallowed.md)
 - [`resume` wrote an old length back over another command's extension](record-resume-undoes-new-length.md)
+- [Of two `solve` commands for one run, the slower lost its exact energy](record-second-solve-loses-exact-energy.md)
 - [With `heartbeat_s = 10`, no long step could finish](record-slow-heartbeat-limits-steps.md)
 - [`sole-survivor` gave no quorum beside members that hung](record-sole-survivor-loops-beside-hung-members.md)
 - [`solve` returned the energy of one step beside the parameters of another](record-solve-mixes-two-steps.md)
@@ -492,8 +624,18 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A refused call on a shared Connection stopped another thread's training](requests-refused-call-stops-other-thread.md)
 - [A `simulate --run` that had been taken over took the run back](requests-replaced-simulation-takes-run-back.md)
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
+- [`exact` gave the run of another target](review-exact-old-run-for-other-target.md)
+- [A molecule that was turned or moved got the dipole of its old place](review-moved-molecule-old-dipole.md)
+- [A result's `found[k]` could later name another state](review-result-names-another-state.md)
 - [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
+- [A Hubbard lattice without `--multiplicity` got the run of its singlet](runs-lattice-of-any-spin-got-the-singlet.md)
+- [With optimised orbitals, a `Mole` without symmetry got the symmetric run](runs-mole-without-symmetry-got-the-symmetric-run.md)
+- [An active space with the other of two degenerate orbitals got the old run](runs-other-degenerate-orbital-got-the-old-run.md)
+- [A run of spinors was refused on another CPU](runs-spinors-refused-on-another-cpu.md)
+- [A weak field across a molecule got the relaxed run without it](runs-weak-field-got-the-relaxed-run.md)
+- [The allowance for X2C hid a changed field](runs-x2c-hid-a-changed-field.md)
 - [A second stop signal could end a node with a traceback](second-signal-broke-a-node-s-wait.md)
+- [Any client could run code on a new node (K153)](security-K153-kernels-shared-by-default.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
 - [A silent receiver of a handover was blamed for a stall](silent-receiver-blamed-for-a-stall.md)
 - [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)
@@ -506,6 +648,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A requeue put back the `--steps` of `sbatch`](slurm-requeue-undoes-new-length.md)
 - [A requeued job trained the run of another, cancelled job](slurm-requeued-job-trains-another-jobs-run.md)
 - [One dead or hung node kept a SLURM job from being requeued](slurm-silent-node-prevents-requeue.md)
+- [A position that adopted ranks had saved was thrown away](spot-position-useless-after-adoption.md)
+- [With a large placement, only one spare got ready](spot-ready-spares-wait-for-replaced-order.md)
+- [A sound position was called damaged after a quick test of a new machine](spot-restored-position-called-damaged.md)
+- [A simulation's position was lost with one disk](spot-simulation-position-dies-with-one-disk.md)
+- [With several slots a node, `--spares` left no machine idle](spot-spares-scattered-over-busy-machines.md)
 - [A starved coordinator evicted sound machines](starved-coordinator-evicts-sound-machines.md)
 - [A `stop` that waited for a hung disk held up commands on other runs](stop-held-up-other-runs-while-a-disk-hung.md)
 - [`stop` of a run on a read-only disk hung, and ended the leader](stop-of-a-read-only-run-hung-and-ended-the-leader.md)
@@ -517,6 +664,20 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [The client computed a large full CI for nearly cylindrical orbitals](stress-client-computes-full-ci.md)
+- [Compilers ignored a node's cores and memory](stress-compilers-ignore-memory-limit.md)
+- [The plan of a wide molecule was not counted](stress-hamiltonian-memory-not-counted.md)
+- [The huge pages of many small vectors were not counted](stress-huge-page-padding-not-counted.md)
+- [The leader grew with each drain and each `resume`](stress-leader-grows-with-each-restart.md)
+- [Waiting requests filled a node's memory](stress-waiting-requests-fill-a-node.md)
+- [Tables with only one reading were refused](tables-with-one-reading-refused.md)
+- [A nuclear gradient included the slope of a slight penalty](targets-K116-gradient-under-a-slight-penalty.md)
+- [An atom in a linear group had no axis](targets-atom-in-dooh-gets-nan.md)
+- [A state of another Lz at the same energy got no penalty](targets-degenerate-rival-got-no-penalty.md)
+- [In half of a π pair, a state with Lz² = 4 passed for Σ](targets-lz-meter-blind-to-paired-electrons.md)
+- [Optimised orbitals were refused for a penalty on Lz that was not needed](targets-needless-penalty-bars-optimised-orbitals.md)
+- [A B2 run of 0.4.0 was confirmed, though it held B1](targets-old-b2-run-is-still-b1.md)
+- [Right runs of 0.4.0 were refused](targets-right-old-runs-refused.md)
 - [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
@@ -531,11 +692,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A test of progress took the first that it saw](tests-progress-of-an-earlier-phase.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [On a crowded machine, a test's throttle hardly slowed its rank](tests-short-stops-slow-nothing.md)
+- [A test of shortages raced with a restart on more ranks](tests-shortage-raced-a-restart.md)
 - [A test of damaged etcd members failed when a snapshot fell due at its restart](tests-snapshot-due-after-a-restart.md)
 - [Three tests had become weaker than in release 4f6ec22](tests-three-had-become-weaker.md)
 - [Two tests of late processes depended on the machine's speed](tests-two-races-under-load.md)
 - [A test of damaged etcd members sometimes gave the operator's word too early](tests-word-given-too-early.md)
 - [Tests took a job server for the fork server when process ids wrapped round](tests-wrapped-process-ids.md)
+- [A repeated `train` accepted a warm start that had moved by under 1e-7](train-accepted-a-moved-warm-start.md)
 - [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)
 - [An ADAPT-VQE run failed at its next round after `--replan`](training-adapt-replan-breaks-run.md)
 - [A warm start of `lucj` lost energy where orbitals had been mixed](training-lucj-warm-start-not-exact.md)
@@ -545,4 +708,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
 - [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
 - [`verify` hung when an agent ran out of memory](verify-hung-when-an-agent-ran-out-of-memory.md)
+- [`verify` overlooked a plan that had lost its copy](verify-overlooks-missing-copies.md)
 - [Checks that waited for a shard folder used up the leader's threads](waiting-verifies-used-up-the-leaders-threads.md)
+- [Three XYZ comments changed values that they may not have meant](xyz-comments-with-two-readings.md)
