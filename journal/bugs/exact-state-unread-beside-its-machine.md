@@ -1,6 +1,6 @@
 # A state of `exact` could not be read while its machine was set aside or restarting
 
-State: fixed
+State: partly fixed
 
 **Found by** a model, which recorded clients under faults. No release had it.
 
@@ -15,3 +15,4 @@ A plain repair would not do, since it finds a drained machine's files intact, an
 The repetition saves nothing before its end, so a failure starts it again.
 
 **Test.** `tests/cluster/test_unread_states.py`, and `test_a_request_gets_the_machine_that_holds_its_state_if_that_is_soon_back` in `tests/cluster/test_exact_runs.py`.
+That the search is repeated although its files are intact (K148) is open: `test_intact_files_on_a_drained_machine_are_read_without_a_new_search` is expected to fail.

@@ -186,3 +186,12 @@ def test_a_folder_in_a_ledger_is_not_said_to_have_lost_its_clusters_files(standi
     cluster.kill(0)
     with pytest.raises(qshard.InputError, match="keeps its amplitudes elsewhere"):
         qshard.analyze(run=cluster.folder / "ledger/runs/search")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks read only their own disks")
+def test_intact_files_on_a_drained_machine_are_read_without_a_new_search(standing):
+    cluster = started(standing, 2)
+    search(cluster, "a")
+    cluster.client.drain(homes(cluster, "a")[0])
+    analysis(cluster)
+    assert repairs(cluster, "a") == 0
