@@ -10,4 +10,4 @@ State: partly fixed
 
 **Fix.** A first row `0,1,2` is refused unless all strengths are spelled `2` (without commas, any), and so is one that counts the sites and bonds. The header `0,1` of a table without strengths is still a bond. Most sound files begin with that very line, so it cannot be refused.
 
-**Test.** `tests/formats/test_nothing_skipped.py::test_bonds_in_doubt`, `tests/formats/test_nothing_skipped.py::test_two_columns_under_the_numbers_that_pandas_gives_them`
+**Test.** `tests/formats/test_nothing_skipped.py::test_bonds_in_doubt`. `tests/formats/test_nothing_skipped.py::test_two_columns_under_the_numbers_that_pandas_gives_them` is expected to fail.

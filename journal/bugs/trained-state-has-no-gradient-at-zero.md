@@ -10,4 +10,4 @@ State: open
 
 **Fix.** None. The NaN arises in the caller's automatic differentiation, after the device has returned, and the value there is right. Start from amplitudes that are not zero.
 
-**Test.** `tests/adapters/test_states_that_leave_zero.py`
+**Test.** `tests/adapters/test_states_that_leave_zero.py::test_the_inverse_of_a_trained_state` is expected to fail.

@@ -158,6 +158,8 @@ def test_the_units_and_scales_of_other_things_leave_params_alone(saved):
     [
         "coefficient determinant error\n0.9 20 0.1\n-0.3 02 0.2",
         "determinant,coefficient,importance (%)\n20,0.9,0.1\n02,-0.3,0.2",
+        "det magnitude phase\n20 0.9 0.1\n02 0.3 0.2",
+        "ket,coefficient,energy in Ha\n20,0.9,0.1\n02,0.3,0.2",
         "determinant fraction\n20 0.85\n02 0.08",
     ],
 )
@@ -171,6 +173,8 @@ def test_a_column_that_is_no_amplitude(text, saved):
     [
         ("amplitude bitstring\n(0.9+0.1j) 20\n0.3 02", {"20": 0.9 + 0.1j, "02": 0.3}),
         ("# S^2 = 0\n0.9 20\n0.05 02", {"20": 0.9, "02": 0.05}),
+        ("Ground state amplitudes\n0.9 0.1 20\n0.3 0 02", {"20": 0.9 + 0.1j, "02": 0.3}),
+        ("state expansion\n0.9999 20\n0.012 02", {"20": 0.9999, "02": 0.012}),
         ({(0, 0, 1, 1): 1}, {0b1100: 1}),
     ],
 )

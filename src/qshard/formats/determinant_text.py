@@ -33,8 +33,7 @@ _WEIGHTS = re.compile(
 )
 _AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
 _DETERMINANTS = re.compile(r"(?i)\b(?:det|conf|occ|state|string|bit)")
-_PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?)\b")
-_WORD_OF_A_PHRASE = re.compile(r"(?i) (?:of|the|and|for|with|from|in) ")
+_PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?|mag\w*|abs|modulus|psi|vector|list|c_\w)\b")
 _FIRST_CELL = re.compile(r'(?m)^ *"?([-+\N{MINUS SIGN}]?[\d.][\w.+-]*)"?[,;\t ]')
 _NUMBERED_COLUMNS = re.compile(r"(?m)^([,;\t]?) *0(?:[,;\t]| +)1$")
 _HEADER_WITH_INDEX = re.compile(r'(?im)^"?(?:index)?"?[,;\t]"?[a-z]')
@@ -100,12 +99,16 @@ def _without_index(text: str) -> str:
 
 def _require_imaginary_column(above: list[str], source: FilePath) -> None:
     """Refuse a header that gives a second column of numbers another name than imaginary parts."""
+    if any(map(_IMAGINARY.search, above)):
+        return
     for number, line in enumerate(above, 1):
-        names_numbers = _AMPLITUDES.search(line) or _PLAIN_NUMBERS.search(line)
-        is_header = (
-            names_numbers and _DETERMINANTS.search(line) and not _WORD_OF_A_PHRASE.search(line)
+        names = re.sub(r" *\(.*?\)", "", line).strip("#,; \t")
+        *first, last = re.split("[,;\t]+" if re.search("[,;\t]", names) else " +", names)
+        has_numbers = any(_AMPLITUDES.search(x) or _PLAIN_NUMBERS.search(x) for x in first)
+        ends_a_title = last.endswith("s") and (
+            _AMPLITUDES.search(last) or _DETERMINANTS.search(last)
         )
-        if is_header and len(re.findall(r"\w+", line)) > 2 and not _IMAGINARY.search(line):
+        if len(first) == 2 and has_numbers and not ends_a_title:
             cause = "a second number is an imaginary part; name its column 'imag', or leave it out"
             raise located(source, number, cause)
 
@@ -123,7 +126,10 @@ def _refuse_weights(values: list[complex], lines: list[str], source: FilePath) -
     if not are_positive or total > 1 + _PRINTED_WEIGHT or sum(map(bool, values)) < 2:
         return
     sums_to_one = abs(total - 1) < min(_PRINTED_WEIGHT, abs(sum(z.real**2 for z in values) - 1))
-    remarks, is_odd = " ".join(lines), sums_to_one or any(map(_names_other_numbers, lines))
+    remarks, is_odd = (
+        " ".join(lines),
+        sums_to_one or (total < 1 and any(map(_names_other_numbers, lines))),
+    )
     if _WEIGHTS.search(remarks) or (is_odd and not _AMPLITUDES.search(remarks)):
         raise InputError(
             f"{source} may hold weights, which have lost their signs. Give amplitudes, not "
