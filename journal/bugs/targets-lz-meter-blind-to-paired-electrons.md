@@ -9,5 +9,6 @@ State: fixed
 **Cause.** Where an orbital's partner was not active, only an unpaired electron counted. The differential test's oracle had the same gap.
 
 **Fix.** Lz² is that of the whole molecule, with the moves from frozen orbitals and to empty ones. Without basis functions, the orbitals' order tells where a partner lies.
+The differential test then showed that labels alone take halves of two pairs for one. So `FciSolver` takes a CASCI's orbitals, and without any a Δ state needs cylindrical ones.
 
 **Test.** `tests/api/test_asked_states.py::test_two_electrons_in_half_of_a_pi_pair_make_no_sigma_state`

@@ -396,3 +396,14 @@ def test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty(where
     found = qshard.exact(chain, tolerance=1e-4, vectors=2, **where)
     variance = qshard.analyze(variance=True, **where).variance
     assert found.residuals[0] == pytest.approx(variance**0.5, abs=1e-9, rel=0)
+
+
+def test_halves_of_two_pi_pairs_make_no_delta_state_for_the_solver():
+    mole = gto.M(atom="C 0 0 0; N 0 0 1.449", basis="6-31g", spin=1, symmetry=True, verbose=0)
+    field = mole.RHF().run()
+    cas, irreps = mcscf.CASCI(field, 3, 3), field.get_orbsym()[5:8]
+    integrals = cas.get_h1eff()[0], cas.get_h2eff(), 3, 3
+    with FciSolver(mol=mole).set(wfnsym="E2y") as cas.fcisolver:
+        for ask in cas.kernel, lambda: cas.fcisolver.kernel(*integrals, orbsym=irreps):
+            with pytest.raises(qshard.InputError, match="degenerate pair"):
+                ask()

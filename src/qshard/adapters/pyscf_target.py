@@ -8,7 +8,10 @@ from msgspec.structs import replace
 from pyscf import fci, mcscf
 
 from qshard.chemistry import Molecule, determinant_count
+from qshard.chemistry.axial import axial_momentum, wanted_momentum
+from qshard.chemistry.molecule import LARGEST_ROUNDING
 from qshard.chemistry.point_groups import Target
+from qshard.chemistry.pyscf_orbitals import orbital_basis
 from qshard.chemistry.states.pyscf_labels import (
     fixed_multiplicity,
     irrep_of_wfnsym,
@@ -69,7 +72,17 @@ def with_target_of(solver: Any, wishes: Wishes, molecule: Molecule, start: objec
         irrep = int(fci.addons.guess_wfnsym(start, *shape, np.array(group.orbitals)))
     else:
         group, irrep = group.abelian, group.irrep_of(*map(range, molecule.electrons))
-    return replace(molecule, point_group=group, target=Target(multiplicity, irrep))
+    molecule = replace(molecule, point_group=group, target=Target(multiplicity, irrep))
+    is_uneven = wanted_momentum(molecule) is not None and not axial_momentum(molecule)
+    return _with_orbitals_of(cas, molecule) if cas and is_uneven else molecule
+
+
+def _with_orbitals_of(cas: Any, molecule: Molecule) -> Molecule:
+    """Add the orbitals, which tell what Lz is, unless CASSCF has moved on from its own."""
+    if not np.allclose(cas.get_h1eff(cas.mo_coeff)[0], molecule.one_body[0], 0, LARGEST_ROUNDING):
+        return molecule
+    core, active, _ = np.split(np.array(cas.mo_coeff)[None], [cas.ncore, cas.ncore + cas.ncas], -1)
+    return replace(molecule, orbital_basis=orbital_basis(cas._scf, core, active))
 
 
 def _calling_cas() -> Any:

@@ -107,7 +107,9 @@ def needs_averaged_orbitals(molecule: Molecule) -> bool:
 
 def _with_momentum_held(molecule: Molecule, count: int, is_search: bool) -> Molecule:
     """Make sure that a penalty can hold Lz, or that no state of another is among the lowest."""
-    strict = with_exact_axis(molecule)
+    strict, is_delta = with_exact_axis(molecule), (wanted_momentum(molecule) or 0) > 1
+    if is_delta and not (molecule.orbital_basis or axial_momentum(molecule)):
+        raise broken_axis(molecule)  # Labels alone would take halves of two pairs for one pair.
     if axial_momentum(strict) or (intruder := first_intruder(strict, count, is_search)) is None:
         return strict
     if averaged := molecule.averaging and molecule.averaging.of(molecule):
