@@ -12,4 +12,4 @@ State: cannot be fixed here
 compare with. `solve` and `sweep` of a molecule claim more, and test it. The find's script demands that of `train`, so the test here demands
 it of `solve`.
 
-**Test.** `tests/chemistry/test_wanted_state.py::test_solve_does_not_call_an_excited_stationary_start_converged`
+**Test.** `tests/chemistry/test_wanted_state.py::test_solve_does_not_call_an_excited_stationary_start_converged`, and the expected failure `tests/api/test_asked_states.py::test_a_training_from_a_maximum_does_not_stop_there`

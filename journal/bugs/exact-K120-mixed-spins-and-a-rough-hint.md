@@ -10,4 +10,4 @@ State: partly fixed
 
 **Fix.** The hint is that of `solve`'s survey. The mixture stays, with its measured spin and a warning: it is an eigenstate of the right energy. Separating it needs the whole level, of unknown size, or a term in S² that is large enough to move the energies.
 
-**Test.** `tests/api/test_asked_states.py::test_several_states_are_told_of_a_lower_spin_too`, `tests/api/test_asked_states.py::test_equal_levels_of_a_lattice_have_pure_spins`
+**Test.** `tests/api/test_asked_states.py::test_several_states_are_told_of_a_lower_spin_too`, and the expected failure `tests/api/test_asked_states.py::test_equal_levels_of_a_lattice_have_pure_spins`

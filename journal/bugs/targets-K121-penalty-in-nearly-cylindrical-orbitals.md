@@ -10,4 +10,4 @@ State: partly fixed
 
 **Fix.** There is no such penalty unless another momentum lies lower, and a geometry then gets averaged orbitals. It remains for such a state in the user's own orbitals, where `error` shows it. Refusing them would lose results that are well within chemical accuracy.
 
-**Test.** `tests/api/test_asked_states.py::test_no_penalty_moves_a_state_in_nearly_cylindrical_orbitals`
+**Test.** `tests/api/test_asked_states.py::test_no_penalty_moves_a_state_in_nearly_cylindrical_orbitals`, whose case `A1g` is an expected failure

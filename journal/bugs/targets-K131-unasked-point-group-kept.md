@@ -11,4 +11,4 @@ State: partly fixed
 **Fix.** Dropping it always brought both within 0.03 mHa, but left N2 (6, 6) with `adapt` 36 mHa too high. So it is dropped only where a classical CASSCF gains by a nudge out of it.
 That takes 1.6 CPU-seconds for water and 12 for N2 (10, 8), and is done up to 5,000 determinants. Larger spaces and FCIDUMPs still keep the group.
 
-**Test.** `tests/api/test_optimized_orbitals.py`
+**Test.** `tests/api/test_optimized_orbitals.py`, with the expected failure `tests/api/test_optimized_orbitals.py::test_a_large_space_leaves_an_unasked_point_group_too`

@@ -403,7 +403,7 @@ def test_halves_of_two_pi_pairs_make_no_delta_state_for_the_solver():
     field = mole.RHF().run()
     cas, irreps = mcscf.CASCI(field, 3, 3), field.get_orbsym()[5:8]
     integrals = cas.get_h1eff()[0], cas.get_h2eff(), 3, 3
-    with FciSolver(mol=mole).set(wfnsym="E2y") as cas.fcisolver:
+    with FciSolver(mol=mole, spin_penalty=0.1).set(wfnsym="E2y") as cas.fcisolver:
         for ask in cas.kernel, lambda: cas.fcisolver.kernel(*integrals, orbsym=irreps):
             with pytest.raises(qshard.InputError, match="degenerate pair"):
                 ask()
