@@ -9,5 +9,6 @@ State: fixed
 **Cause.** The comparison came first.
 
 **Fix.** States in sectors of different electron counts overlap by 0 in any orbitals.
+A first version counted only active electrons, and gave 0 for one molecule with two frozen cores. The cores must now be known, and of one size.
 
 **Test.** `test_an_ion_is_orthogonal_to_its_molecule_in_any_orbitals` in `tests/api/test_sameness.py`

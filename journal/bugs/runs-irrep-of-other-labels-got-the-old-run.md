@@ -12,4 +12,5 @@ State: partly fixed
 Runs of 0.4.0 lack them.
 For them a new survey could not tell either, since `solve` may rightly keep its reference's symmetry in a large space.
 
-**Test.** `test_an_irrep_of_other_labels_is_another_state` in `tests/api/test_sameness.py`
+**Test.** `test_an_irrep_of_other_labels_is_another_state` in `tests/api/test_sameness.py`. The expected failure is
+`test_an_older_run_is_refused_for_a_wider_irrep_of_the_same_number`.

@@ -323,3 +323,11 @@ def test_a_relaxing_circuit_that_mixes_irreps_goes_on(cluster, tmp_path, source,
     molecule = qshard.load_molecule(source, active_space=(4, 4))
     same = {"run": tmp_path / "run", "optimize_orbitals": True, "cluster": cluster, **options}
     assert [qshard.solve(molecule, steps=steps, **same).status.step for steps in (1, 2)] == [1, 2]
+
+
+def test_another_frozen_core_makes_no_ion(cluster, tmp_path):
+    for electrons in 4, 6:
+        molecule = qshard.load_molecule(WATER, active_space=(electrons, 4))
+        qshard.exact(molecule, run=tmp_path / str(electrons), cluster=cluster)
+    with pytest.raises(qshard.InputError, match="different orbitals"):
+        qshard.overlap(tmp_path / "4", tmp_path / "6", cluster=cluster)

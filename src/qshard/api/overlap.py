@@ -77,6 +77,9 @@ def across_orbitals(
 
 def _have_other_electrons(bra: StateSource, ket: StateSource) -> bool:
     """Tell whether two runs' sectors make their states orthogonal in any orbitals."""
+    first, second = (orbitals_of(side.problem) for side in (bra, ket))
+    if not (first and second and first.core.shape == second.core.shape):
+        return False  # The frozen electrons may make up the difference.
     sectors = [side.shape and side.shape.sector for side in (bra, ket)]
     counts = [sorted(each.counts[0]) for each in sectors if each and len(each.counts) == 1]
     one, other = (ChemistryNotes.of(side.problem).electrons for side in (bra, ket))
