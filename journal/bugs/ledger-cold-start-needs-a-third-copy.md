@@ -1,6 +1,6 @@
-# A disk with room for two copies filled up at the second cold start
+# Nothing said that a cold start needs room for a third copy
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent attempt to break our fixes, by a model.
 

@@ -49,7 +49,12 @@ def rig(tmp_path):
 
     alarm = Alarm(settings, ledger, RaftPositions(ledger, read_record), witnesses)
     return SimpleNamespace(
-        alarm=alarm, ledger=ledger, read_record=read_record, witnesses=witnesses, hear=hear
+        settings=settings,
+        alarm=alarm,
+        ledger=ledger,
+        read_record=read_record,
+        witnesses=witnesses,
+        hear=hear,
     )
 
 
@@ -257,3 +262,18 @@ def test_a_ledger_that_never_had_a_run_admits_a_node_with_a_position_from_0_4_0(
     shutil.rmtree(tmp_path / "ledger/runs")
     rig.alarm.check()
     assert rig.alarm._holds(witness.Testimony((2, 40), "new"))
+
+
+def test_the_witness_that_ends_a_leader_stops_the_next_process_too(rig):
+    rig.hear((2, 51), "new")
+    with pytest.raises(RolledBackError):
+        rig.alarm._check_as_leader(is_wanted=False)
+    successor = Alarm(rig.settings, rig.ledger, rig.alarm._positions, Witnesses(rig.settings))
+    successor.inherit_objection()
+    assert sounds(successor)
+
+
+def test_a_report_waits_for_its_position_as_long_as_the_ledger_may_take(rig, monkeypatch):
+    rig.alarm._timeouts = Timeouts(lease_s=5, ledger_s=30)
+    monkeypatch.setattr("qshard.wire.clock.wait_for", AsyncMock(side_effect=lambda _, s: s > 20))
+    assert asyncio.run(rig.alarm.catch_up())

@@ -380,3 +380,20 @@ def test_a_node_is_a_witness_before_its_first_heartbeat(standing):
     cluster = standing(1, "etcd", replace(TIMEOUTS, heartbeat_s=600, lease_s=1200, silence_s=1800))
     cluster.start(A, slots=0)
     eventually(lambda: recall(cluster.folder / f"nodes/n{A}/ledger.position").generation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger's position stays")
+def test_one_runs_folder_that_goes_back_alone_is_not_served(standing):
+    cluster = standing()
+    cluster.start(A, slots=4)
+    train_to(cluster, 1)
+    run, snapshot = cluster.folder / "ledger/runs/a", cluster.folder / "snapshot"
+    cluster.kill(A)
+    shutil.copytree(run, snapshot)
+    cluster.start(A, slots=4)
+    train_to(cluster, 2)
+    cluster.kill(A)
+    shutil.rmtree(run)
+    snapshot.rename(run)
+    cluster.start(A, slots=4)
+    assert len(commit_times(cluster)) == 2

@@ -7,7 +7,7 @@ import pytest
 from qshard.cluster.coordinator import ledger_positions
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.storage.directory import DirectoryLedger
-from tests.support.runs import fill_disk
+from tests.support.runs import create_run, fill_disk
 
 
 @pytest.fixture
@@ -60,3 +60,13 @@ def test_a_full_disk_can_still_be_reported_from(folder, at_point):
     before = report(leader := lead(folder))
     at_point("ledger.writing", fill_disk)
     assert report(leader) == before != report(leader)
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_a_ledger_without_positions_is_a_fresh_start_only_if_it_has_no_run(folder, has_run):
+    if has_run:
+        create_run(DirectoryLedger(folder).run_log("a"))
+    seen = report(lead(folder))
+    shutil.rmtree(folder / "cluster/position")
+    report(leader := lead(folder))
+    assert holds(leader, seen) != has_run

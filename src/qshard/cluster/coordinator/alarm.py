@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
+from pathlib import Path
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from qshard.cluster.coordinator.ledger_positions import LedgerPositions
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.witness import Testimony
+from qshard.cluster.etcd.witness import Testimony, recall, remember
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
 from qshard.storage.etcd.generation_record import GenerationRecord
@@ -27,6 +28,8 @@ from qshard.storage.register import Register
 from qshard.wire import clock
 from qshard.wire.cluster_file import OwnEtcd
 
+_OBJECTION_FILE = "ledger.objection"
+"""In the node's folder: the testimony that has ended a leader, for the next process there."""
 _CHECKS_PER_READING = 8
 """Of the last `sole-survivor`, while no witness objects."""
 
@@ -35,6 +38,10 @@ log = logging.getLogger(__name__)
 
 class RolledBackError(QshardError):
     """A node or client has seen entries that the ledger lacks."""
+
+    def __init__(self, message: str, seen: Testimony) -> None:
+        super().__init__(message)
+        self.seen = seen
 
 
 class Alarm:
@@ -55,6 +62,7 @@ class Alarm:
         if isinstance(settings.cluster.ledger, OwnEtcd):  # Its member obeys first.
             self._word = self._word.with_name(OBEYED_FILE)
         self._ledger, self._positions, self._witnesses = ledger, positions, witnesses
+        self._objection_file = Path(settings.folder, _OBJECTION_FILE)
         self._checks, self._has_had_run = count(), False
         self._is_wanted, self._next_check = asyncio.Event(), asyncio.Event()
 
@@ -65,6 +73,12 @@ class Alarm:
     @property
     def testimony(self) -> Testimony:
         return self._checked[1]
+
+    def inherit_objection(self) -> None:
+        """Hear the witness that ended this node's last leader. It may take long to call again."""
+        self._witnesses.hear("a witness of the last leader", recall(self._objection_file))
+        with suppress(OSError):
+            self._objection_file.unlink()
 
     def check(self) -> None:
         """Read how far the ledger has got, and raise `RolledBackError` if a witness knows better.
@@ -87,7 +101,7 @@ class Alarm:
         if lacking:
             names = self._witnesses.objection(lambda seen: seen not in lacking)
             self.objection = self._witnesses.advice(names)
-            raise RolledBackError(self.objection)
+            raise RolledBackError(self.objection, max(lacking, key=lambda seen: seen.stamp))
         cluster, self.objection = self._witnesses.cluster, ""
         # A ledger that was founded by mistake must not be held against the real one.
         self._has_had_run = self._has_had_run or bool(self._ledger.run_logs())
@@ -107,7 +121,8 @@ class Alarm:
     async def catch_up(self) -> bool:
         """Wait until `testimony` covers all that is committed now. False if that takes long."""
         self._is_wanted.set()
-        return await clock.wait_for(self._next_check, self._timeouts.lease_s)
+        timeout_s = max(self._timeouts.lease_s, self._timeouts.ledger_s)
+        return await clock.wait_for(self._next_check, timeout_s)
 
     async def keep_checking(self, record: Callable[[Testimony], Awaitable[None]]) -> NoReturn:
         """Check at each heartbeat and on demand, for as long as this coordinator leads.
@@ -141,7 +156,13 @@ class Alarm:
     def _check_as_leader(self, is_wanted: bool) -> None:
         if is_wanted:
             self._positions.advance()
-        self.check()
+        try:
+            self.check()
+        except RolledBackError as error:
+            if error.seen.generation:
+                with suppress(OSError):
+                    remember(self._objection_file, error.seen)
+            raise
 
     def _obey(self) -> None:
         if not self._word.exists():

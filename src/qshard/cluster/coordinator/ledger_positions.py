@@ -65,12 +65,14 @@ class CountedRecord(GenerationRecord, frozen=True):
 
     forgotten: Position = field(name="forgotten", default=NOWHERE)
     """The end of the last generation that has left `imported`."""
+    is_adopted: bool = field(name="is_adopted", default=False)
+    """Whether it had runs before its identity. It may then be a snapshot of any other ledger."""
 
     def covers(self, generation: str, position: Position, own_position: Position = NOWHERE) -> bool:
         """Tell whether it holds that position. Another ledger is for `SharingProof` to notice."""
         is_foreign = generation[:_LEDGER_DIGITS] != self.generation[:_LEDGER_DIGITS]
         is_held = GenerationRecord.covers(self, generation, position, own_position)
-        return is_held or is_foreign or position <= self.forgotten
+        return is_held or (is_foreign and not self.is_adopted) or position <= self.forgotten
 
     def succeeded_at(self, end: Position) -> "CountedRecord":
         """Make the record of a generation that follows this one's `end`."""
@@ -79,6 +81,7 @@ class CountedRecord(GenerationRecord, frozen=True):
             self.generation[:_LEDGER_DIGITS] + secrets.token_hex(4),
             dict(ends[-_KEPT_GENERATIONS:]),
             forgotten=max([self.forgotten, *dict(ends[:-_KEPT_GENERATIONS]).values()]),
+            is_adopted=self.is_adopted,
         )
 
 
@@ -86,15 +89,17 @@ class CountedPositions:
     """The `LedgerPositions` of a folder or a site's etcd."""
 
     def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
+        self._ledger, self._was_new = ledger, False
         self._own = self._open()
 
     def read(self) -> tuple[GenerationRecord, Position]:
         while not (record := _intact_record(register := self._open())):
             if not self._ledger.cluster_log("leader").entries():  # It is new, or is not mounted.
+                self._was_new = True
                 return CountedRecord(""), NOWHERE
+            is_adopted = not self._was_new and bool(self._ledger.run_logs())
             with suppress(FencedError):
-                register.store(CountedRecord(secrets.token_hex(8)))
+                register.store(CountedRecord(secrets.token_hex(8), is_adopted=is_adopted))
         return record, _position_of(register)
 
     def advance(self) -> None:

@@ -166,6 +166,8 @@ class CoordinatorProcess:
             record = self._alarm.record if self._alarm else None
             self._owner = find_owner(self._settings.cluster, ledger, record)
 
+        if self._alarm:
+            self._alarm.inherit_objection()
         await self._election.win(self._agents.values(), prepare)
         await self._hold(ledger)
 

@@ -9,6 +9,7 @@ from qshard.cluster.protocol.events import Committed
 from qshard.wire.channel import Channel
 
 _FROM_LEDGER = Committed | calls.Accepted | calls.Description | calls.History | calls.Done
+_SILENT_LEDGER = "the ledger does not answer"
 
 
 class Outbox:
@@ -35,7 +36,7 @@ class Outbox:
     async def _send(self, alarm: Alarm) -> None:
         while covered := len(self._waiting):
             if not await alarm.catch_up():  # The client hangs up, and repeats its call.
-                self._channel.post(calls.Standby("the ledger does not answer"))
+                self._channel.post(calls.Standby(_SILENT_LEDGER, _SILENT_LEDGER))
                 return
             for message in orders.KeepAlive(seen=alarm.testimony), *self._waiting[:covered]:
                 self._channel.post(message)

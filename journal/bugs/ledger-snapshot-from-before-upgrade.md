@@ -1,0 +1,13 @@
+# A snapshot from before the upgrade raised no alarm
+
+State: fixed
+
+**Found by** an independent attempt to break [our fix](ledger-folder-rollback-unnoticed.md), by a model.
+
+**How it showed.** `status` gave step 3 of 9, though every node knew better.
+
+**Cause.** It has no positions, so it drew a new identity, and took all witnesses for those of another ledger.
+
+**Fix.** Only a ledger that got its identity before its first run ignores them.
+
+**Test.** `tests/storage/test_counted_positions.py::test_a_ledger_without_positions_is_a_fresh_start_only_if_it_has_no_run`.
