@@ -81,6 +81,7 @@ def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
         {"info": [{"units": {"params": "grad"}}]},
         {"scale": 3.14},
         {"slices": {"beta": [2, 4], "gamma": [0, 2]}},
+        {"slices": {"beta": "2:4", "gamma": "0:2"}},
         {"sizes": {"gamma": 2, "beta": 2}},
         {"names": dict(enumerate(QAOA[::-1]))},
         {"gamma": [1, 2], "beta": [3, 4]},
@@ -149,6 +150,7 @@ def test_remarks_between_bonds(saved):
 
 def test_the_units_and_scales_of_other_things_leave_params_alone(saved):
     record = {"params": [1, 2, 3, 4], "scheduler": {"factor": 0.5}, "time": {"unit": "days"}}
+    record["init"] = {"gamma": 0, "beta": 0}
     record |= {"orbitals": {"indices": [2, 1, 3]}, "bounds": {"gamma": [0, 3], "beta": [0, 6]}}
     assert [*formats.read_params(saved(json.dumps(record)), QAOA)] == [1, 2, 3, 4]
 

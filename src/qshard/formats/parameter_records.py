@@ -93,9 +93,7 @@ def _entries(
 def _words_in(value: Any) -> list[str]:
     """List the words of text, of a list, or of an object that gives each of its keys a place."""
     if isinstance(value, Mapping):
-        if all(isinstance(each, str) for each in value.values()):
-            return _words_in([*value.values()]) if all(map(str.isdigit, value)) else []
-        return _laid_out(value)
+        return _words_in([*value.values()]) if all(map(str.isdigit, value)) else _laid_out(value)
     if isinstance(value, list):
         parts = ([*each.values()] if isinstance(each, Mapping) else each for each in value)
         return [word for part in parts for word in _words_in(part)]
@@ -104,11 +102,20 @@ def _words_in(value: Any) -> list[str]:
 
 def _laid_out(layout: Mapping[str, Any]) -> list[str]:
     """Order an object's keys by their places or slices. Those with sizes keep their order."""
-    spans = {key: each if isinstance(each, list) else [each] for key, each in layout.items()}
+    spans = {key: _span(each) for key, each in layout.items()}
     if not all(span and all(type(x) is int for x in span) for span in spans.values()):
         return []
     firsts = [span[0] for span in spans.values()]
+    if firsts.count(0) > 1:  # Neither places nor sizes.
+        return []
     return sorted(spans, key=spans.__getitem__) if 0 in firsts or _are_places(firsts) else [*spans]
+
+
+def _span(value: Any) -> list[Any]:
+    """Turn a number, or a slice such as "0:2", into a list."""
+    if isinstance(value, str) and re.fullmatch(r"\d{1,9}:\d{1,9}", value):
+        return [*map(int, value.split(":"))]
+    return value if isinstance(value, list) else [value]
 
 
 def _is_elsewhere(key: str, value: Any, values: list[Any], names: ParameterNames) -> bool:
