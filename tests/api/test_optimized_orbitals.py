@@ -84,7 +84,7 @@ def test_a_circuit_and_its_orbitals_keep_the_same_symmetry(ansatz, is_adapted, t
     assert found.converged and found.error < 1e-4
     if is_adapted:
         symmetric = casscf(mean_field(WATER, symmetry=True), (4, 4))
-        assert found.energy == pytest.approx(symmetric.e_tot - 0.0372, abs=1e-4)
+        assert found.energy == pytest.approx(symmetric.e_tot, abs=1e-5)
 
 
 def test_orbitals_keep_an_unasked_point_group_where_leaving_it_gains_nothing(tmp_path, cluster):
@@ -94,9 +94,8 @@ def test_orbitals_keep_an_unasked_point_group_where_leaving_it_gains_nothing(tmp
     assert found.energy == pytest.approx(casscf(field, (6, 6)).e_tot, abs=5e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only small spaces are tried")
-def test_a_large_space_leaves_an_unasked_point_group_too(tmp_path, cluster, monkeypatch):
-    monkeypatch.setattr("qshard.chemistry.broken_symmetry.MOST_DETERMINANTS", 0)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the integrals' group is kept")
+def test_orbitals_leave_an_unasked_point_group_for_a_lower_minimum(tmp_path, cluster):
     found = solve(mean_field(WATER), (4, 4), tmp_path, cluster)
     assert found.energy < casscf(mean_field(WATER, symmetry=True), (4, 4)).e_tot - 0.03
 

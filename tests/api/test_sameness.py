@@ -285,16 +285,15 @@ def test_avas_orbitals_that_came_out_with_other_signs_go_on(cluster, tmp_path, m
 
 
 @pytest.mark.parametrize("symmetry", [True, False])
-def test_orbitals_that_may_leave_the_point_group_make_another_problem(cluster, tmp_path, symmetry):
+def test_orbitals_keep_the_point_group_whether_or_not_it_is_given(cluster, tmp_path, symmetry):
     systems = (
         gto.M(atom=WATER, basis="6-31g", symmetry=x, verbose=0) for x in (symmetry, not symmetry)
     )
     first, second = (qshard.load_molecule(system, active_space=(4, 4)) for system in systems)
     same = {"run": tmp_path / "run", "steps": 1, "optimize_orbitals": True, "cluster": cluster}
-    for _ in range(2):
-        qshard.solve(first, **same)
-    with pytest.raises(qshard.InputError, match=r"point group|another circuit"):
-        qshard.solve(second, **same)
+    found, again = (qshard.solve(first, **same | {"steps": 50}).energy for _ in range(2))
+    other = qshard.solve(second, **same | {"steps": 50, "run": tmp_path / "other"}).energy
+    assert found == again == pytest.approx(other, abs=1e-5, rel=0)
 
 
 def test_a_search_is_refused_for_another_warm_start(cluster, tmp_path):

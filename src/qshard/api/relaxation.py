@@ -11,7 +11,6 @@ from qshard.api.wanted import Question
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
 from qshard.chemistry.active_space import surroundings_in
-from qshard.chemistry.broken_symmetry import gains_without_symmetry
 from qshard.chemistry.molecule import LARGEST_ROUNDING, SYMMETRY_TOLERANCE
 from qshard.chemistry.states.momenta import first_intruder
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
@@ -61,9 +60,6 @@ def with_common_symmetry(
         by_pairs = found.pair_integrals()
         irreps = _kept_irreps(found, by_pairs, molecule.energy_unit)
         found = found._replace(irreps=irreps, pair_integrals=lambda: by_pairs)
-        if gains_without_symmetry(asked, found, question.states):
-            log.info("The orbitals may leave the point group, since the energy is lower outside.")
-            found = found._replace(irreps=(0,) * len(irreps))
         if aim.penalties.lz and first_intruder(asked, question.states, by_guesses=True) is None:
             aim = aim._replace(penalties=replace(aim.penalties, lz=0.0))
     elif (space := earlier.orbital_space) and len(space.relaxation.irreps) == len(found.irreps):
@@ -113,15 +109,18 @@ def _irreps_of_run(question: Question, found: AllOrbitals, earlier: Problem) -> 
     asked, stored = question.system, earlier.relaxation
     assert isinstance(asked, Molecule) and stored
     irreps, differs = stored.irreps, False
-    if any(irreps):
-        differs = gains_without_symmetry(asked, found._replace(irreps=irreps), question.states)
-    elif asked.point_group and any(found.irreps) and asked.orbitals == stored.active:
+    if (
+        not any(irreps)
+        and asked.point_group
+        and any(found.irreps)
+        and asked.orbitals == stored.active
+    ):
         irreps = _kept_irreps(found, found.pair_integrals(), asked.energy_unit)
         active = irreps[found.core :][: stored.active]
         differs = any(irreps) and not _mixes_irreps(earlier.circuit, active, stored.spin_order)
     if differs:
         raise InputError(
-            f"the run's orbitals relax {'within' if any(stored.irreps) else 'without'} a point "
+            "the run's orbitals relax without a point "
             "group, unlike this molecule's. Go on with qshard resume, or choose another --run"
         )
     return irreps
