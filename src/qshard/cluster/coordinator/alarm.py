@@ -14,12 +14,13 @@ from itertools import count
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.ledger_positions import LedgerPositions
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.witness import Testimony, recall, remember
+from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
 from qshard.storage.etcd.generation_record import GenerationRecord
@@ -30,6 +31,7 @@ from qshard.wire.cluster_file import OwnEtcd
 
 _OBJECTION_FILE = "ledger.objection"
 """In the node's folder: the testimony that has ended a leader, for the next process there."""
+_LEADER = "the leader"
 _CHECKS_PER_READING = 8
 """Of the last `sole-survivor`, while no witness objects."""
 
@@ -38,10 +40,6 @@ log = logging.getLogger(__name__)
 
 class RolledBackError(QshardError):
     """A node or client has seen entries that the ledger lacks."""
-
-    def __init__(self, message: str, seen: Testimony) -> None:
-        super().__init__(message)
-        self.seen = seen
 
 
 class Alarm:
@@ -75,9 +73,11 @@ class Alarm:
         return self._checked[1]
 
     def inherit_objection(self) -> None:
-        """Hear the witness that ended this node's last leader. It may take long to call again."""
-        self._witnesses.hear("a witness of the last leader", recall(self._objection_file))
-        with suppress(OSError):
+        """Hear the witnesses that ended this node's last leader, before they have called again."""
+        with suppress(OSError, msgspec.DecodeError):
+            stored = self._objection_file.read_bytes()
+            for witness, seen in msgspec.json.decode(stored, type=list[tuple[str, Testimony]]):
+                self._witnesses.hear(witness, seen)
             self._objection_file.unlink()
 
     def check(self) -> None:
@@ -101,7 +101,7 @@ class Alarm:
         if lacking:
             names = self._witnesses.objection(lambda seen: seen not in lacking)
             self.objection = self._witnesses.advice(names)
-            raise RolledBackError(self.objection, max(lacking, key=lambda seen: seen.stamp))
+            raise RolledBackError(self.objection)
         cluster, self.objection = self._witnesses.cluster, ""
         # A ledger that was founded by mistake must not be held against the real one.
         self._has_had_run = self._has_had_run or bool(self._ledger.run_logs())
@@ -135,7 +135,7 @@ class Alarm:
             is_wanted = self._is_wanted.is_set()
             self._is_wanted.clear()
             # It may go back under a leader, whose followers show nothing until they reconnect.
-            self._witnesses.hear("the leader", self.testimony)
+            self._witnesses.hear(_LEADER, self.testimony)
             this_check, self._next_check = self._next_check, asyncio.Event()
             while not this_check.is_set():
                 try:
@@ -158,10 +158,10 @@ class Alarm:
             self._positions.advance()
         try:
             self.check()
-        except RolledBackError as error:
-            if error.seen.generation:
-                with suppress(OSError):
-                    remember(self._objection_file, error.seen)
+        except RolledBackError:
+            heard = [each for each in self._witnesses.testimonies() if each[0] != _LEADER]
+            with suppress(OSError):
+                self._objection_file.write_bytes(msgspec.json.encode(heard))
             raise
 
     def _obey(self) -> None:
