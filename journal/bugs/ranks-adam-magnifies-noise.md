@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Rotated bases leave noise of 1e-15 where a derivative is 0. Below epsilon, Adam multiplies a derivative by a million at each step. Terms that cancel leave such noise in any plan.
 
-**Fix.** `optimizers/noise.py` sets a derivative to 0 if it is within 32 roundoffs of the Hamiltonian's weight times the parameter's slopes. We measured up to 0.28 roundoffs with rotated bases (H12 and C2 in 24 qubits), and 1.9 where 100 gates' terms cancel. The limit is held at 9e-11 until 8 roundoffs pass that. At first it shrank to one roundoff for all large weights, and independent testing found angles that moved by 0.33 in a unit such as hertz. It also found that -5e9 Z0 + 4e-7 X1 had come to converge at once, against a tolerance of 1e-8. So the limit never exceeds that tolerance. The gradient that `evaluate` returns is untouched. The optimizer's state records the rule, so runs of 0.4.0 keep their bits, and their noise.
+**Fix.** `optimizers/noise.py` sets a derivative to 0 if it is within 32 roundoffs of the Hamiltonian's weight times the parameter's slopes. We measured up to 0.28 roundoffs with rotated bases (H12 and C2 in 24 qubits), and 1.9 where 100 gates' terms cancel. The limit is held at 9e-11 until 8 roundoffs pass that. At first it shrank to one roundoff for all large weights, and independent testing found angles that moved by 0.33 in a unit such as hertz. It also found that -5e9 Z0 + 4e-7 X1 had come to converge at once, against a tolerance of 1e-8. So the limit never exceeds that tolerance, and a step that would converge although the whole gradient reaches it is taken with that gradient. The gradient that `evaluate` returns is untouched. The optimizer's state records the rule, so runs of 0.4.0 keep their bits, and their noise.
 
 A true derivative below that limit is dropped too, also where the plan happens to compute it exactly. Telling the two apart would need the sum of the terms' sizes from every gate kernel. Giving up rotated bases for symmetric operators would have left the cancelling terms.
 

@@ -103,6 +103,17 @@ def test_a_derivative_above_the_tolerance_is_never_taken_for_noise():
     assert not report.outcome.converged and report.optimizer.point[0] < -0.009
 
 
+@pytest.mark.parametrize("name", ["adam", "sgd"])
+def test_derivatives_that_pass_the_tolerance_together_are_not_converged(name):
+    builder = qshard.CircuitBuilder(8)
+    for qubit in range(1, 5):
+        builder.ry(builder.parameter(), qubit)
+    operator = qshard.PauliSum.from_terms([(-5e9, "Z0"), *((9e-6, f"X{k}") for k in range(1, 5))])
+    requests = steps(OptimizerSettings(name, gradient_tolerance=1e-5), np.zeros(4), 1)
+    ((first, second),) = run_ranks(make_plan(Problem(builder.build(), operator), 2), 2, requests)
+    assert not first.outcome.converged and second.optimizer.point.all()
+
+
 def test_a_run_of_an_earlier_release_goes_on_with_the_gradient_as_it_is():
     plan, settings = symmetric_plan(), OptimizerSettings("sgd", 1.0)
     params = np.zeros(len(BREAKS))

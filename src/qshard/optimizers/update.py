@@ -7,7 +7,7 @@ from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
 from qshard.optimizers.lbfgs import move_lbfgs, retreat_lbfgs, start_lbfgs
-from qshard.optimizers.method import Move, Observation, Total
+from qshard.optimizers.method import Move, Observation, Total, length_of
 from qshard.optimizers.noise import without_noise
 from qshard.optimizers.reduced_bfgs import (
     move_reduced,
@@ -59,7 +59,7 @@ def update(
     `weight` is the sum of the sizes of the Hamiltonian's terms. See `without_noise` for `slopes`.
     """
     last_energy, streak, *own = state.scalars
-    gradient = np.empty(0) if gradient is None else gradient
+    gradient = measured = np.empty(0) if gradient is None else gradient
     if step == 1:
         state = replace(state, drops_noise=True)
     if state.drops_noise:
@@ -81,7 +81,12 @@ def update(
     )
     scaled = replace(settings, gradient_tolerance=factor * settings.gradient_tolerance)
     move = move_reduced if has_reduced_hessian(settings) else _MOVE[settings.name]
-    moved, accepted, converged, stalled = move(scaled, replace(state, scalars=tuple(own)), seen)
+    before, tolerance = replace(state, scalars=tuple(own)), settings.gradient_tolerance
+    found = move(scaled, before, seen)
+    if found.converged and state.drops_noise and 0 < tolerance <= length_of(measured, total):
+        # What was dropped may reach the tolerance together, and then is not to be taken for noise.
+        found = move(scaled, before, seen._replace(gradient=factor * measured))
+    moved, accepted, converged, stalled = found
     if accepted:
         steady = abs(energy - last_energy) < settings.energy_tolerance
         last_energy, streak = energy, streak + 1 if steady else 1.0
