@@ -1,6 +1,6 @@
 # Adam moved angles whose derivatives were only rounding noise
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of training, by a model. The manual had named it as a limit.
 
@@ -14,4 +14,4 @@ A true derivative below that limit is dropped too, also where the plan happens t
 
 The check that found the bug also demands the last parameters to 1e-10, and still fails there: they are 7e-10 off, and the energies 1.7e-12. Its first step has true derivatives of 2e-9 to 2e-8, where Adam's formula has a slope of up to 7e5, so an error of 2e-15 is enough. Only giving up rotated bases would meet that. Our test follows Adam's formulas to 1e-10 from a start without such derivatives.
 
-**Test.** `tests/rank/test_noise.py`
+**Test.** `tests/rank/test_noise.py`. For what remains, `tests/rank/test_noise.py::test_noise_moves_no_angle_in_a_run_of_an_earlier_release` and `tests/rank/test_noise.py::test_adam_follows_its_formulas_for_true_derivatives_near_epsilon` are expected to fail.

@@ -120,3 +120,19 @@ def test_a_run_of_an_earlier_release_goes_on_with_the_gradient_as_it_is():
     gradient = run_ranks(plan, 1, [Evaluate(params, True)])[0][0].outcome.gradient
     point = point_after(plan, 1, [Step(2, settings, initial_state(settings, params))])
     assert gradient[BREAKS].any() and np.array_equal(point, -gradient)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a run keeps its bits")
+def test_noise_moves_no_angle_in_a_run_of_an_earlier_release():
+    settings = OptimizerSettings()
+    later = Step(2, settings, initial_state(settings, np.zeros(len(BREAKS))))
+    assert not point_after(symmetric_plan(), 1, [later])[BREAKS].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Adam magnifies their rounding")
+def test_adam_follows_its_formulas_for_true_derivatives_near_epsilon():
+    problem, start = symmetric_problem(), 1e-9 * BREAKS
+    gradient = reference.energy_and_gradient(problem.circuit, problem.hamiltonian, start)[1]
+    found = point_after(symmetric_plan(), 1, steps(OptimizerSettings("adam", 0.1), start, 1))
+    wanted = start - 0.1 * gradient / (abs(gradient) + 1e-8)
+    np.testing.assert_allclose(found, wanted, rtol=0, atol=1e-10)
