@@ -70,3 +70,20 @@ def test_a_ledger_without_positions_is_a_fresh_start_only_if_it_has_no_run(folde
     shutil.rmtree(folder / "cluster/position")
     report(leader := lead(folder))
     assert holds(leader, seen) != has_run
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a fresh start")
+def test_a_snapshot_of_0_4_0_without_runs_does_not_hold_later_steps(folder, tmp_path):
+    snapshot = shutil.copytree(folder, tmp_path / "snapshot")
+    leader = lead(folder)
+    create_run(DirectoryLedger(folder).run_log("a"))
+    seen = report(leader)
+    shutil.rmtree(folder)
+    assert not holds(lead(snapshot.rename(folder)), seen)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the other's snapshot")
+def test_a_ledger_of_0_4_0_ignores_the_witnesses_of_another_folder(folder, tmp_path):
+    spare = shutil.copytree(folder, tmp_path / "spare")
+    create_run(DirectoryLedger(folder).run_log("a"))
+    assert holds(lead(folder), report(lead(spare)))

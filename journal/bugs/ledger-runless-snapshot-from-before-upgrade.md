@@ -1,0 +1,13 @@
+# A snapshot of 0.4.0 without runs raises no alarm
+
+State: open
+
+**Found by** an independent attempt to break [our fix](ledger-snapshot-from-before-upgrade.md), by a model.
+
+**How it showed.** The ledger folder went back to it, and served without a run of which both nodes knew.
+
+**Cause.** A ledger with neither runs nor positions passes for a fresh start.
+
+**Fix.** None was tried. A position could name its ledger's place and marks.
+
+**Test.** `tests/storage/test_counted_positions.py::test_a_snapshot_of_0_4_0_without_runs_does_not_hold_later_steps`, which is expected to fail.
