@@ -2,7 +2,7 @@
 
 import asyncio
 import subprocess
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import psutil
 import pytest
@@ -46,7 +46,8 @@ def test_each_shortage_that_begins_with_a_round_is_announced(standing, arm):
         measuring = eventually(lambda number=number: fault.firings[number:])[0]
         rank = descendant(measuring.pid)
         change("n1")
-        with suppress(psutil.NoSuchProcess):  # After the lift, the round may start again on more.
+        # After the lift, the round may start again on more ranks.
+        with suppress(psutil.NoSuchProcess) if change == client.lift else nullcontext():
             rank.resume()
     eventually(lambda: fault.firings[3:])
     client.stop("a")

@@ -112,3 +112,16 @@ def test_a_run_that_lacks_the_ranks_of_its_position_lets_others_pass(
     spot.cluster.start(3)
     finish(spot)
     assert went_on(spot.client) == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other runs' slots count as there")
+def test_a_run_beside_another_waits_for_the_ranks_of_its_position(standing, arm):
+    spot = Spot(standing)
+    hung = arm("job_server.open", "hang")
+    train(spot.client, "other", 1, ranks=1)
+    eventually(lambda: hung.firings)
+    save = ForcedSave(arm, step=2, phase="backward")
+    events = train(spot.client, "a", 2, ranks=2)
+    lose_with_its_disk(spot.cluster, save.make().where["node"])
+    *_, notice = until(events, lambda event: "position" in getattr(event, "message", ""))
+    assert "for the 2 ranks of its position" in notice.message
