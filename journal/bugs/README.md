@@ -5,15 +5,22 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Open
 
+- [Nine jobs did not end at a load of 200 (K138)](cluster-K138-audit-on-starved-cores.md)
 - [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
 - [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
+- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
+- [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
+- [A snapshot of 0.4.0 without runs raises no alarm](ledger-runless-snapshot-from-before-upgrade.md)
 - [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
 - [A machine that always computes H psi wrongly can pass the test of a new machine](ranks-defect-in-h-psi-passes-rehearsal.md)
 - [The same command with `--avas` is refused on another CPU](runs-avas-refused-on-another-cpu.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
+- [The notice that `plan` asks for was too short for two withdrawals in one step (K166)](spot-K166-notice-too-short-for-two-withdrawals.md)
+- [Beside another run, a run does not wait for the ranks of its position](spot-position-dropped-beside-another-run.md)
 - [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
+- [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
 - [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 - [A trained state on used qubits has a NaN gradient where an amplitude leaves zero](trained-state-has-no-gradient-at-zero.md)
 
@@ -26,12 +33,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [`exact` gave a rough hint of a lower spin, and mixes spins of one level](exact-K120-mixed-spins-and-a-rough-hint.md)
+- [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
 - [pandas' numbered header became a bond](inputs-bond-pandas-header-becomes-bond.md)
-- [A disk with room for two copies filled up at the second cold start](ledger-cold-start-needs-a-third-copy.md)
+- [Nothing said that a cold start needs room for a third copy](ledger-cold-start-needs-a-third-copy.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
+- [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
 - [Damage to the plan or a table while the others were built was sealed in](ranks-tables-unsealed-while-built.md)
 - [An FCIDUMP with other `ORBSYM` got the run of the old labels](runs-irrep-of-other-labels-got-the-old-run.md)
@@ -39,7 +48,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A low `ulimit -v` was not named](stress-address-limit-not-named.md)
 - [Beyond full CI, `solve` kept the reference's symmetry against its estimates](targets-K118-reference-s-symmetry-kept.md)
 - [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
-- [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
 ## Cannot be fixed here
@@ -293,7 +301,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
 - [An unfinished search's upper bound lay 331 mHa too low](exact-quick-estimate-of-another-spin.md)
 - [`exact` refused a CAS object with several roots](exact-refuses-averaged-cas.md)
-- [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [A symmetry that got no guess was left out of a search](exact-symmetry-without-a-guess-left-out.md)
 - [`exact` trusted its guesses, and skipped ground states](exact-trusted-its-guesses.md)
 - [`exact` did not test new machines, and unseen damage stopped it](exact-untested-machines.md)
@@ -387,6 +394,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit in a run's plan or problem ended its bit-identical life](ledger-K3-one-copy-of-plan.md)
 - [A generation that never had a quorum outranked the logs that had gone on](ledger-abandoned-generation-wins.md)
 - [An etcd that aborted while another member was away stopped the ledger](ledger-aborted-member-waits-for-the-missing.md)
+- [A coordinator led the old ledger again after its alarm](ledger-alarmed-coordinator-leads-again.md)
 - [Workers' fresh calls pile up at a paused coordinator](ledger-calls-pile-up-at-a-paused-coordinator.md)
 - [The manual said that a connected worker follows other coordinators](ledger-connected-worker-refuses-new-members.md)
 - [A coordinator led a restored copy of a site's etcd](ledger-copy-of-site-etcd-is-led.md)
@@ -453,6 +461,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)
 - [Asking every endpoint of a site's etcd chose a dead one, and met typing mistakes](ledger-site-endpoint-probe-regressions.md)
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
+- [A slow ledger folder answered nobody](ledger-slow-folder-answers-nobody.md)
+- [A snapshot from before the upgrade raised no alarm](ledger-snapshot-from-before-upgrade.md)
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
 - [`sole-survivor` gave no quorum if a start took over 30 s](ledger-sole-survivor-lapses-before-revival.md)
 - [A sound copy that returned after a damaged one was not read](ledger-sound-copy-returns-unread.md)
@@ -557,7 +567,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
 - [Each CX of Qiskit's self-contained export became a controlled iX](qiskit-own-cx-gets-a-phase.md)
-- [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
@@ -677,6 +686,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [In half of a π pair, a state with Lz² = 4 passed for Σ](targets-lz-meter-blind-to-paired-electrons.md)
 - [Optimised orbitals were refused for a penalty on Lz that was not needed](targets-needless-penalty-bars-optimised-orbitals.md)
 - [A B2 run of 0.4.0 was confirmed, though it held B1](targets-old-b2-run-is-still-b1.md)
+- [Rounding decided whether optimised orbitals left the point group](targets-orbitals-left-symmetry-by-chance.md)
 - [Right runs of 0.4.0 were refused](targets-right-old-runs-refused.md)
 - [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)

@@ -1,6 +1,6 @@
 # Nothing said that a cold start needs room for a third copy
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent attempt to break our fixes, by a model.
 

@@ -8,6 +8,7 @@ State: fixed
 
 **Cause.** Ended jobs and rank groups lie in reference cycles, and the leader collected garbage only after 100,000 new objects, whatever bytes those held.
 
-**Fix.** It also collects by the clock: every second, or so rarely that this takes 0.5% of a core. Breaking the known cycles would not last, since every callback and every caught exception makes another.
+**Fix.** It also collects soon after each job's ranks have ended, in at most 5% of its time. Breaking the known cycles would not last, since every callback and every caught exception makes another.
+A first version collected by the clock, in 0.5% of the time. On a crowded machine that was too rare: 20 drains took the leader from 94 to 228 MiB. They now take it from 70 to 72.
 
 **Test.** `tests/cluster/test_bounded_memory.py::test_an_idle_leader_frees_its_ended_jobs`

@@ -10,9 +10,10 @@ from typing import Any
 
 _TLS_BUFFER_BYTES = 32 << 10
 _OBJECTS_PER_COLLECTION = 100_000
-_COLLECTION_PERIOD_S, _TIME_PER_COLLECTION = 1.0, 200
+_COLLECTION_PERIOD_S, _TIME_PER_COLLECTION = 0.5, 20
 _MANY_SOCKETS = 256
 _GATHERING_S = 0.01
+_collections_due = 0
 
 
 class _GatheringSelector(selectors.DefaultSelector):
@@ -25,13 +26,22 @@ class _GatheringSelector(selectors.DefaultSelector):
         return super().select(0)
 
 
-def _keep_collecting(loop: asyncio.AbstractEventLoop) -> None:
-    """Collect garbage by the clock, in a small share of the time.
+def note_large_garbage() -> None:
+    """Have garbage collected soon.
 
     Python counts only objects, and a few of an ended job can hold a plan, integrals and a thread.
     """
+    global _collections_due
+    _collections_due = 2  # Its clients may still hold it at the first.
+
+
+def _keep_collecting(loop: asyncio.AbstractEventLoop) -> None:
+    """Make the collections that are due, in a small share of the time."""
+    global _collections_due
     began_at = time.thread_time()
-    gc.collect()
+    if _collections_due:
+        _collections_due -= 1
+        gc.collect()
     pause_s = max(_COLLECTION_PERIOD_S, _TIME_PER_COLLECTION * (time.thread_time() - began_at))
     loop.call_later(pause_s, _keep_collecting, loop)
 

@@ -33,6 +33,7 @@ from qshard.errors import AttemptError, InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.forecast.machines import LARGE_STATE_BYTES
 from qshard.wire import clock
+from qshard.wire.many_connections import note_large_garbage
 
 MAX_RETRIES = 20
 """In a row, with no progress between them, and beyond the first failure of each machine."""
@@ -145,6 +146,7 @@ class JobRunner:
         if self._departures:
             self._departures.close()
         self.group = self._departures = None
+        note_large_garbage()
 
     def close(self) -> None:
         self.halt()
