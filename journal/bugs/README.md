@@ -205,6 +205,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With shots, an observable that is controlled on 0 was measured as if on 1](clients-sampled-open-controlled-observable.md)
 - [A settings object that changed `history` to None, or a penalty to 0, was ignored](clients-settings-object-change-ignored.md)
 - [A signal while a command's interpreter ended printed a traceback](clients-signal-at-exit-traceback.md)
+- [Ctrl-C during an import printed a `TypeError`](clients-signal-in-an-import-traceback.md)
 - [A lattice in small units had a wrong exact energy, and went on with another's run](clients-small-unit-lattice-wrong-exact-and-old-run.md)
 - [Without device wires, a snapshot lacked the wires that are used later](clients-snapshot-lacks-later-wires.md)
 - [`solve` of a spin lattice with another `down` returned the run of the old one](clients-solve-other-filling-gets-old-run.md)

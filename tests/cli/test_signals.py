@@ -47,3 +47,27 @@ def test_a_signal_after_the_command_has_finished_prints_nothing(name):
     command = sys.executable, "-c", SIGNAL_AT_EXIT.format(name=name)
     done = subprocess.run(command, capture_output=True, text=True)
     assert (done.returncode, done.stdout, done.stderr) == (0, "cleaned up\n", "")
+
+
+FAILING = """
+import signal
+from contextlib import suppress
+from qshard.cli import app
+
+def command(*_, **__):
+    if {is_signalled}:
+        with suppress(BaseException):
+            signal.raise_signal(signal.SIGINT)
+    raise TypeError("expected a message argument")
+
+app.build_app = lambda _: command
+app.main()
+"""
+
+
+@pytest.mark.parametrize("is_signalled", [True, False])
+def test_an_error_that_takes_the_place_of_an_interruption_prints_no_traceback(is_signalled):
+    command = sys.executable, "-c", FAILING.format(is_signalled=is_signalled)
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 1
+    assert done.stderr == "Interrupted.\n" if is_signalled else "Traceback" in done.stderr

@@ -59,6 +59,7 @@ _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _REPEAT_S = 1.0
 _BLAS_SPIN_CYCLES_LOG2 = "20"
 """By default each of OpenBLAS's threads spins for about 0.1 s, as soon as NumPy is imported."""
+_was_interrupted = False
 
 
 def main() -> NoReturn:
@@ -79,6 +80,10 @@ def main() -> NoReturn:
                     signal.signal(number, _let_next_signal_kill)
     except Interrupted as interruption:
         _fail(" ".join(["Interrupted.", *getattr(interruption, "__notes__", ())]), 1)
+    except Exception:
+        if not _was_interrupted:
+            raise
+        _fail("Interrupted.", 1)  # Native code, even Python's import, may raise another error.
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         _drop_unwritable_output()
@@ -189,6 +194,8 @@ def _let_next_signal_kill(*_: object) -> None:
 
 
 def _interrupt(*_: object) -> NoReturn:
+    global _was_interrupted
+    _was_interrupted = True
     _let_next_signal_kill()
     raise _watched(Interrupted())
 
