@@ -705,6 +705,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [On a crowded machine, a test's throttle hardly slowed its rank](tests-short-stops-slow-nothing.md)
 - [A test of shortages raced with a restart on more ranks](tests-shortage-raced-a-restart.md)
 - [A test of damaged etcd members failed when a snapshot fell due at its restart](tests-snapshot-due-after-a-restart.md)
+- [A random history hung in its own snapshot](tests-snapshot-met-a-vfork.md)
 - [Three tests had become weaker than in release 4f6ec22](tests-three-had-become-weaker.md)
 - [Two tests of late processes depended on the machine's speed](tests-two-races-under-load.md)
 - [A test of damaged etcd members sometimes gave the operator's word too early](tests-word-given-too-early.md)

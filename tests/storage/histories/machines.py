@@ -173,6 +173,7 @@ def copy(source, target):
 
 def supervise(number, members, folder, armed, weakening, is_delayed):
     os.setpgrp()
+    subprocess._USE_VFORK = False  # The parent of a stopped `vfork` never stops for a snapshot.
     assert ctypes.CDLL(None).setns(os.open(f"/run/netns/m{number}", os.O_RDONLY), 0) == 0
     faults._folder, tempfile.tempdir = str(armed), str(folder.parents[1])
     if weakening:
