@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** They share one search, and the first to see it end deletes it.
 
-**Fix.** A command whose search is gone searches again, unless the training is gone too. The first reproduction, of H8, no longer starts a search,
-since the client now diagonalises a space that small.
+**Fix.** A command whose search is gone searches again, unless the training is gone too. For a while the client diagonalised small spaces itself, so that the first
+reproduction, of H8, started no search. It now does so only where the ranks cannot: after a stop, or if no penalty holds Lz.
 
 **Test.** `test_a_search_that_another_solve_has_ended_is_made_again` in `tests/api/test_one_step.py`

@@ -61,11 +61,12 @@ class ExactYardstick:
             is_wanted = is_cheap or steps >= _ENOUGH_STEPS if self._exact is None else self._exact
             if not is_wanted:
                 return None
-            if isinstance(system, Molecule) and is_exact_quick(system):
+            # Whoever has stopped the run wants its machines.
+            has_ranks = self._connection.client.status(run).state == "done"
+            suits_ranks = has_ranks and not question.unheld_momentum
+            if not suits_ranks and isinstance(system, Molecule) and is_exact_quick(system):
                 return [*map(float, target_energies(system, question.states))]
-            if self._connection.client.status(run).state != "done":
-                return None  # Whoever has stopped the run wants its machines.
-            return self._search(run, question)
+            return self._search(run, question) if has_ranks else None
         except QshardError as error:
             log.warning("warning: the exact energy is left out: %s", error)
             return None
