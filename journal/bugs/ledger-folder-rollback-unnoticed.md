@@ -13,5 +13,4 @@ The record keeps the last 64 leaders.
 
 **Test.** `tests/cluster/test_rollback.py::test_a_ledger_folder_that_goes_back_in_place_is_refused`, `tests/storage/test_counted_positions.py`.
 
-While half of the workers are silent, each answer waits a heartbeat for them. An earlier check, of `resume` beside a failing run, pauses one of two workers and finds the ranks to kill through `status`.
-Its run now ends before it has failed, probably for that reason. The check passes without the pause, and also with the pause and ten times as many gates.
+While half of the workers are silent, each report of something new [waits a heartbeat](status-waits-for-silent-workers.md) for them.

@@ -215,6 +215,26 @@ def test_a_client_gets_each_step_after_a_position_that_was_read_after_its_commit
     assert [sent[2].seen.position, sent[3], type(sent[4])] == [(2, 52), second, calls.Standby]
 
 
+def test_a_status_waits_for_the_workers_only_if_it_shows_a_new_step(rig):
+    entry, record = create_run(rig.ledger.run_log("b")).entry, AsyncMock()
+    later = replace(entry, position=entry.position + 1)
+    asked = [(entry, "running")] * 3 + [(later, "running")] * 2 + [(later, "stopped")] * 2
+
+    async def answer():
+        checking, waits = asyncio.create_task(rig.alarm.keep_checking(record)), []
+        for each in asked:
+            before = record.await_count, rig.read_record.call_count
+            outbox = Outbox(Mock(), rig.alarm)
+            outbox.post(calls.Description(*each))
+            await outbox.flush()
+            assert rig.read_record.call_count > before[1], "the ledger is checked for every answer"
+            waits.append(record.await_count - before[0])
+        checking.cancel()
+        return waits
+
+    assert asyncio.run(answer()) == [1, 0, 0, 1, 0, 1, 1]
+
+
 def test_a_client_is_told_no_step_whose_position_cannot_be_read():
     sent = []
 
@@ -267,7 +287,7 @@ def test_a_ledger_that_never_had_a_run_admits_a_node_with_a_position_from_0_4_0(
 def test_the_witness_that_ends_a_leader_stops_the_next_process_too(rig):
     rig.hear((2, 51), "new")
     with pytest.raises(RolledBackError):
-        rig.alarm._check_as_leader(is_wanted=False)
+        rig.alarm._check_as_leader(has_news=False)
     successor = Alarm(rig.settings, rig.ledger, rig.alarm._positions, Witnesses(rig.settings))
     successor.inherit_objection()
     assert sounds(successor)

@@ -7,6 +7,7 @@ know. `cluster/etcd/witness.py` has what they remember.
 import asyncio
 import logging
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -34,6 +35,7 @@ _OBJECTION_FILE = "ledger.objection"
 _LEADER = "the leader"
 _CHECKS_PER_READING = 8
 """Of the last `sole-survivor`, while no witness objects."""
+_REMEMBERED_FACTS = 256
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +65,8 @@ class Alarm:
         self._objection_file = Path(settings.folder, _OBJECTION_FILE)
         self._checks, self._has_had_run = count(), False
         self._is_wanted, self._next_check = asyncio.Event(), asyncio.Event()
+        self._has_news = False
+        self._recorded: deque[object] = deque(maxlen=_REMEMBERED_FACTS)
 
     @property
     def record(self) -> GenerationRecord:
@@ -118,29 +122,37 @@ class Alarm:
             await self.catch_up()
         return self._holds(seen)
 
-    async def catch_up(self) -> bool:
-        """Wait until `testimony` covers all that is committed now. False if that takes long."""
+    async def catch_up(self, fact: object = None) -> bool:
+        """Wait until `testimony` covers all that is committed now. False if that takes long.
+
+        If it need cover only one `fact`, and has done so before, the ledger is merely checked.
+        """
+        is_news = fact is None or fact not in self._recorded
+        self._has_news |= is_news
         self._is_wanted.set()
         timeout_s = max(self._timeouts.lease_s, self._timeouts.ledger_s)
-        return await clock.wait_for(self._next_check, timeout_s)
+        is_covered = await clock.wait_for(self._next_check, timeout_s)
+        if is_covered and is_news and fact is not None:
+            self._recorded.append(fact)
+        return is_covered
 
     async def keep_checking(self, record: Callable[[Testimony], Awaitable[None]]) -> NoReturn:
         """Check at each heartbeat and on demand, for as long as this coordinator leads.
 
-        A check on demand ends only once `record` has had the nodes write its result down.
+        A check for news ends only once `record` has had the nodes write its result down.
         """
         thread, loop = ThreadPoolExecutor(1), asyncio.get_running_loop()
         while True:
             await clock.wait_for(self._is_wanted, self._timeouts.heartbeat_s)
-            is_wanted = self._is_wanted.is_set()
+            has_news, self._has_news = self._has_news, False
             self._is_wanted.clear()
             # It may go back under a leader, whose followers show nothing until they reconnect.
             self._witnesses.hear(_LEADER, self.testimony)
             this_check, self._next_check = self._next_check, asyncio.Event()
             while not this_check.is_set():
                 try:
-                    await loop.run_in_executor(thread, self._check_as_leader, is_wanted)
-                    if is_wanted:
+                    await loop.run_in_executor(thread, self._check_as_leader, has_news)
+                    if has_news:
                         await record(self.testimony)
                     this_check.set()
                 except UnavailableError:
@@ -153,8 +165,8 @@ class Alarm:
                 await asyncio.to_thread(self._obey)
             await asyncio.sleep(self._timeouts.heartbeat_s)
 
-    def _check_as_leader(self, is_wanted: bool) -> None:
-        if is_wanted:
+    def _check_as_leader(self, has_news: bool) -> None:
+        if has_news:
             self._positions.advance()
         try:
             self.check()

@@ -3,9 +3,11 @@
 import asyncio
 from typing import Any
 
+from qshard import codec
 from qshard.cluster.coordinator.alarm import Alarm
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Committed
+from qshard.storage.manifest import identity_of
 from qshard.wire.channel import Channel
 
 _FROM_LEDGER = Committed | calls.Accepted | calls.Description | calls.History | calls.Done
@@ -35,9 +37,19 @@ class Outbox:
 
     async def _send(self, alarm: Alarm) -> None:
         while covered := len(self._waiting):
-            if not await alarm.catch_up():  # The client hangs up, and repeats its call.
+            fact = _repeatable_fact(self._waiting[0]) if covered == 1 else None
+            if not await alarm.catch_up(fact):  # The client hangs up, and repeats its call.
                 self._channel.post(calls.Standby(_SILENT_LEDGER, _SILENT_LEDGER))
                 return
             for message in orders.KeepAlive(seen=alarm.testimony), *self._waiting[:covered]:
                 self._channel.post(message)
             del self._waiting[:covered]
+
+
+def _repeatable_fact(message: calls.FromLeader) -> object:
+    """Name the step that a running job's status confirms. Other messages are always news."""
+    match message:
+        case calls.Description(state="running", entry=entry) if entry:
+            steps = codec.content_hash(codec.encode(entry.steps))
+            return identity_of(entry.spec), steps, entry.position
+    return None
