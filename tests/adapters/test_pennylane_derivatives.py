@@ -474,7 +474,8 @@ def test_an_amplitude_that_leaves_zero_in_second_order_under_torch():
 
     node, _ = with_gate(gate)
     close(derivative(node, 0.0, "torch"), 0)
-    assert np.isnan(derivative(node, 0.0, "torch", order=2))
+    curvature = (node(np.array(1e-3)) - node(np.array(0.0))) * 2e6
+    close(derivative(node, 0.0, "torch", order=2), curvature, 1e-5)
 
 
 @pytest.mark.parametrize("wrap", ["checkpoint", "cond"])

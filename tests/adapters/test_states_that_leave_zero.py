@@ -3,18 +3,47 @@
 import numpy as np
 import pennylane as qml
 import pytest
-from pennylane import numpy as pnp
+from pennylane.exceptions import DeviceError
+
+from tests.support.qnodes import close, derivative, on_both
+
+INTERFACES = ["autograd", "jax", "torch"]
 
 
-@pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Mottonen's angles have no derivative there"
+def overlap_with(start, slope):
+    """Return QNodes for the fidelity with a state that turns from `start` towards `slope`."""
+    wires = range(len(start).bit_length() - 1)
+
+    def circuit(x):
+        for wire in wires:
+            qml.Rot(0.3, 1.0 + wire, 0.4, wire)
+        parts = zip(start, slope, strict=True)
+        state = qml.math.stack([a * qml.math.cos(x) + b * qml.math.sin(x) for a, b in parts])
+        qml.adjoint(qml.StatePrep(state, wires))
+        return qml.expval(qml.Projector([0] * len(wires), wires))
+
+    return on_both(circuit)
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+@pytest.mark.parametrize(
+    ("start", "slope"),
+    [([1, 0], [0, 1]), ([-0.0, 1], [-1, 0]), ([1, 0, 0, 0], [0, -0.6, 0.8, 0])],
 )
-def test_the_inverse_of_a_trained_state():
-    @qml.qnode(qml.device("qshard.qubit", ranks=1))
-    def energy(angle):
-        qml.Hadamard(0)
-        qml.adjoint(qml.StatePrep(pnp.stack([pnp.cos(angle), pnp.sin(angle)]), 0))
-        return qml.expval(qml.Z(0))
+def test_the_inverse_of_a_trained_state(start, slope, interface):
+    ours, theirs = overlap_with(start, slope)
+    close(derivative(ours, 0.0, interface), theirs(np.pi / 4) - theirs(-np.pi / 4))
 
-    np.testing.assert_allclose(qml.grad(energy)(pnp.array(0.0)), 2, rtol=0, atol=1e-10)
+
+def test_a_derivative_from_outside_a_compiled_function():
+    jax = pytest.importorskip("jax")
+    jax.config.update("jax_enable_x64", True)
+    ours, theirs = overlap_with([1, 0], [0, 1])
+    close(jax.grad(jax.jit(ours))(0.0), theirs(np.pi / 4) - theirs(-np.pi / 4))
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+@pytest.mark.parametrize(("start", "slope"), [([1 + 0j, 0], [0, 1j]), ([1, 0, 0, 0], [0, 0, 0, 1])])
+def test_a_unitary_that_jumps_on_both_sides_is_refused(start, slope, interface):
+    with pytest.raises(DeviceError, match="leave zero"):
+        derivative(overlap_with(start, slope)[0], 0.0, interface)

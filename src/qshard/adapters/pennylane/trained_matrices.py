@@ -19,12 +19,15 @@ from scipy.stats import unitary_group
 
 from qshard.adapters.pennylane.autodiff import is_differentiated, is_known
 from qshard.adapters.pennylane.constants import with_constants_on_wires
-from qshard.adapters.pennylane.slopes import steepest_slope
-from qshard.adapters.pennylane.unitarity import if_stays_unitary, if_unitary
+from qshard.adapters.pennylane.unitarity import if_constant, if_stays_unitary, if_unitary
 
 MAX_TRAINED_WIRES = 5
 
-_FLAT = 1e-13
+_JUMP = (
+    "a state that is prepared on used wires, or inverted, is a unitary that jumps as these "
+    "amplitudes leave zero, so it has no derivative here. Start from amplitudes that are not zero, "
+    "or build it from gates"
+)
 _LEAST_SQUARE, _ROOT_STEPS = 1e-6, 25
 """So many steps give the root of an eigenvalue down to that size."""
 _SQUARINGS, _TAYLOR_TERMS = 20, 7
@@ -47,27 +50,28 @@ def trained_state(state: Any, wires: Sequence[Any]) -> list[Any]:
 def trained_preparation(state: Any, wires: Sequence[Any]) -> list[Any]:
     """Mottonen's unitary: rotations that share out the sizes, and then the phases.
 
-    It has no derivative where an amplitude leaves zero, and there the gradient is NaN. Zeros that
-    are seen to stay are kept out of the roots and angles.
+    The unitary jumps where an amplitude changes sign, so a zero is differentiated on the side of
+    its own sign. A zero that leaves in a way that has no such side is refused.
     """
     vector = qml.math.cast(state + 0j, complex)
-    is_zero = is_fixed = vector == 0
-    if not is_known(is_zero) or qml.math.any(is_zero):
-        is_fixed = is_zero & (steepest_slope(vector * is_zero) < _FLAT * steepest_slope(vector))
+    is_zero = vector == 0
+    may_jump = not is_known(is_zero) or qml.math.any(is_zero)
     signed = qml.math.angle(qml.math.detach(state))  # That of -0.0 is half a turn.
-    phases = _phase(vector + is_fixed) * ~is_zero + signed * is_zero
-    if qml.math.get_interface(vector) == "torch":
-        # Only first slopes are seen. This is 0, as is its slope, and NaN in higher derivatives.
-        phases = phases + vector[is_fixed].abs().pow(1.5).sum()
-    squares, rotations = qml.math.real(vector * qml.math.conj(vector)), []
+    phases = _phase(vector + is_zero) * ~is_zero + signed * is_zero
+    sizes = qml.math.real(vector * qml.math.exp(-1j * phases))
+    jumps, rotations = [qml.math.imag(vector) * is_zero], []
     for place in reversed(range(len(wires))):
-        sizes = qml.math.sqrt(squares + is_fixed) * ~is_fixed
-        squares, is_fixed = squares[::2] + squares[1::2], is_fixed[::2] & is_fixed[1::2]
-        angles = 2 * qml.math.arctan2(sizes[1::2], sizes[::2] + is_fixed)
+        first, second, is_zero = sizes[::2], sizes[1::2], is_zero[::2] & is_zero[1::2]
+        angles = 2 * qml.math.arctan2(second, first + is_zero)
+        sizes = qml.math.sqrt(first * first + second * second + is_zero)
+        sizes = sizes * ~is_zero + first * is_zero
+        jumps.append(second * is_zero)
         rotations += [
             _where(qml.RY(angles[index], wires[place]), wires[:place], index)
             for index in range(1 << place)
         ]
+    if may_jump:
+        phases = if_constant(phases, state, qml.math.concatenate(jumps), _JUMP)
     return [*rotations[::-1], *phase_gates(phases, wires)]
 
 

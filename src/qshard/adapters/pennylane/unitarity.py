@@ -56,17 +56,27 @@ def if_stays_unitary(result: Any, entries: Any, constant: Any, name: str) -> Any
 
     `constant` is the same for all unitary `entries`.
     """
+    fault = f"{name} does not stay unitary as "
+    advice = _ADVICE_FOR_TORCH if qml.math.get_interface(constant) == "torch" else _ADVICE
+    return if_constant(result, entries, constant, fault + advice, fault + _ADVICE_WHEN_COMPILED)
+
+
+def if_constant(
+    result: Any, entries: Any, constant: Any, refusal: str, refusal_when_compiled: str = ""
+) -> Any:
+    """Return `result`, and refuse each derivative in which `constant` changes with `entries`."""
     is_single = qml.math.get_dtype_name(entries) in ("float32", "complex64")
-    limit = _DriftLimit(name, _ADVICE, *(_SINGLE_DRIFT if is_single else _DOUBLE_DRIFT))
+    limit = _DriftLimit(refusal, *(_SINGLE_DRIFT if is_single else _DOUBLE_DRIFT))
     if qml.math.get_interface(constant) == "jax":
         from qshard.adapters.pennylane.jax_slopes import check_later_derivatives
 
         slopes = steepest_slope(constant), steepest_slope(entries)
         result = if_checked(result, limit.check, *slopes)
-        later = partial(if_checked, np.True_, limit._replace(advice=_ADVICE_WHEN_COMPILED).check)
+        compiled = limit._replace(refusal=refusal_when_compiled or refusal)
+        later = partial(if_checked, np.True_, compiled.check)
         return result * check_later_derivatives([constant, entries], later)
     if getattr(constant, "grad_fn", None) is not None:
-        return _under_torch(result, entries, constant, limit._replace(advice=_ADVICE_FOR_TORCH), 1)
+        return _under_torch(result, entries, constant, limit, 1)
     limit.check_order(entries, constant, 1)
     return result
 
@@ -74,14 +84,13 @@ def if_stays_unitary(result: Any, entries: Any, constant: Any, name: str) -> Any
 class _DriftLimit(NamedTuple):
     """The slope that rounding may give a gate's constant, and what to say of a steeper one."""
 
-    name: str
-    advice: str
+    refusal: str
     least: float
     share: float
 
     def check(self, drift: Any, slope_of_entries: Any) -> None:
         if drift > max(self.least, self.share * slope_of_entries):
-            raise DeviceError(f"{self.name} does not stay unitary as {self.advice}")
+            raise DeviceError(self.refusal)
 
     def check_order(self, entries: Any, constant: Any, order: int) -> None:
         if (drift := steepest_slope(constant, order=order)) > self.least:
