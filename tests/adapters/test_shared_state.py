@@ -38,7 +38,12 @@ def test_recording_stops_only_under_its_lock_and_not_during_a_wait(monkeypatch):
 @pytest.mark.parametrize("measure", [qml.expval, qml.var])
 @pytest.mark.parametrize(
     "observable",
-    [lambda t: qml.RY(t, 0) @ qml.Z(0) @ qml.RY(-t, 0), lambda t: qml.exp(qml.Z(0), t)],
+    [
+        lambda t: qml.RY(t, 0) @ qml.Z(0) @ qml.RY(-t, 0),
+        lambda t: qml.exp(qml.Z(0), t),
+        lambda t: qml.Hamiltonian([t, t], [qml.H(0), qml.X(0)]),
+        lambda t: qml.sum(qml.Hamiltonian([t], [qml.Z(0)]), qml.X(0)),
+    ],
 )
 def test_a_batch_of_observables_is_refused(observable, measure, shots):
     @qml.qnode(qml.device("qshard.qubit", ranks=1), shots=shots)

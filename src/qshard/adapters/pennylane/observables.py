@@ -126,11 +126,24 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
 
 def refuse_batch(observable: Any) -> None:
     """Refuse an observable with a broadcast parameter, as `default.qubit` does."""
-    if getattr(observable, "batch_size", None) is not None:
+    if getattr(observable, "batch_size", None) is not None or _has_batch_of_weights(observable):
         raise InputError(
             f"the observable {observable.name} has a batch of parameters, which only gates may "
             "have; call the QNode once for each"
         )
+
+
+def _has_batch_of_weights(op: Any) -> bool:
+    """Tell whether a `Hamiltonian` in it has arrays for weights, which `batch_size` leaves out."""
+    if isinstance(op, Moment):
+        return _has_batch_of_weights(op.hyperparameters["base"])
+    if isinstance(op, qml.ops.LinearCombination):
+        return any(getattr(weight, "ndim", 0) for weight in op.coeffs)
+    return any(
+        map(
+            _has_batch_of_weights, [op.base] if hasattr(op, "base") else getattr(op, "operands", ())
+        )
+    )
 
 
 def _copied(operator: PauliSum) -> PauliSum:
