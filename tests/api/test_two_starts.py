@@ -262,9 +262,18 @@ def test_a_start_that_lowering_merges_with_the_ansatz_is_refused():
         qshard.start_from(*bound_ansatz_after([0.9, 0.3]))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no gate of the circuit makes the start"
-)
 def test_a_start_that_was_fused_with_the_ansatz_is_refused():
     with pytest.raises(qshard.InputError, match="other determinants"):
         qshard.start_from(*bound_ansatz_after([0.9 + 0.3]))
+
+
+def test_a_start_whose_last_layer_was_fused_is_refused():
+    def layer(first, second):
+        builder = qshard.CircuitBuilder(4).x(0).x(1)
+        return builder.single_excitation(first, 0, 2).single_excitation(second, 1, 3)
+
+    circuit = layer(0.5, 1.1).double_excitation(0.3, 0, 1, 2, 3).build()
+    states = [0b0011, 0b0110, 0b1001, 0b1100]
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from(zip(states, [0.64, 0.48, 0.48, 0.36], strict=True), circuit)
+    assert qshard.start_from({"20": 0.8, "02": 0.6}, circuit).gates[-3:] == circuit.gates[2:]

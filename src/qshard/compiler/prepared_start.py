@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Rotation
+from qshard.arrays import Floats
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.split_circuit import primitive_gates
 from qshard.compiler.lowering.starts.opening import constant_gates
@@ -55,7 +56,36 @@ def is_bound_ansatz(circuit: Circuit, without_reference: Circuit, start: SparseS
         return False
     if _adds_one_at_a_time(whole) or _passes_through(_states(whole), start, 2):
         return False
-    return not _passes_through(_states_as_written(circuit), start, _BASIS_CHANGES)
+    is_written = _passes_through(_states_as_written(circuit), start, _BASIS_CHANGES)
+    return not (is_written or _may_be_fused_with(whole, start))
+
+
+def _may_be_fused_with(lowered: LoweredCircuit, start: SparseState) -> bool:
+    """Tell whether it would make the start, if its latest rotations of two qubits had other angles.
+
+    A transpiler fuses such a rotation with the ansatz's next gate on the same qubits.
+    """
+    flips = (op.x for op in lowered.operations if isinstance(op, Rotation) and op.x)
+    pairs: list[int] = []
+    for flipped, state in zip(flips, _states(lowered), strict=True):
+        if state.size > start.size:
+            break
+        pairs = [pair for pair in pairs if not pair & flipped]
+        if flipped.bit_count() == 2:
+            pairs.append(flipped)
+        if start.size > 1 and np.isin(start.states, state.states).all():
+            misses = _pooled_weights(state, pairs) - _pooled_weights(start, pairs)
+            if np.abs(misses).max() < _SAME_WEIGHT:
+                return True
+    return False
+
+
+def _pooled_weights(state: SparseState, pairs: list[int]) -> Floats:
+    """Add up the weights of determinants that differ only by moves within these pairs of qubits."""
+    pools = state.states
+    for pair in pairs:
+        pools = np.where(pools & pair == pair & -pair, pools ^ pair, pools)
+    return np.asarray(np.bincount(np.unique(pools, return_inverse=True)[1], state.weights), float)
 
 
 def _states(lowered: LoweredCircuit) -> Iterator[SparseState]:
