@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** A nearly diagonal Fock matrix was put down to density fitting.
 
-**Fix.** If the given order is possible too, and chooses another space, `--orbitals` is required. Orbitals whose Fock matrix is diagonal to 1e-4 still count as Hartree-Fock's.
+**Fix.** If the given order is possible too, and chooses another space, `--orbitals` is required. We first exempted a Fock matrix that is diagonal to 1e-4, but `sort_mo` leaves it exactly diagonal. Such a file is now ranked by energy only if its filled orbitals are not first, or if a sort by irrep explains its whole order and shows outside the space.
 
-**Test.** `tests/chemistry/test_orbital_order.py::test_nearly_canonical_orbitals_of_casscf_are_not_sorted`
+**Test.** `tests/chemistry/test_orbital_order.py::test_nearly_canonical_orbitals_of_casscf_are_not_sorted`, `tests/chemistry/test_orbital_order.py::test_canonical_orbitals_that_a_writer_chose_are_not_sorted`

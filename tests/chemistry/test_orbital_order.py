@@ -215,6 +215,19 @@ def test_nearly_canonical_orbitals_of_casscf_are_not_sorted(atoms, active, tmp_p
     assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-6)
 
 
+@pytest.mark.parametrize(
+    ("atoms", "basis", "active"),
+    [(WATER, "sto-3g", [2, 5]), (WATER, "sto-3g", [2, 6]), (WATER, "6-31g", [1, 2, 6, 9])],
+)
+def test_canonical_orbitals_that_a_writer_chose_are_not_sorted(atoms, basis, active, tmp_path):
+    system, size = gto.M(atom=atoms, basis=basis, verbose=0), (len(active),) * 2
+    cas = mcscf.CASCI(system.RHF().run(), *size)
+    cas.kernel(orbitals := cas.sort_mo(active, base=0))
+    fcidump.from_mo(system, path := str(tmp_path / "FCIDUMP"), orbitals)
+    molecule = qshard.load_molecule(path, **as_advised(path, size))
+    assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-7)
+
+
 def test_sorted_rohf_orbitals_in_which_another_determinant_is_lower(tmp_path):
     system = gto.M(atom="N 0 0 0; N 0 0 1.12", basis="6-31g", charge=1, spin=1, symmetry="D2h")
     field = system.set(verbose=0).ROHF().run(conv_tol=1e-12)

@@ -139,8 +139,8 @@ def active_part(
     core, active, occupied = partition(order, molecule.electrons, selection)
     if is_estimate and window and len(window) < molecule.orbitals:
         raise InputError(
-            "these are not Hartree-Fock's orbitals, and their integrals do not confirm that they "
-            "are in order, so nothing tells which lie around the Fermi level; list the active ones "
+            "the integrals do not confirm that these orbitals are in the order of their energies "
+            "or occupations, so nothing tells which are meant; list the active ones "
             f"with --orbitals (orbitals=). In the given order they are {','.join(map(str, window))}"
         )
     if molecule.restricted and any({*up} != {*down} for up, down in (core, active)):

@@ -45,10 +45,14 @@ def orbital_order(molecule: Molecule, window: range | None = None) -> OrbitalOrd
     is_searched = molecule.restricted and molecule.occupied is None
     filled = restricted_filling(molecule) if is_searched else filling(molecule)
     fock = fock_operators(molecule, filled) / molecule.energy_unit
-    order = _ranked(molecule, np.einsum("spp->sp", fock).real, filled)
+    levels = np.einsum("spp->sp", fock).real
+    order = _ranked(molecule, levels, filled)
     mixing = _mixing(fock, filled, molecule.restricted)
-    if molecule.on_sites or mixing < UNCONVERGED:
+    if molecule.on_sites:
         return OrbitalOrder(order)
+    if mixing < UNCONVERGED:
+        was_chosen = window and _may_have_been_chosen(molecule, levels, filled, window)
+        return OrbitalOrder(order, is_estimate=bool(was_chosen))
     same_irrep, first = _coupled(molecule), first_filling(molecule)
     given, stated = (
         np.tile(np.arange(molecule.orbitals), (2, 1)),
@@ -104,6 +108,30 @@ def suits_symmetric_state(molecule: Molecule) -> bool:
         return True
     given = np.tile(np.arange(molecule.orbitals), (2, 1))
     return not _is_in_pieces(np.array(group.orbitals)) and _is_as_low(molecule, given, found)
+
+
+def _may_have_been_chosen(
+    molecule: Molecule, levels: Floats, filled: Floats, window: range
+) -> bool:
+    """Tell whether a writer may have moved other canonical orbitals into `window` on purpose.
+
+    That leaves the filled ones first. Only a sort by irrep explains such an order otherwise, and
+    it must show outside the window, where a choice of orbitals keeps the order of the energies.
+    """
+    if molecule.orbital_basis or (filled != first_filling(molecule)).any():
+        return False
+    if molecule.restricted:
+        levels, filled = levels.mean(axis=0)[None], filled.sum(axis=0)[None]
+    is_outside = ~np.isin(range(molecule.orbitals), window)
+    for spin, (own, shells) in enumerate(zip(levels, filled, strict=True)):
+        if separates(molecule, own - shells * (1 + np.ptp(own)), window, -UNCONVERGED):
+            continue
+        before = np.triu(shells[:, None] == shells, 1)
+        falls = before & (own[:, None] > own + UNCONVERGED)
+        is_sorted = not (falls & _reachable(before | _coupled(molecule, spin)).T).any()
+        if not (is_sorted and falls[np.ix_(is_outside, is_outside)].any()):
+            return True
+    return False
 
 
 def _is_confirmed(molecule: Molecule, window: range, stated: Floats | None) -> bool:
@@ -166,9 +194,9 @@ def _mixing(fock: Numbers, filled: Floats, is_restricted: bool) -> float:
     return float(max(*within, abs(mean[np.ix_(full, empty)]).max(initial=0)))
 
 
-def _coupled(molecule: Molecule) -> NDArray[np.bool_]:
+def _coupled(molecule: Molecule, spin: int = 0) -> NDArray[np.bool_]:
     """Whether one-electron integrals join two orbitals, directly or through others."""
-    return _reachable(abs(molecule.one_body[0]) > LARGEST_ROUNDING * molecule.energy_unit)
+    return _reachable(abs(molecule.one_body[spin]) > LARGEST_ROUNDING * molecule.energy_unit)
 
 
 def _is_aufbau(molecule: Molecule, filled: Floats) -> bool:
