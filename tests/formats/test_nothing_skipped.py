@@ -118,6 +118,10 @@ def test_an_error_cell_is_no_comment(parse, text):
         ('magmoms="1 1"', "", "spin"),
         ("InChI=1S/O2/c1-2/q-2", "", "charge"),
         ("", "-0.5", "charge"),
+        ("", "0.1 0.2 0.3 -0.5", "charge"),
+        (f"{COLUMNS}:mulliken:R:1", "-1.0", "charge"),
+        (f"{COLUMNS}:my_scheme:R:1", "-0.5", "charge"),
+        (f"{COLUMNS}:mulliken_spin:R:1", "1.0", "spin"),
     ],
 )
 def test_a_net_charge_or_spin_of_the_atoms_must_be_stated(comment, cell, option):

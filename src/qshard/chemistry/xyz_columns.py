@@ -9,9 +9,12 @@ import numpy as np
 from qshard.chemistry.xyz_comment import pairs_in
 
 _NAMES = {
-    "charge": r"charge|chr?g|oxidation|(?<![a-z])q(?![a-z])",
-    "magmom": r"magmom|magnetic|spin",
+    "magmom": r"magmom|magnet|spin|(?<![a-z])(?:mag|moments?)(?![a-z])",
+    "charge": r"charge|chr?g|oxidation|mulliken|l(?:o|oe|ö)wdin|hirshfeld|bader|chelp|ddec|mbis"
+    r"|gasteiger|(?<![a-z])(?:q|npa|nbo|cm5|r?esp|apt|eeq|qeq)(?![a-z])",
 }
+_OTHER_QUANTITY = re.compile("pol|vol|ratio|width|energ|force|shield")
+"""As in `hirshfeld_volumes` or `dipole_moment`."""
 _ROUNDED_SUM = 0.1
 _WHOLE_CHARGE, _LARGEST_CHARGE = 2e-3, 4
 
@@ -28,16 +31,29 @@ def net_quantities(comment: str, rows: list[list[str]]) -> Iterator[str]:
     for name, width in re.findall(r"([^:]+):\w:(\d{1,4})", pairs.get("properties", ""))[2:]:
         tables.append((name.lower(), [row[start : start + int(width)] for row in rows]))
         start += int(width)
+    tables += [("", [row[k : k + 1] for row in rows]) for k in _spare_columns(rows, start)]
     for name, cells in tables:
         with suppress(ValueError):  # A column of text has no sum.
             if np.linalg.norm(np.array(cells, float).sum(axis=0)) > _ROUNDED_SUM:
-                yield from (kind for kind, names in _NAMES.items() if re.search(names, name))
-    if "properties" not in pairs and _are_charges_of_an_ion(rows):
-        yield "charge"
+                yield from _kinds(name, cells)
+
+
+def _kinds(name: str, cells: list[list[str]]) -> list[str]:
+    """List what a column may hold, by its name or else by its values."""
+    if _OTHER_QUANTITY.search(name) and not re.search("charge|magmom|spin", name):
+        return []
+    named = [kind for kind, names in _NAMES.items() if re.search(names, name)]
+    return named[:1] or ["charge"] * _are_charges_of_an_ion(cells)
+
+
+def _spare_columns(rows: list[list[str]], start: int) -> range:
+    """Return the unnamed columns, unless they are the three of a force or a velocity."""
+    columns = range(start, max(map(len, rows), default=0))
+    return columns if len(columns) % 3 else range(0)
 
 
 def _are_charges_of_an_ion(rows: list[list[str]]) -> bool:
-    """Tell whether one unnamed column holds fractions that add up to a small whole number."""
+    """Tell whether one column holds fractions that add up to a small whole number."""
     with suppress(ValueError):
         values = np.array([float(cell) for (cell,) in rows])
         total = abs(values.sum())
