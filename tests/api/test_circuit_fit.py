@@ -73,3 +73,24 @@ def test_a_stated_order_is_obeyed(cluster):
         assert found.energy == pytest.approx(wanted, abs=1e-10)
     with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
         qshard.evaluate(circuit, LIH, determinants={"220000": 1}, cluster=cluster)
+
+
+@pytest.mark.parametrize("command", [qshard.evaluate, qshard.analyze])
+@pytest.mark.parametrize("filled", [[0, 1, 6, 7], [0, 2, 6, 8]])
+def test_parameters_alone_may_show_a_blocked_state(command, filled, cluster):
+    circuit = qshard.parse_qasm(
+        'include "stdgates.inc"; input array[float, 12] t; qubit[12] q;'
+        "for int k in [0:11] { ry(t[k]) q[k]; } cz q[0:5], q[6:11];"
+    )
+    blocked, interleaved = ([0.1 + 3 * (k in x) for k in range(12)] for x in (filled, range(4)))
+    with pytest.raises(qshard.InputError, match="--spin-order blocked"):
+        command(circuit, LIH, blocked, cluster=cluster)
+    assert command(circuit, LIH, blocked, spin_order="interleaved", cluster=cluster).energy > -7.5
+    assert command(circuit, LIH, interleaved, cluster=cluster).energy < -7.8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either order has the same file")
+def test_a_blocked_circuit_without_any_sign_of_its_order(cluster):
+    circuit = qshard.parse_qasm('include "stdgates.inc"; qubit[12] q; h q[0:1]; h q[6:7];')
+    meant = qshard.evaluate(circuit, LIH, spin_order="blocked", cluster=cluster).energy
+    assert abs(qshard.evaluate(circuit, LIH, cluster=cluster).energy - meant) < 1e-10

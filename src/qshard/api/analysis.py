@@ -22,7 +22,7 @@ from qshard.api.inputs import (
     load_circuit,
     load_operator,
     load_params,
-    load_problem,
+    load_state,
 )
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
@@ -247,10 +247,9 @@ def subject_of(
     if circuit is not None and run is None:
         if state:
             raise InputError("a circuit has one state. Only a run may have several")
-        if hamiltonian is None:
-            problem = Problem(load_circuit(circuit))
-        else:
-            problem = load_problem(circuit, hamiltonian, spin_order)
+        if hamiltonian is not None:
+            return StateSource(*load_state(circuit, hamiltonian, params, spin_order))
+        problem = Problem(load_circuit(circuit))
         return StateSource(problem, load_params(params, problem.circuit))
     if run is None or any(each is not None for each in (circuit, hamiltonian, params)):
         raise InputError(

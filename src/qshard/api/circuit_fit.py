@@ -1,24 +1,36 @@
 """Notices a circuit that was evidently not written for the molecule that it is given."""
 
+from itertools import chain
 from typing import get_args
 
 import numpy as np
 
 from qshard.api.connection import log
 from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinOrder, qubit_map, reference_qubits
 from qshard.chemistry.determinants import reference_flips
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.lowering.split_circuit import primitive_gates
+from qshard.compiler.lowering.starts.pair_gates import of_gate
+from qshard.compiler.lowering.starts.product_state import NEGLIGIBLE
+from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 
+_NEARLY_ALL = 0.9
+_FOLLOWED_STATES, _MOST_WORK = 1 << 12, 1 << 22
+"""How many amplitudes are kept, and how many all gates together may change."""
 
-def check_circuit_fits(circuit: Circuit, molecule: Molecule, stated: SpinOrder | None) -> None:
+
+def check_circuit_fits(
+    circuit: Circuit, molecule: Molecule, stated: SpinOrder | None, params: Floats | None = None
+) -> None:
     """Look at the circuit's width, its first determinant and the counts that it conserves.
 
     One that seems blocked is refused unless an order is `stated`. Ancillas and ions are legitimate,
-    and get a warning. Nothing is simulated.
+    and get a warning. Where the gates show no order, the state at any `params` may.
     """
     spin_order = stated or "interleaved"
     [other_order] = set(get_args(SpinOrder)) - {spin_order}
@@ -43,10 +55,12 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, stated: SpinOrder |
         return
     starts = lowered.initial, _first_determinant(circuit)
     keeps_own, keeps_other = (max(map(len, each)) == 1 for each in (ranges, other_ranges))
+    is_open = stated is None and not keeps_own
     if (
         other_ranges == wanted != ranges
         or reference != other_reference in starts
         or keeps_other > keeps_own
+        or (is_open and params is not None and _makes_blocked_state(circuit.bind(params), molecule))
     ):
         _doubt_order(other_order, stated)
     elif circuit.qubits > molecule.qubits:
@@ -76,6 +90,39 @@ def check_order_without_start(
     keeps_own, keeps_other = (_keeps_spins(lowered, order) for order in (spin_order, other_order))
     if keeps_other > keeps_own or (keeps_other == keeps_own and first == other != own):
         _doubt_order(other_order, stated)
+
+
+def _makes_blocked_state(circuit: Circuit, molecule: Molecule) -> bool:
+    """Tell whether a bound circuit's state is nearly the blocked reference, or in that sector.
+
+    That is the only sign in gates that conserve nothing and begin with no reference.
+    """
+    own, other = _reference(molecule, "interleaved"), _reference(molecule, "blocked")
+    if (state := _heaviest_part(circuit)) is None:
+        return False
+    in_own = _weight_in_sector(state, molecule, "interleaved")
+    in_other = _weight_in_sector(state, molecule, "blocked")
+    is_other_reference = own != other and state.weights[state.states == other].sum() > _NEARLY_ALL
+    leaks_far_less = 1 - in_own > 10 * (1 - in_other) + 1e-3
+    return is_other_reference or (in_other > _NEARLY_ALL and leaks_far_less)
+
+
+def _heaviest_part(circuit: Circuit) -> SparseState | None:
+    """Follow a bound circuit's largest amplitudes, as long as they hold nearly all its weight."""
+    state, work = SparseState.basis(0), 0
+    for gate in chain.from_iterable(map(of_gate, primitive_gates(circuit))):
+        state, _ = state.after(gate, NEGLIGIBLE)
+        if state.size > _FOLLOWED_STATES:
+            kept = np.argpartition(-state.weights, _FOLLOWED_STATES)[:_FOLLOWED_STATES]
+            state = SparseState(state.states[kept], state.amplitudes[kept])
+        if (work := work + state.size) > _MOST_WORK or state.weights.sum() < _NEARLY_ALL:
+            return None
+    return state
+
+
+def _weight_in_sector(state: SparseState, molecule: Molecule, order: SpinOrder) -> float:
+    counts = np.bitwise_count(state.states[:, None] & _spin_masks(molecule.qubits, order))
+    return float(state.weights[(counts == molecule.electrons).all(axis=1)].sum())
 
 
 def _reference(molecule: Molecule, order: SpinOrder) -> int:

@@ -13,7 +13,7 @@ from qshard.api.inputs import (
     ParamsLike,
     load_circuit,
     load_params,
-    load_problem,
+    load_state,
     read_operator,
 )
 from qshard.api.questions import Questions
@@ -79,10 +79,10 @@ def evaluate(
     began = time.perf_counter()
     with started(resources) as (connection, options):
         content = read_operator(hamiltonian)
-        problem = load_problem(
-            start_for(content, determinants, circuit, spin_order), content, spin_order
+        problem, values = load_state(
+            start_for(content, determinants, circuit, spin_order), content, params, spin_order
         )
-        request = Evaluate(load_params(params, problem.circuit), gradient)
+        request = Evaluate(values, gradient)
         result = connection.session(problem, options).request(request)
         assert result.outcome.energy is not None
         return Evaluation(

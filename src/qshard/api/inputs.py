@@ -76,6 +76,7 @@ def load_problem(
     penalties: Penalties | None = None,
     *,
     checks_fit: bool = True,
+    params: Floats | None = None,
 ) -> Problem:
     """A molecule's electrons and spin order go into the problem's notes."""
     spin_order = stated_order or "interleaved"
@@ -93,7 +94,7 @@ def load_problem(
     if checks_fit:
         from qshard.api.circuit_fit import check_circuit_fits  # It needs Numba.
 
-        check_circuit_fits(loaded, content, stated_order)
+        check_circuit_fits(loaded, content, stated_order, params)
     if penalties:
         operator += penalties.operator(content, spin_order)
     sector = content.orbitals, content.electrons, spin_order, content.restricted
@@ -101,6 +102,18 @@ def load_problem(
     axial = axial_momentum(content) if notes.penalties.lz else None
     notes = replace(notes, on_sites=content.on_sites, axial=axial)
     return Problem(loaded, operator, notes=notes.stored())
+
+
+def load_state(
+    circuit: CircuitLike,
+    hamiltonian: OperatorLike,
+    params: ParamsLike,
+    stated_order: SpinOrder | None,
+) -> tuple[Problem, Floats]:
+    """Load a problem with the parameters at which it is measured, which may show its spin order."""
+    loaded = load_circuit(circuit)
+    values = load_params(params, loaded)
+    return load_problem(loaded, hamiltonian, stated_order, params=values), values
 
 
 def show_reference(molecule: Molecule) -> None:
