@@ -2,7 +2,6 @@
 
 import asyncio
 import subprocess
-from contextlib import nullcontext, suppress
 
 import psutil
 import pytest
@@ -35,7 +34,8 @@ PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600)
 GROWING = {"name": "adapt", "batch": 1, "pool_gain": 0, "pool_gradient": 0}
 
 
-def test_each_shortage_that_begins_with_a_round_is_announced(standing, arm):
+@pytest.mark.parametrize("awaits_restart", [False, True])
+def test_each_shortage_that_begins_with_a_round_is_announced(standing, arm, awaits_restart):
     cluster = standing(timeouts=PATIENT)
     cluster.start(0, 1, slots=2)
     client, options = cluster.client, {"ranks": 4, "threads": 1, "storage": "full", "exact": False}
@@ -44,11 +44,17 @@ def test_each_shortage_that_begins_with_a_round_is_announced(standing, arm):
     events = client.resume("a", ENDLESS)
     for number, change in enumerate([client.drain, client.lift, client.drain]):
         measuring = eventually(lambda number=number: fault.firings[number:])[0]
-        rank = descendant(measuring.pid)
+        rank, step = descendant(measuring.pid), client.status("a").step
         change("n1")
-        # After the lift, the round may start again on more ranks.
-        with suppress(psutil.NoSuchProcess) if change == client.lift else nullcontext():
+        if awaits_restart and change == client.lift:
+            eventually(lambda rank=rank: not rank.is_running())
+        try:
             rank.resume()
+        except psutil.NoSuchProcess:  # Only a new start of this round on all ranks may end it.
+            again = eventually(lambda number=number: fault.firings[number + 1 :])[0].where
+            assert change == client.lift and len(client.status("a").ranks) == 4
+            assert again["epoch"] == measuring.where["epoch"] + 1
+            assert client.status("a").step == step and not client.status("a").failures
     eventually(lambda: fault.firings[3:])
     client.stop("a")
     assert len(said(list(events), "degraded")) == 2
