@@ -86,12 +86,19 @@ end_cluster() {
     deadline=$((SECONDS + 20))
     while ((SECONDS < deadline && SECONDS < latest)) && kill -0 "$nodes" 2>/dev/null; do sleep 0.2; done
 }
+exec {log}>&1 # The trap may run while the output goes to a file.
 requeue() {
-    echo "The time limit is near. Saved steps are kept, and the job is queued again."
+    echo "The time limit is near. Saved steps are kept, and the job is queued again." >&"$log"
     trap - EXIT
     end_cluster 85
     scontrol requeue "$SLURM_JOB_ID"
     exit
+}
+# Bash puts a trap off until a command in the foreground has ended, but it interrupts `wait`.
+run_client() {
+    qshard "$@" &
+    client=$!
+    wait "$client"
 }
 trap end_cluster EXIT
 trap requeue USR1
@@ -103,15 +110,16 @@ if ((${SLURM_RESTART_COUNT:-0} == 0)); then
     rm -f "$home/job-$job.submitted"
     [[ $owner != "$job" ]] || { rm "$home/last-job" && owner=; }
 fi
-found=$(qshard cluster status "$cluster" --json --wait-for 1 --timeout 600)
-if [[ $owner && $found == *'"queue":["'* ]]; then
+answer=$home/last-answer.json
+run_client cluster status "$cluster" --json --wait-for 1 --timeout 600 >"$answer"
+if [[ $owner && $(<"$answer") == *'"queue":["'* ]]; then
     touch "$home/job-$owner.submitted"
 fi
 if [[ $owner != "$job" ]]; then
-    qshard cluster clear "$cluster" # The run of another job would go on, ahead of this one.
+    run_client cluster clear "$cluster" # The run of another job would go on, ahead of this one.
     echo "$job" >"$home/last-job"
 fi
-qshard cluster status "$cluster" --wait-for "$workers" --timeout 600
+run_client cluster status "$cluster" --wait-for "$workers" --timeout 600
 command=("$@")
 if [[ -e $home/job-$job.submitted ]]; then
     # The run has stored these options, and `resume` may have changed them since.
@@ -131,11 +139,9 @@ if [[ -e $home/job-$job.submitted ]]; then
         shift
     done
     if [[ ${command[0]} == train ]]; then # It must be given a length.
-        stored=$(qshard status "$run" --cluster "$cluster" --json)
-        [[ $stored =~ \"steps\":([0-9]+) ]]
+        run_client status "$run" --cluster "$cluster" --json >"$answer"
+        [[ $(<"$answer") =~ \"steps\":([0-9]+) ]]
         command+=(--steps "${BASH_REMATCH[1]}")
     fi
 fi
-qshard "${command[@]}" --cluster "$cluster" --ranks $((workers * slots)) --spares $((spares * slots)) &
-client=$!
-wait "$client"
+run_client "${command[@]}" --cluster "$cluster" --ranks $((workers * slots)) --spares $((spares * slots))

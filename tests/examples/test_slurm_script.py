@@ -16,7 +16,9 @@ STAND_INS = {
     "srun": "echo $$ >srun.pid; exec sleep 600 >/dev/null 2>&1",
     "qshard": """
 echo "qshard $*" >>calls
+if [ -e slow ] && echo "$*" | grep -qf slow; then touch waiting; exec sleep 600; fi
 case "$*" in
+"cluster status"*.toml) [ ! -e slow ] ;;
 "cluster init"*) [ ! -e "$3" ] && touch "$3" ;;
 *--wait-for*) until [ -s srun.pid ]; do sleep 0.05; done; [ ! -e early ] && cat status ;;
 status*) echo '{"step":9,"steps":4000}' ;;
@@ -99,3 +101,17 @@ def test_a_hung_node_does_not_prevent_the_requeue(start, tmp_path):
     job.send_signal(signal.SIGUSR1)
     job.wait(100)
     assert "scontrol requeue 5" in calls_in(tmp_path)
+
+
+@pytest.mark.parametrize("call", ["wait-for 1", "cluster clear", "wait-for 2", "^status"])
+def test_the_time_limit_requeues_a_job_that_still_waits_for_its_cluster(
+    start, tmp_path, capfd, call
+):
+    (tmp_path / "slow").write_text(call)
+    (tmp_path / "qshard-runs" / "job-5.submitted").touch()
+    job = start(1)
+    wait_until((tmp_path / "waiting").exists)
+    job.send_signal(signal.SIGUSR1)
+    job.wait(60)
+    assert "scontrol requeue 5" in calls_in(tmp_path)
+    assert "time limit is near" in capfd.readouterr().out
