@@ -1,6 +1,6 @@
-# Beside another run, a run does not wait for the ranks of its position
+# Beside another run, a run did not wait for the ranks of its position
 
-State: open
+State: fixed
 
 **Found by** an independent attempt to break our fixes, by a model.
 
@@ -8,6 +8,7 @@ State: open
 
 **Cause.** The wait compares the position's ranks with all usable slots, also those that other jobs hold. The sizing for the room that is left does not heed the position.
 
-**Fix.** None yet.
+**Fix.** The wait leaves out the slots of runs that this one cannot displace. It also asks for the position's ranks on each machine, and not only for their sum:
+a run that had enough slots on fewer machines dropped its position too. The wait is still no longer than the saved work.
 
-**Test.** `tests/cluster/test_seating.py::test_a_run_beside_another_waits_for_the_ranks_of_its_position`, which is expected to fail
+**Test.** `tests/cluster/test_seating.py::test_a_run_beside_another_waits_for_the_ranks_of_its_position` and `test_a_run_waits_for_as_many_machines_as_saved_its_position`

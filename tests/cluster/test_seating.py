@@ -114,7 +114,6 @@ def test_a_run_that_lacks_the_ranks_of_its_position_lets_others_pass(
     assert went_on(spot.client) == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other runs' slots count as there")
 def test_a_run_beside_another_waits_for_the_ranks_of_its_position(standing, arm):
     spot = Spot(standing)
     hung = arm("job_server.open", "hang")
@@ -125,3 +124,18 @@ def test_a_run_beside_another_waits_for_the_ranks_of_its_position(standing, arm)
     lose_with_its_disk(spot.cluster, save.make().where["node"])
     *_, notice = until(events, lambda event: "position" in getattr(event, "message", ""))
     assert "for the 2 ranks of its position" in notice.message
+    spot.cluster.start(4)
+    assert_matches_reference_run(spot.client, "a", list(events), planned_ranks=2)
+    assert went_on(spot.client) == [True]
+
+
+def test_a_run_waits_for_as_many_machines_as_saved_its_position(standing, arm):
+    """The machine that is left has slots for both ranks."""
+    spot, save = Spot(standing, slots=2, spares=0), ForcedSave(arm, step=2, phase="backward")
+    events = train(spot.client, "a", 2, ranks=2)
+    lose_with_its_disk(spot.cluster, save.make().where["node"])
+    *_, notice = until(events, lambda event: "position" in getattr(event, "message", ""))
+    assert "for the 2 ranks of its position" in notice.message
+    spot.cluster.start(3)
+    assert_matches_reference_run(spot.client, "a", list(events), planned_ranks=2)
+    assert went_on(spot.client) == [True]

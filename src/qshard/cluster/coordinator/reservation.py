@@ -134,13 +134,13 @@ class Reservation:
         whole cluster, nodes also get as long as before a refusal.
         """
         saved, began_at, timeouts = job.saved_position, clock.now(), self._timeouts
-        if not (saved and self._sizer.lacks_ranks_of_position(job)):
+        if not (saved and self._lacks_ranks_of_position(job)):
             return False
         if self._awaited_position[0] != (occasion := (saved.folder, job.retries)):
             gathered_at = self._membership.listening_since + timeouts.refuse_s
             self._awaited_position = occasion, max(began_at + saved.work_seconds, gathered_at)
         until = self._awaited_position[1]
-        while clock.now() < until and self._sizer.lacks_ranks_of_position(job):
+        while clock.now() < until and self._lacks_ranks_of_position(job):
             if clock.now() - began_at > timeouts.settle_s:
                 wait, ranks = duration(until - clock.now()), sum(job.seating.counts)
                 self.give_up()
@@ -149,6 +149,13 @@ class Reservation:
                 )
             await self._membership.await_change(timeouts.heartbeat_s)
         return began_at < until
+
+    def _lacks_ranks_of_position(self, job: Job) -> bool:
+        taken: Counter[str] = Counter()
+        for other in self._allocator.claims:
+            if not (other is self.claim or other.is_request or self.claim.may_displace(other)):
+                taken.update(other.counts)
+        return self._sizer.lacks_ranks_of_position(job, taken)
 
     async def _await_grant(self, job: Job, whole: Sizing) -> Sizing | None:
         """None if the job must be sized again."""

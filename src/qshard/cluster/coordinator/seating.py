@@ -24,6 +24,10 @@ class Seating(NamedTuple):
                 idle, used[index] = idle + used[index], 0
         return spread(used, ranks)
 
+    def fits(self, capacities: Sequence[int]) -> bool:
+        """Tell whether machines with so many slots can go on from the position."""
+        return self._as_saved(capacities) is not None
+
     def _as_saved(self, capacities: Sequence[int]) -> list[int] | None:
         dealt = [0] * len(capacities)
         for count in sorted(set(self.counts), reverse=True):

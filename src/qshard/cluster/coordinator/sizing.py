@@ -102,9 +102,11 @@ class Sizer:
                     raise
                 await self._membership.await_change(self._timeouts.heartbeat_s)
 
-    def lacks_ranks_of_position(self, job: Job) -> bool:
-        ranks = sum(job.seating.counts)
-        return _allows(job, ranks) and job.options.min_ranks <= self._usable_slots() < ranks
+    def lacks_ranks_of_position(self, job: Job, taken: Counter[str]) -> bool:
+        """Tell whether the job could start beside the `taken` slots, but not from its position."""
+        left = [max(0, each.hello.slots - taken[each.name]) for each in self.usable()]
+        could_start = _allows(job, sum(job.seating.counts)) and job.options.min_ranks <= sum(left)
+        return could_start and not job.seating.fits(left)
 
     async def for_room(self, job: Job, whole: Sizing, room: Room, spares: int) -> Sizing | None:
         """Fewer ranks than on the `whole` cluster, which fit beside the other jobs."""
