@@ -93,13 +93,14 @@ def test_a_kill_for_memory_is_named(tmp_path, monkeypatch, membership, name):
 SHORT_OF_ADDRESSES = """
 import resource, psutil
 from qshard.cli import app
-{before}
 
 def command(*_, **__):
+    exec({before!r}, globals())
     size = psutil.Process().memory_info().vms + (4 << 20)
     resource.setrlimit(resource.RLIMIT_AS, (size, size))
     {work}
 
+resource.setrlimit(resource.RLIMIT_AS, (1 << 40, 1 << 40))
 app.build_app = lambda _: command
 app.main()
 """
@@ -110,14 +111,42 @@ app.main()
     [
         ("", "import llvmlite.binding"),
         ("", "import cryptography.hazmat.bindings._rust"),
-        pytest.param(
-            "import numpy; matrix = numpy.ones((300, 300))",
-            "matrix @ matrix",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="OpenBLAS exits"),
-        ),
+        ("import numpy; matrix = numpy.ones((300, 300))", "matrix @ matrix"),
+        ("import ctypes", "ctypes.memset(ctypes.CDLL(None).malloc(1 << 30), 0, 1)"),
+        ("import os", "os.abort()"),
     ],
 )
 def test_a_limit_on_addresses_is_named(before, work):
     program = SHORT_OF_ADDRESSES.format(before=before, work=work)
     done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert done.returncode == 3 and "ulimit -v" in done.stderr, done.stderr
+
+
+WAITING = """
+import time
+
+def wait():
+    try:
+        print("waiting", flush=True)
+        while True:
+            time.sleep(0.01)
+    finally:
+        print("cleaning up", flush=True)
+        input()
+"""
+
+
+@pytest.mark.parametrize("send", [os.kill, os.killpg])
+@pytest.mark.parametrize(("times", "code"), [(1, 1), (2, -signal.SIGTERM)])
+def test_signals_act_as_usual_under_a_limit_on_addresses(send, times, code):
+    command = sys.executable, "-c", SHORT_OF_ADDRESSES.format(before=WAITING, work="wait()")
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen(command, text=True, process_group=0, **pipes) as process:
+        for number in range(2):
+            assert process.stdout.readline()
+            if number < times:
+                send(process.pid, signal.SIGTERM)
+        if times == 2:
+            process.wait(60)
+        _, said = process.communicate("\n", 60)
+    assert (process.returncode, "Interrupted" in said) == (code, times == 1)

@@ -9,6 +9,7 @@ import signal
 import sys
 import weakref
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Annotated, NoReturn
 
@@ -28,9 +29,10 @@ from qshard.cli import (
     transition,
 )
 from qshard.cli.groups import with_groups
+from qshard.cli.memory_watch import in_watched_child
 from qshard.cli.output import Interrupted, MessageHandler, say
 from qshard.cli.progress import showing_progress
-from qshard.cluster.node.limits import exceeded_limit
+from qshard.cluster.node.limits import exceeded_limit, memory_limit
 from qshard.errors import InputError, QshardError, RefusedError
 
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
@@ -59,7 +61,7 @@ _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _REPEAT_S = 1.0
 _BLAS_SPIN_CYCLES_LOG2 = "20"
 """By default each of OpenBLAS's threads spins for about 0.1 s, as soon as NumPy is imported."""
-_was_interrupted = False
+_was_interrupted = _is_watched = False
 
 
 def main() -> NoReturn:
@@ -73,7 +75,8 @@ def main() -> NoReturn:
     messages.setLevel(logging.INFO)
     try:
         try:
-            _run_command()
+            with _naming_memory_limit():
+                _run_command()
         finally:
             for number in _STOP_SIGNALS:
                 if signal.getsignal(number) is _interrupt:  # Nothing is left to interrupt.
@@ -87,6 +90,15 @@ def main() -> NoReturn:
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         _drop_unwritable_output()
+
+
+def _naming_memory_limit() -> AbstractContextManager[None]:
+    """Watch a command that has such a limit. A node has its own signals, and watches its parts."""
+    global _is_watched
+    if not (limit := memory_limit()) or sys.argv[1:2] == ["node"]:
+        return nullcontext()
+    _is_watched = True
+    return in_watched_child(limit, _STOP_SIGNALS)
 
 
 def _run_command() -> NoReturn:
@@ -188,9 +200,12 @@ def _options(
 
 
 def _let_next_signal_kill(*_: object) -> None:
-    """Have a second signal kill the process, in case cleaning up takes too long."""
+    """Have a second signal kill the process, in case cleaning up takes too long.
+
+    A watched command leaves that to its parent.
+    """
     for number in _STOP_SIGNALS:
-        signal.signal(number, signal.SIG_DFL)
+        signal.signal(number, (lambda *_: None) if _is_watched else signal.SIG_DFL)
 
 
 def _interrupt(*_: object) -> NoReturn:

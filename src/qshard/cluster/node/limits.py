@@ -63,11 +63,11 @@ def exceeded_limit(error: BaseException) -> str | None:
             return "The file system does not take files of this size"
         return f"The limit on a file's size is {size:,} bytes. Raise it (ulimit -f)"
     if number == errno.ENOMEM or isinstance(error, MemoryError) or _is_unmapped_library(error):
-        return _memory_limit()
+        return memory_limit()
     # Python has no class for a thread that could not be started.
     if isinstance(error, ForkError) or str(error) == "can't start new thread":
         tasks = "Raise the limit of processes and threads (ulimit -u, or the cgroup's pids.max)"
-        return ". ".join(filter(None, [tasks, _memory_limit()]))
+        return ". ".join(filter(None, [tasks, memory_limit()]))
     return None
 
 
@@ -79,7 +79,8 @@ def _is_unmapped_library(error: BaseException | None) -> bool:
     )
 
 
-def _memory_limit() -> str | None:
+def memory_limit() -> str | None:
+    """Describe this process's limit on memory, if it has one, and how to raise it."""
     for kind, what, command in _MEMORY_LIMITS:
         if (size := _limit(kind)) is not None:
             return f"A process's {what} is limited to {size / 2**30:,.2f} GiB. Raise it ({command})"
