@@ -212,12 +212,7 @@ def test_idle_ranks_do_not_make_the_client_refuse_the_next_problem(client, monke
     assert client.session(problem, Options(ranks=2)).request(Evaluate(params)).outcome.energy
 
 
-SWALLOWED = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it is taken for a lost line"
-)
-
-
-@pytest.mark.parametrize("kind", [TimeoutError, pytest.param(InterruptedError, marks=SWALLOWED)])
+@pytest.mark.parametrize("kind", [TimeoutError, InterruptedError, BrokenPipeError])
 def test_a_time_limit_by_a_signal_ends_a_call(client, arm, kind):
     def too_late(*_):
         raise kind("too late")

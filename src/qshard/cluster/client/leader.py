@@ -26,7 +26,7 @@ from qshard.cluster.protocol.releases import MixedReleasesError
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.cluster_file import ClusterFile, Coordinator
-from qshard.wire.errors import AuthenticationError, SilenceError
+from qshard.wire.errors import AuthenticationError, SilenceError, is_from_signal_handler
 from qshard.wire.timeouts import scaled_timeout_s
 
 R = TypeVar("R")
@@ -158,7 +158,7 @@ class Leader:
             except AuthenticationError as error:
                 raise InputError(f"the cluster refused this client: {error}") from error
             except OSError as error:
-                if isinstance(error, TimeoutError) and not isinstance(error, SilenceError):
+                if is_from_signal_handler(error):
                     raise
                 if failure := self.known_failure():
                     raise failure from error
