@@ -92,6 +92,8 @@ def test_a_seed_repeats_exactly_in_another_process(seed):
     assert len(lines) > 50 and without_random_names(printed) == lines
 
 
-@pytest.mark.parametrize("seed", [9126, 18479, 19353, 100117, 100936, 200033, 306602, 412698])
+@pytest.mark.parametrize(
+    "seed", [9126, 18479, 19353, 100117, 100936, 200033, 306602, 412698, 1004056]
+)
 def test_seeds_that_once_broke_a_promise(seed):
     assert not simulate(seed).problems

@@ -197,6 +197,7 @@ class Steerer(User):
         part = rng.choice(["steps", "save_state", "priority", "spares"])
         given = {part: rng.randint(0, 1) if part == "spares" else rng.randint(1, 30)}
         is_option = part in ("priority", "spares")
+        self._cluster.has_ready_spares |= bool(given.get("spares"))
         with self._judge.submitting(self._judge.problem_of(run), given):
             self.client.resume(run, **({"options": Options(**given)} if is_option else given))
         self._world.counts["change"] += 1
