@@ -208,7 +208,7 @@ class StandingCluster:
         write_cluster_file(self.path, self.file)
         self.client = Client(self.path)
 
-    def start(self, *indices, slots=1, **settings):
+    def launch(self, *indices, slots=1, **settings):
         for index in indices:
             coordinator = index if index < len(self.file.coordinators) else -1
             program = (
@@ -219,10 +219,10 @@ class StandingCluster:
                 f"**{settings!r})"
             )
             command = [sys.executable, "-c", program, str(self.path)]
-            # As under `cluster up`. Linux shares the processors between sessions first.
-            self.nodes[index] = psutil.Popen(
-                command, stdin=subprocess.DEVNULL, start_new_session=True
-            )
+            self.nodes[index] = psutil.Popen(command, stdin=subprocess.DEVNULL, process_group=0)
+
+    def start(self, *indices, **settings):
+        self.launch(*indices, **settings)
         # A client that has never heard of the cluster soon gives up, so let Python start first.
         for coordinator in (each for i, each in enumerate(self.file.coordinators) if i in indices):
             eventually(functools.partial(_listens, coordinator))

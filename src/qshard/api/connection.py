@@ -9,6 +9,7 @@ from typing import Self, TypeAlias, TypedDict, cast
 
 from qshard import codec
 from qshard.cluster.client import Client, Session
+from qshard.cluster.client.trouble import as_part_of_work
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Notice
 from qshard.cluster.protocol.options import Auto, Options, Ranks, Transport
@@ -106,7 +107,7 @@ def connected(cluster: Cluster) -> Iterator[Connection]:
 def started(resources: Resources, detach: bool = False) -> Iterator[tuple[Connection, Options]]:
     """The processes start in the background, while the caller reads its input."""
     options = options_of(resources)
-    with connected(resources.get("cluster")) as connection:
+    with as_part_of_work(), connected(resources.get("cluster")) as connection:
         if detach and not connection.cluster_file:
             raise InputError(
                 "--detach needs a standing cluster, since a run without one ends with its "

@@ -11,6 +11,7 @@ from qshard.wire.cluster_file import Timeouts
 log = logging.getLogger("qshard.api")
 
 _haste_s: ContextVar[float | None] = ContextVar("haste_s", default=None)
+_is_working = ContextVar("is_working", default=False)
 
 
 class RunFolderError(ConnectionError):
@@ -28,6 +29,16 @@ def in_haste(longest_s: float = math.inf) -> Iterator[None]:
         yield
     finally:
         _haste_s.reset(token)
+
+
+@contextmanager
+def as_part_of_work() -> Iterator[None]:
+    """Have this thread's questions wait as long for the ledger as the work that they serve."""
+    token = _is_working.set(True)
+    try:
+        yield
+    finally:
+        _is_working.reset(token)
 
 
 class LedgerTrouble:
@@ -51,6 +62,8 @@ class LedgerTrouble:
         usual_s = 2 * self._timeouts.ledger_s
         if isinstance(error, RunFolderError) and _haste_s.get():
             return min(self._timeouts.heartbeat_s, usual_s)
+        if _is_working.get() and not self.is_of_run:
+            return max(self._timeouts.patience_s, usual_s)
         return usual_s
 
     def outlasts_haste(self, waited_s: float) -> bool:
