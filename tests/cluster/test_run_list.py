@@ -8,12 +8,13 @@ import threading
 
 import pytest
 
-from qshard.cli.clusters import _show
+from qshard.cli.clusters import _show, status
 from qshard.cluster.coordinator.run_list import RunList
 from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import UnavailableError
+from qshard.units import UNLIMITED_STEPS
 from tests.support.runs import begun_run, commit_step, delete_run
 
 
@@ -129,6 +130,21 @@ def test_a_long_list_is_cut_short_but_names_every_job_that_has_ranks(capsys):
         "Not listed: 1,490 done, 20 queued, 2 failed. --all lists every run.",
     )
     assert listed(every_run=True)[0] == [*names]
+
+
+def test_a_run_without_a_length_is_listed_without_one(capsys):
+    jobs = JobStatus("search", "done", 27, UNLIMITED_STEPS), JobStatus("training", "done", 3, 9)
+    _show(ClusterStatus(Process("n0", 1), 1, (), (), (), jobs, LedgerStatus("etcd"), ()), False)
+    shown = capsys.readouterr().out
+    assert " 27 " in shown and "27 of" not in shown and "3 of 9" in shown
+
+
+@pytest.mark.parametrize("as_json", [False, True])
+def test_json_waits_for_a_new_leader_to_read_every_run(mocker, as_json):
+    found = ClusterStatus(Process("n0", 1), 1, (), (), (), (), LedgerStatus("etcd"), ())
+    survey = mocker.patch("qshard.cluster_status", return_value=found)
+    status(cluster="cluster.toml", json=as_json)
+    assert survey.call_args.kwargs["every_run"] == as_json
 
 
 def test_a_folder_that_cannot_be_listed_fails_only_its_own_run(tmp_path, monkeypatch):

@@ -14,7 +14,7 @@ from qshard.cli.output import print_json, print_table, say
 from qshard.cli.planning import describe_machine
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.errors import QshardError, RefusedError
-from qshard.units import counted, duration, size
+from qshard.units import UNLIMITED_STEPS, counted, duration, size
 
 if TYPE_CHECKING:
     from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus, NodeStatus
@@ -91,7 +91,7 @@ def status(
 ) -> None:
     """Show the leader, the ledger's health, the nodes and the runs."""
     found = qshard.cluster_status(
-        file or cluster, wait_for=wait_for, timeout=timeout, every_run=every_run
+        file or cluster, wait_for=wait_for, timeout=timeout, every_run=every_run or json
     )
     _show(found, json, every_run)
     if len(found.nodes) < wait_for:
@@ -267,5 +267,5 @@ def _job_row(job: "JobStatus") -> tuple[object, ...]:
     names = list(job.machines)
     listed = ", ".join(names) if len(names) <= _MOST_NAMES else counted(len(names), "node")
     ranks = f"{sum(job.machines.values())} on {listed}" if names else "-"
-    step = f"{job.step} of {job.steps}" if job.steps else "-"
+    step = str(job.step) + f" of {job.steps}" * (job.steps != UNLIMITED_STEPS) if job.steps else "-"
     return job.run or "(request)", job.state, step, job.priority, ranks, job.progress or ""
