@@ -1,5 +1,6 @@
 """Training runs. Each step is committed to the run's ledger before it is reported."""
 
+import os
 from contextlib import suppress
 from functools import partial
 from typing import Unpack
@@ -93,7 +94,10 @@ def train(
         earlier = _stored(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         stated = spin_order or stored_order
-        warm = None if warm_start is None else EarlierResult.read(connection, warm_start)
+        warm, source = None, "" if warm_start is None else os.path.normpath(warm_start)
+        may_be_gone = entry and entry.spec.labels.get("warm_start") == source
+        if source and (not may_be_gone or connection.client.look_up(run_name(source))[1]):
+            warm = EarlierResult.read(connection, warm_start or source)
         if warm and not (stated or entry):
             circuit = load_circuit(circuit)
             starting = partial(start_for, content, determinants, circuit, is_trial=True)
@@ -117,7 +121,12 @@ def train(
             if params is None and warm_start is not None:
                 params = [0.0] * len(problem.circuit.parameters)
             start = load_params(params, problem.circuit)
-        if warm:
+        labels: dict[str, str | int | float] = {}
+        if source:
+            labels = {"warm_start": source, "params": codec.content_hash(start.tobytes())}
+        if entry and source and not warm and entry.spec.labels == labels:
+            start = entry.spec.initial_params
+        elif warm:
             starts = warm_starts(warm, problem, start)
             if entry and is_start_of(entry.spec.initial_params, starts):
                 start = entry.spec.initial_params
@@ -130,7 +139,9 @@ def train(
             raise InputError("limits are for a circuit that grows, so give a pool too")
         if stated and not problem.notes:
             problem = _with_spin_order(problem, stated, entry, stored_order)
-        events = connection.client.train(ref, problem, start, settings, steps, save_state, options)
+        events = connection.client.train(
+            ref, problem, start, settings, steps, save_state, options, labels=labels
+        )
         return detach_from(connection, events) if detach else follow(connection, events, on_step)
 
 

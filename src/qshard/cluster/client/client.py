@@ -145,6 +145,7 @@ class Client:
         kind: str = "",
         settings: bytes = b"",
         like: Shape | None = None,
+        labels: dict[str, str | int | float] | None = None,
     ) -> RunEvents:
         """Start a run of any kind that has steps, or resume it if it was started alike.
 
@@ -166,6 +167,7 @@ class Client:
         creation = submission.creation_for(
             kind, entry, problem, params, optimizer, plan, stored, settings
         )
+        creation = replace(creation, spec=replace(creation.spec, labels=labels or {}))
         return self._submit(calls.Submit(run, goal, creation))
 
     def resume(
