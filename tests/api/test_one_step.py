@@ -116,7 +116,7 @@ def begun(cluster, tmp_path_factory):
 
 
 @contextlib.contextmanager
-def before_read(number, run, change):
+def before_read(number, run, change, backend=PrivateBackend):
     """Make a change just before the run is read for the `number`-th time. Yields the reads."""
     reads = []
 
@@ -132,7 +132,7 @@ def before_read(number, run, change):
 
     with pytest.MonkeyPatch.context() as patch:
         for name in "read", "describe":
-            patch.setattr(PrivateBackend, name, counting(getattr(PrivateBackend, name)))
+            patch.setattr(backend, name, counting(getattr(backend, name)))
         yield reads
 
 
