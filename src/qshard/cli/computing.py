@@ -79,7 +79,7 @@ def overlap(
     json: Json = False,
     resources: ResourceOptions,
 ) -> None:
-    """Compute the inner product of two runs' states, in the memory of one."""
+    """Compute the inner product of two runs' states. Two circuits need the memory of one."""
     found = qshard.overlap(bra, ket, **resources.keywords)
     if json:
         print_json({"overlap": found, "fidelity": abs(found) ** 2})

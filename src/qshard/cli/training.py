@@ -82,7 +82,7 @@ def resume(
     *,
     steps: Annotated[int | None, STEPS] = None,
     replan: Annotated[
-        bool, Option("--replan", help="Plan anew. Later steps then differ in their last bits.")
+        bool, Option("--replan", help="Plan anew. Last bits then differ, and a search starts over.")
     ] = False,
     save_state: SaveStateOption = None,
     detach: Detach = False,
