@@ -12,5 +12,6 @@ State: fixed
 explain the difference: the bare molecule's Hamiltonian is computed in both sets, and what is left must agree. Equal atoms alone would have let a weak
 field pass.
 A first version allowed that rest 1e-10, and refused HBr with X2C under other BLAS kernels, where it differed by 3e-10. The limit is now relative to its size.
+The promises make this exception only for `solve`. So `exact` allows it only where qshard ran Hartree-Fock, and the input is thus the same.
 
 **Test.** `tests/api/test_changed_inputs.py`, and `test_orbitals_that_round_otherwise_go_on_but_a_weak_field_does_not` in `tests/api/test_sameness.py`

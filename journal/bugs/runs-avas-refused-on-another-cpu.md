@@ -1,6 +1,6 @@
 # The same command with `--avas` is refused on another CPU
 
-State: open
+State: fixed
 
 **Found by** independent testing of the comparison of runs, by a model.
 
@@ -9,7 +9,10 @@ whose Hartree-Fock solution breaks its symmetry in another way. `resume` goes on
 
 **Cause.** AVAS's orbitals keep the signs and the degenerate mixing that LAPACK gives them.
 
-**Fix.** None yet. Fixing the signs would refuse every stored AVAS run on its own machine. The molecule should be taken to the stored orbitals
-instead, where qshard has chosen them.
+**Fix.** A command takes its molecule to the stored orbitals, if they differ from its own only by signs and by turns within a level. Fixing the signs for all
+would have refused every stored AVAS run on its own machine.
 
-**Test.** `test_avas_orbitals_that_came_out_with_other_signs_go_on` in `tests/api/test_sameness.py`, an expected failure
+Two refusals stay, and are right. A Python caller holds its molecule's integrals, which would not fit density matrices in the stored orbitals. And a mean field that broke its symmetry
+in another way gives another Hamiltonian.
+
+**Test.** `test_a_command_with_avas_goes_on_on_another_processor` in `tests/api/test_sameness.py`

@@ -35,7 +35,7 @@ from qshard.api.relaxation import (
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.same_target import has_target, with_target
-from qshard.api.sameness import relaxation_differences, require_same
+from qshard.api.sameness import in_orbitals_of, relaxation_differences, require_same
 from qshard.api.several_states import aim_at_several, state_count, with_starts
 from qshard.api.solution import Solution, analyses_of, solution_from
 from qshard.api.sources import load_system
@@ -208,6 +208,7 @@ def solve(
             earlier, damage = client.problem(ref) if entry else None, None
         except DamagedError as error:
             earlier, damage = None, error
+        loaded = in_orbitals_of(earlier, loaded)
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
         relaxes = stored.optimizes_orbitals if optimize_orbitals is None else optimize_orbitals
         defaults: Fields = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}

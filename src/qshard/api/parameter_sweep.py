@@ -33,7 +33,7 @@ from qshard.api.molecules import (
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.orbitals import with_orbitals
 from qshard.api.same_target import has_target
-from qshard.api.sameness import system_differences
+from qshard.api.sameness import in_orbitals_of, system_differences
 from qshard.api.solution import Solution
 from qshard.api.sources import load_system
 from qshard.api.sweep_labels import Label, labelled, run_names
@@ -279,8 +279,7 @@ class _Sweeping:
         """A point keeps its run, although other points may have changed its label."""
 
         @lru_cache(1)
-        def problem_of(point: int, spin_order: SpinOrder, qubits: int) -> Problem:
-            system = tasks[point].operator
+        def problem_of(system: Any, spin_order: SpinOrder, qubits: int) -> Problem:
             problem = load_problem(Circuit(qubits), system, spin_order, checks_fit=False)
             return with_orbitals(problem, getattr(system, "orbital_basis", None))
 
@@ -293,7 +292,8 @@ class _Sweeping:
                 if isinstance(system, Molecule | SpinLattice) and not has_target(stored, system):
                     return False
                 qubits = system.qubits if isinstance(system, SpinLattice) else qubits
-                given = problem_of(point, ChemistryNotes.of(stored).spin_order, qubits)
+                order = ChemistryNotes.of(stored).spin_order
+                given = problem_of(in_orbitals_of(stored, system), order, qubits)
                 if isinstance(system, PauliSum):  # Its notes have at most the sweep's spin order.
                     given = replace(given, notes=stored.notes)
                 is_start = (

@@ -7,6 +7,7 @@ import math
 import os
 import shlex
 from collections.abc import Iterable
+from typing import TypeVar, cast
 
 import numpy as np
 
@@ -15,7 +16,8 @@ from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, noted_orbitals, orbitals_of
 from qshard.arrays import Numbers
-from qshard.chemistry import OrbitalBasis, qubit_map
+from qshard.chemistry import Molecule, OrbitalBasis, qubit_map
+from qshard.chemistry.equivalent_orbitals import in_equivalent_orbitals
 from qshard.chemistry.hamiltonian_parts import bare_hamiltonian, mean_field_of, repulsion_of
 from qshard.chemistry.molecule import LARGEST_ROUNDING
 from qshard.chemistry.surroundings import AllOrbitals
@@ -36,26 +38,32 @@ _DROPPED = 1e-8
 """Bounds the one-electron integrals that are dropped as a point group's noise."""
 _SAME_PLACE = 1e-12
 _SECTOR = "orbitals", "electrons", "spin_order", "restricted", "spinors", "spin_sites", "on_sites"
+_System = TypeVar("_System")
 
 
-def require_same(run: FilePath, stored: Problem, given: Problem, others: Iterable[str]) -> None:
+def in_orbitals_of(stored: Problem | None, system: _System) -> _System:
+    """Take a molecule to a stored run's orbitals, if nothing tells those from its own."""
+    if stored and isinstance(system, Molecule):
+        return cast(_System, in_equivalent_orbitals(system, orbitals_of(stored)))
+    return system
+
+
+def require_same(
+    run: FilePath, stored: Problem, given: Problem, others: Iterable[str], may_round: bool = True
+) -> None:
     """Refuse a run that differs from the given problem, or in the `others` that a command names."""
     quoted = shlex.quote(os.fspath(run))
     anew = "choose another --run"
     anew += "" if stored.search else f", which can start from this one with --warm-start {quoted}"
-    if names := dict.fromkeys([*differences(stored, given), *others]):
+    names = [*dict.fromkeys([*differences(stored, given), *others])]
+    rounding = [] if names else _rounding_differences(stored, given)
+    if names := names if may_round else names + rounding:
         raise InputError(
             f"the run {run} was started with {' and '.join(names)}. Go on with it as it is "
             f"(qshard resume {quoted}), or {anew}"
         )
-    assert stored.hamiltonian and given.hamiltonian
-    bound = _sizes(stored.hamiltonian - given.hamiltonian).sum()
-    if bound > _ACCURACY * tolerance_scale(given.hamiltonian):
-        log.warning(
-            "warning: the run goes on with its stored integrals. They are this molecule's, in "
-            "orbitals that were rounded otherwise, so energies may differ by %.1e.",
-            bound,
-        )
+    for name in rounding:
+        log.warning("warning: the run goes on with this molecule's stored integrals, in %s.", name)
 
 
 def differences(stored: Problem, given: Problem) -> list[str]:
@@ -89,6 +97,15 @@ def system_differences(stored: Problem, given: Problem) -> list[str]:
     if one and other and not _lies_alike(stored, given):
         return ["another molecule, field or active space, which is a mirror image of this one"]
     return []
+
+
+def _rounding_differences(stored: Problem, given: Problem) -> list[str]:
+    """Name the difference that `differences` lets pass, if it could change a result by 1e-10."""
+    assert stored.hamiltonian and given.hamiltonian
+    bound = _sizes(stored.hamiltonian - given.hamiltonian).sum()
+    if bound <= _ACCURACY * tolerance_scale(given.hamiltonian):
+        return []
+    return [f"orbitals that were rounded otherwise, so that energies may differ by {bound:.1e}"]
 
 
 def relaxation_differences(stored: Problem, found: AllOrbitals | None) -> list[str]:

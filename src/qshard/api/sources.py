@@ -83,6 +83,8 @@ def load_molecule(
     core = None if frozen is None else whole_numbers(frozen, "the frozen orbitals")
     if core is not None and (orbitals is None or not isinstance(found, Molecule)):
         raise InputError("--frozen (frozen=) needs --orbitals, and integrals such as an FCIDUMP")
+    has_orbitals = isinstance(found, Molecule) or hasattr(found, "mo_coeff")
+    is_geometry = not isinstance(found, Molecule) and getattr(found, "mo_coeff", None) is None
 
     def loaded(cylindrical: bool) -> Molecule:
         if isinstance(found, str):
@@ -92,6 +94,7 @@ def load_molecule(
             molecule = active_part(found, selection, core) if selection else found
         else:
             molecule = chemistry.molecule_from_pyscf(found, selection, cylindrical)
+        molecule = replace(molecule, is_from_geometry=True) if is_geometry else molecule
         if spin not in (None, molecule.electrons[0] - molecule.electrons[1]):
             raise InputError(f"{_ALREADY_CHOSEN}, or a multiplicity for a state of another spin")
         if multiplicity is None or irrep is not None:
@@ -99,7 +102,6 @@ def load_molecule(
         return _with_multiplicity(molecule, multiplicity, found)
 
     molecule = loaded(cylindrical=False)
-    has_orbitals = isinstance(found, Molecule) or hasattr(found, "mo_coeff")
     if not has_orbitals and needs_averaged_orbitals(molecule):
         molecule = loaded(cylindrical=True)
     elif not has_orbitals and wanted_momentum(molecule) is not None:  # Higher states may need it.

@@ -76,6 +76,10 @@ class Molecule(Struct, frozen=True, eq=False):
     """If the orbitals are to relax, the irreps that they keep. No other symmetry then lasts."""
     averaging: "Averaging | None" = None
     """If qshard chose a linear molecule's orbitals, and so may average them about the axis."""
+    is_from_geometry: bool = False
+    """Whether qshard ran Hartree-Fock, so that the orbitals' last digits are no input."""
+    is_unseen: bool = False
+    """Whether no caller holds these real, restricted integrals, so that their signs may change."""
 
     @classmethod
     def from_integrals(

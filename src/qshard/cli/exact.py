@@ -71,7 +71,7 @@ def exact(
         with following(run, steps or UNLIMITED_STEPS, resources.cluster, json) as display:
             display.norm_name = "residual"
             found = qshard.exact(
-                load_searched(source.molecule, **source.keywords),
+                source.unseen(load_searched(source.molecule, **source.keywords)),
                 run=run,
                 states=states,
                 warm_start=warm_start,

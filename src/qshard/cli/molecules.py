@@ -3,7 +3,7 @@
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal, TypeVar
 
 from msgspec.structs import replace
 from typer import Argument, Option
@@ -40,6 +40,7 @@ if TYPE_CHECKING:
     from qshard.chemistry import Molecule, SpinLattice
 
 _DEMO_STEPS = 100
+_System = TypeVar("_System")
 
 
 def _about(panel: str, text: str, **settings: Any) -> Any:
@@ -90,7 +91,15 @@ class MoleculeOptions:
     def load(self) -> "Molecule | SpinLattice":
         from qshard.api.sources import load_system
 
-        return load_system(self.molecule, **self.keywords)
+        return self.unseen(load_system(self.molecule, **self.keywords))
+
+    def unseen(self, system: _System) -> _System:
+        """Let AVAS's orbitals, whose signs depend on the processor, take those of a stored run."""
+        from qshard.chemistry import Molecule
+
+        if self.avas and isinstance(system, Molecule):
+            return replace(system, is_unseen=True)
+        return system
 
     @property
     def keywords(self) -> dict[str, Any]:
