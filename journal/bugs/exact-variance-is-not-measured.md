@@ -4,11 +4,12 @@ State: partly fixed
 
 **Found by** independent testing of `exact`, by a model.
 
-**How it showed.** State 1 of an Ising chain at a tolerance of 1e-3 had 4.39e-7 for 4.13e-7.
+**How it showed.** State 1 of an Ising chain at a tolerance of 1e-3 had 4.39e-7 for 4.13e-7. In 3 of 4,000 seeds of the differential test, a rough state that was not saved had a residual up to 8% too large, or an energy 4e-10 too high.
 
-**Cause.** `analyze` squared the solver's residual, which with several states is a sum of lengths.
+**Cause.** `analyze` squared the solver's residual, which with several states is a sum of lengths. That residual and the energy also included the penalty.
 
 **Fix.** H is applied to the saved state, in two vectors. The training's way, the mean of H² less the squared mean, would not resolve a residual under 1e-7.
-The residual of a state that is not saved stays the solver's, with its penalty. At a tolerance of 1e-4, the differential test found one that was 8% too large. Saving it unasked could fill a disk.
+The last step of a search does the same for each rough state, saved or not, at the cost of one more application of H.
+What remains is a state that is not saved, of an irrep that H slightly breaks. Its ranks hold no other irrep, so the breaking terms add their whole weight, and the residual is an upper bound.
 
-**Test.** `tests/api/test_asked_states.py::test_the_variances_of_rough_states_are_measured`, and the expected failure `tests/api/test_asked_states.py::test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty`
+**Test.** `tests/api/test_asked_states.py::test_the_variances_of_rough_states_are_measured`, `tests/api/test_asked_states.py::test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty`, and the expected failure `tests/api/test_asked_states.py::test_the_residual_of_a_state_that_is_not_saved_has_the_true_part_of_a_broken_symmetry`

@@ -25,7 +25,7 @@ def search_plan(system, ranks, warm=None, **wanted):
 
 
 def application(progress, params=()):
-    data = codec.encode(Application(progress, np.array(params, float)))
+    data = codec.encode(Application(progress, np.array(params, float), polishes=True))
     return Operate("exact", progress.applications + 1, data, ("vector 0",))
 
 

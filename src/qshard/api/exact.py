@@ -192,6 +192,8 @@ def exact(  # type: ignore[misc]
             for index in range(len(roots) * status.converged):
                 if not meter.is_wanted(momentum_of_state(connection, options, end, index, meter)):
                     raise other_momentum(index)
+        if tolerance and status.converged and max(x.residual for x in roots) > 2 * tolerance:
+            log.warning("warning: rounding or broken symmetry keeps a residual above --tolerance.")
         return replace(_result(roots, os.fspath(run), loaded, status), snapshot=end)
 
 

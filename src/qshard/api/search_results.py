@@ -15,43 +15,31 @@ from qshard.cluster.protocol.options import Options
 from qshard.errors import RefusedError
 from qshard.model.problem import Problem
 from qshard.model.search import LANCZOS_VECTORS
-from qshard.procedures.exact import ExactSearch, stored_states
+from qshard.procedures.exact import ExactSearch, SearchRecord, stored_states
 from qshard.rank.eigen.progress import Eigenvalue
 from qshard.rank.queries import Expectations, Values
-
-_UNSEEN = 1e-10
 
 
 def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -> list[Eigenvalue]:
     """List what a search has found, and any bound on its next state.
 
-    The solver's residuals lack the terms that leave its span. With several states or a penalty they
-    are also only bounds. Where either could show, saved states are measured with the whole H.
+    The solver's residuals lack the terms that leave its span. Up to release 0.4.0, those of rough
+    states were also only bounds. Where either could show, saved states are measured.
     """
-    entry, problem = connection.client.look_up(run)[1], connection.client.problem(run)
-    assert entry and problem.search and problem.hamiltonian
-    roots, search = ExactSearch(entry, 0).roots, problem.search
-    leaving, unseen = (
-        leaving_weight(problem.hamiltonian, span_of(problem)),
-        _UNSEEN * min(search.unit, 1.0),
-    )
-    is_rough = (search.count > 1 or search.penalty) and search.tolerances[0] == search.tolerances[
-        1
-    ] > unseen
-    if stored_states(entry) and (is_rough or leaving > unseen):
+    problem, roots = connection.client.problem(run), ExactSearch(run.entry, 0).roots
+    assert problem.search and problem.hamiltonian
+    leaving = leaving_weight(problem.hamiltonian, span_of(problem))
+    unseen, is_old = problem.search.resolution, not SearchRecord.of(run.entry).polishes
+
+    def measured(index: int) -> Eigenvalue:
+        old, source = roots[index], state_of(connection, options, run, index)
+        new = measured_root(connection, options, source)
+        energy = new.energy if abs(new.energy - old.energy) > unseen / 10 else old.energy
+        return replace(old, energy=energy, residual=new.residual)
+
+    if stored_states(run.entry) and max(leaving, is_old * problem.search.tolerances[0]) > unseen:
         with suppress(RefusedError):  # All symmetries that H joins may not fit.
-            found = (
-                measured_root(connection, options, state_of(connection, options, run, k))
-                for k in range(len(roots))
-            )
-            return [
-                replace(
-                    old,
-                    residual=new.residual,
-                    energy=new.energy if abs(new.energy - old.energy) > unseen / 10 else old.energy,
-                )
-                for old, new in zip(roots, found, strict=True)
-            ]
+            return [*map(measured, range(len(roots)))]
     return [replace(root, residual=root.residual + leaving * (leaving > unseen)) for root in roots]
 
 
@@ -60,7 +48,7 @@ def measured_root(connection: Connection, options: Options, source: StateSource)
     problem, span = source.problem, span_of(source.problem)
     space = problem.space
     assert problem.search and problem.hamiltonian and space
-    if leaving_weight(problem.hamiltonian, span) > _UNSEEN * min(problem.search.unit, 1.0):
+    if leaving_weight(problem.hamiltonian, span) > problem.search.resolution:
         whole = within_counts(span.qubits, span.reference, span.conserved)
         space = replace(space_holding(problem, whole, "auto"), real=space.real)
     search = replace(

@@ -61,6 +61,11 @@ class EigenSearch(Struct, frozen=True, eq=False, kw_only=True):
     """At first. It is raised if an unwanted state is found."""
     spin_squared: PauliSum | None = field(name="spin_squared", default=None)
 
+    @property
+    def resolution(self) -> float:
+        """The error that a reported energy or residual may have."""
+        return 1e-10 * min(self.unit, 1.0)
+
 
 def basis_state_circuit(qubits: int, state: int) -> Circuit:
     """Make the circuit that stands in such a problem where there is none."""

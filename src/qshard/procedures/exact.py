@@ -44,6 +44,8 @@ class SearchRecord(Struct, frozen=True):
     """The digest that the run's first machines got from H and a fixed random vector."""
     bound: Eigenvalue | UnsetType | None = field(name="bound", default=UNSET)
     """On the state that `latest` seeks, once the penalty was measured. None if it is another."""
+    polishes: bool = field(name="polishes", default=False)
+    """As in `Application`. Searches that releases up to 0.4.0 began do not, and keep their bits."""
 
     @classmethod
     def of(cls, entry: RunEntry) -> "SearchRecord":
@@ -139,7 +141,9 @@ class ExactSearch(Procedure):
             interval_s = _UNSAVED_S
             if record.proof is None:
                 proof = (yield self._ask_proof()).vectors[_PROOF_VECTOR].digest
-                record = replace(record, plan=self.entry.spec.plan, proof=proof)
+                record = replace(
+                    record, plan=self.entry.spec.plan, proof=proof, polishes=not latest.applications
+                )
                 yield Commit(Advance(data=codec.encode(record)))
             if (repeated := (yield from self._catch_up(saved, latest))) is not latest:
                 message = (
@@ -257,7 +261,8 @@ class ExactSearch(Procedure):
         return Ask(request, (), digests, "H times the search's test vector", is_interlude=True)
 
     def _ask_step(self, progress: SearchProgress, step: int) -> Ask:
-        data = codec.encode(Application(progress, self.entry.spec.initial_params))
+        record, params = SearchRecord.of(self.entry), self.entry.spec.initial_params
+        data = codec.encode(Application(progress, params, polishes=record.polishes))
         return Ask(Operate(KIND, step, data, (vector_name(0),)))
 
     def _ask_about_vectors(self, progress: SearchProgress, start: dict[str, StoredState]) -> Ask:
@@ -281,5 +286,5 @@ class ExactSearch(Procedure):
         )
 
     def _encoded(self, latest: SearchProgress, saved: SearchProgress) -> bytes:
-        proof = SearchRecord.of(self.entry).proof
-        return codec.encode(SearchRecord(self.entry.spec.plan, latest, saved, proof))
+        record = replace(SearchRecord.of(self.entry), plan=self.entry.spec.plan, bound=UNSET)
+        return codec.encode(replace(record, latest=latest, saved=saved))

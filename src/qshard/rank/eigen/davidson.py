@@ -77,10 +77,15 @@ class Davidson:
         trip.run()
 
     def keep(self, subspace: DavidsonBasis, root: Eigenvalue) -> None:
-        """Diagonalise among the state in psi and those found, and keep them all."""
+        """Diagonalise among the state in psi and the found ones of its spin, and keep them all."""
         candidates = [*self._roots, root]
         couplings: Numbers = product(subspace.state[None], subspace.couplings)[0]
         is_left_out = abs(couplings) < _NEGLIGIBLE_COUPLING * self._search.unit
+        has_other_spin = [
+            abs((other.spin_squared or 0.0) - (root.spin_squared or 0.0)) > 1
+            for other in self._roots
+        ]
+        is_left_out |= np.repeat(np.array(has_other_spin, bool), self._planes)
         left_out = math.fsum(abs(couplings[is_left_out]))
         couplings = np.where(is_left_out, 0.0, couplings).view(
             complex if self._planes == 2 else float
@@ -96,7 +101,11 @@ class Davidson:
         sources = [*map(trip.read, (*self.found_slots, *range(self._planes)))]
         residuals = np.repeat([other.residual for other in candidates], self._planes)
         self._roots[:] = (
-            Eigenvalue(root.energy + float(energy), math.fsum(abs(row) * residuals) + left_out)
+            Eigenvalue(
+                root.energy + float(energy),
+                math.fsum(abs(row) * residuals) + left_out,
+                candidates[int(abs(row).argmax()) // self._planes].spin_squared,
+            )
             for energy, row in zip(energies, rows, strict=True)
         )
         for slot, row in zip(self.root_slots, rows, strict=True):

@@ -31,9 +31,8 @@ def with_variance(state: LocalState, outcome: Outcome, digest: int) -> Outcome:
     """Add the mean E of H in psi, which has this digest, and the square of (H - E) psi."""
     state.keep("results", outcome)
     rest(state)
-    found = lanczos.advance(Operators(state, {PSI: digest}, 0.0), Recurrence([Tridiagonal()]))
-    assert found
-    return replace(outcome, energy=found.energy, variance=found.residual**2)
+    energy, residual = Operators(state, {PSI: digest}, 0.0).mean_and_spread("hamiltonian")
+    return replace(outcome, energy=energy, variance=residual**2)
 
 
 def check_estimates(state: LocalState, request: Application) -> Outcome:

@@ -68,13 +68,27 @@ class Operators:
         """Measure an operator, if the plan has it, in a unit vector. That is left in psi."""
         if phase not in self._sizes:
             return None
+        return self.state.program.mean_of(phase, self._measure(phase, slot), 1.0)
+
+    def mean_and_spread(self, phase: str, slot: int = PSI) -> tuple[float, float]:
+        """Measure an operator A in a unit vector, and leave (A - mean) times that vector in lam."""
+        mean, size = self._measure(phase, slot), self._sizes[phase]
+        trip = self.trip()
+        lam = trip.project(trip.combine([(1.0, trip.read(LAM)), (-mean, trip.read(PSI))], size))
+        trip.write(LAM, lam)
+        square = trip.dot(lam, lam)
+        trip.run()
+        return self.state.program.mean_of(phase, mean, 1.0), math.sqrt(square())
+
+    def _measure(self, phase: str, slot: int) -> float:
+        """Return the mean of an operator without its constant, whose image is left in lam."""
         trip = self.trip()
         staged = _staged(trip, trip.read(slot), None)
         trip.run()
         trip = self._run(phase, staged, self._sizes[phase])
         mean = trip.dot(trip.read(PSI), trip.read(LAM))
         trip.run()
-        return self.state.program.mean_of(phase, mean(), 1.0)
+        return mean()
 
     def _run(self, phase: str, staged: Staged, bound: float) -> VectorTrip:
         state, plan, work = self.state, self.state.program.plan, self.state.work

@@ -102,6 +102,8 @@ class Application(Struct, frozen=True, eq=False):
     """Whether it is applied to a fixed random vector instead, which tests the machines."""
     is_check: bool = False
     """Whether the estimates are measured instead, which `check_estimates` does."""
+    polishes: bool = False
+    """Whether each state gets one total spin, and a rough one is measured with H alone."""
 
 
 def vector_name(slot: int) -> str:

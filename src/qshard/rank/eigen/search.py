@@ -22,6 +22,7 @@ from qshard.rank.eigen.progress import (
     Start,
     Tridiagonal,
 )
+from qshard.rank.eigen.spins import make_pure
 from qshard.rank.eigen.starts import make_start, next_start, rest
 from qshard.rank.eigen.trips import PSI
 from qshard.rank.requests import Outcome
@@ -71,6 +72,8 @@ class _SearchStep:
         assert state.program.plan.search
         self._state, self._search = state, state.program.plan.search
         self._progress, self._params = request.progress, request.params
+        phases, self._polishes = state.program.plan.phases, request.polishes
+        self._separates_spins = request.polishes and "spin" in phases and "penalty" not in phases
 
     def run(self) -> Eigenvalue:
         """Return the attempt's estimate."""
@@ -109,7 +112,10 @@ class _SearchStep:
                 progress.attempts += 1
                 self._begin(start)
             elif isinstance(attempt.method, Recurrence):
-                return attempt, lanczos.advance(self._operators, attempt.method)
+                estimate = lanczos.advance(self._operators, attempt.method)
+                if self._separates_spins and not (estimate or attempt.method.position):
+                    make_pure(self._operators)  # A cycle's state has just been added up.
+                return attempt, estimate
             elif estimate := self._davidson.advance(attempt.method):
                 return attempt, estimate
             else:
@@ -162,6 +168,11 @@ class _SearchStep:
 
     def _keep_if_wanted(self, attempt: Attempt, estimate: Eigenvalue) -> None:
         """Keep the state in psi, or begin again with a larger penalty if it has another spin."""
+        if self._separates_spins:
+            if make_pure(self._operators) and isinstance(attempt.method, DavidsonBasis):
+                attempt.method = self._davidson.begin()  # Its residual may have grown.
+                return
+            estimate = replace(estimate, spin_squared=self._operators.mean("spin"))
         if (self._operators.mean("penalty") or 0.0) < max(
             _IMPURITY, estimate.residual / self._search.unit / 10
         ):
@@ -190,10 +201,13 @@ class _SearchStep:
         progress.attempt, progress.digests = None, {slot: progress.digests[slot] for slot in kept}
 
     def _finish(self) -> None:
-        """Measure the states' spins, and keep only their vectors."""
+        """Measure the states' spins and any residual that is a bound. Keep only their vectors."""
         progress = self._progress
+        is_bound = self._search.count > 1 or "penalty" in self._state.program.plan.phases
         for root, slot in zip(progress.roots, progress.slots, strict=False):
             root.spin_squared = self._operators.mean("spin", slot)
+            if self._polishes and is_bound and root.residual > self._search.resolution:
+                root.energy, root.residual = self._operators.mean_and_spread("hamiltonian", slot)
         progress.digests = {slot: progress.digests[slot] for slot in progress.slots}
         progress.is_finished = True
 
