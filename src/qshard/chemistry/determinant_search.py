@@ -39,6 +39,20 @@ def _filled_greedily(single: Floats, pair: Floats, electrons: tuple[int, int]) -
     return filled
 
 
+def _any_filling(costs: Floats, like: Floats, irreps: Ints, wanted: int) -> Floats:
+    """Fill as many orbitals of each spin as `like`, to the `wanted` irrep, at the least cost."""
+    half = len(costs) // 2
+    best: dict[tuple[int, ...], tuple[float, tuple[int, ...]]] = {(0, 0, 0): (0.0, ())}
+    for mode, (cost, irrep) in enumerate(zip(costs.tolist(), irreps.tolist(), strict=True)):
+        for (up, down, label), (total, modes) in [*best.items()]:
+            kind = up + (mode < half), down + (mode >= half), label ^ irrep
+            way = total + cost, (*modes, mode)
+            best[kind] = min(best.get(kind, way), way)
+    if not (found := best.get((int(like[:half].sum()), int(like[half:].sum()), wanted))):
+        raise InputError("the active space has no determinant of that symmetry")
+    return np.isin(range(len(costs)), found[1]).astype(float)
+
+
 def _descend(single: Floats, pair: Floats, filled: Floats, irreps: Ints, wanted: int) -> Floats:
     """Move electrons while that lowers the energy. The first move reaches the `wanted` irrep."""
     spins = np.repeat([0, 1], len(single) // 2)
@@ -56,7 +70,8 @@ def _descend(single: Floats, pair: Floats, filled: Floats, irreps: Ints, wanted:
         )
         together[(changes[:, None] ^ changes) + np.diag(changes) != lacking] = np.inf
         if lacking and np.isinf(together).all():
-            raise InputError("no low determinant has that symmetry; give one with --occupied")
+            filled = _any_filling(field, filled, irreps, wanted)
+            continue
         if not lacking and together.min(initial=0) > -SMALLEST_GAIN:
             return filled
         moves = list(np.unravel_index(np.argmin(together), together.shape))
