@@ -336,16 +336,22 @@ def _ordered(one: Numbers, two: Numbers, reorder: bool) -> tuple[Any, Any]:
 
 
 def _lowered(matrix: Numbers, norb: int, alpha: int, beta: int) -> Numbers:
-    """The member of the same multiplet whose Sz is 1 less."""
-
-    def flipped(part: Floats, p: int) -> Any:
-        emptied = fci.addons.des_a(np.ascontiguousarray(part), norb, (alpha, beta), p)
-        return fci.addons.cre_b(emptied, norb, (alpha - 1, beta), p)
-
-    found = sum(flipped(matrix.real, p) for p in range(norb))
+    """Lower Sz by 1. Each total spin keeps its weight, so the energy stays as it is."""
     if np.iscomplexobj(matrix):
-        found = found + 1j * sum(flipped(matrix.imag, p) for p in range(norb))
-    return np.asarray(found / np.linalg.norm(found))
+        real, imaginary = (_lowered(x, norb, alpha, beta) for x in (matrix.real, matrix.imag))
+        return real + 1j * imaginary
+    sz = (alpha - beta) / 2
+    spins = abs(sz) + np.arange(min(alpha, beta, norb - alpha, norb - beta) + 1)
+    squares = spins * (spins + 1)
+    factors = (squares - sz * (sz - 1)) ** -0.5  # They undo the lengths that S- gives each spin.
+    term, scaled = np.ascontiguousarray(matrix), factors[0] * matrix
+    for k in range(1, len(spins)):  # Newton's polynomial in S^2 through them.
+        factors = np.diff(factors) / (squares[k:] - squares[:-k])
+        term = fci.spin_op.contract_ss(term, norb, (alpha, beta)) - squares[k - 1] * term
+        scaled = scaled + factors[0] * term
+    emptied = (fci.addons.des_a(scaled, norb, (alpha, beta), p) for p in range(norb))
+    flipped = (fci.addons.cre_b(x, norb, (alpha - 1, beta), p) for p, x in enumerate(emptied))
+    return np.asarray(sum(flipped))
 
 
 def _like(old: Molecule, new: Molecule) -> Molecule:
