@@ -58,7 +58,7 @@ On a Hubbard lattice's sites these starts failed. A hop has opposite slopes in a
 | The heaviest determinants | 0.014 | 3e-7 | 3.1: the two Néel states, with no slope at all |
 | **Determinants, with amplitudes divided by 4 for each electron moved from the heaviest** | 1e-4 | 8e-4 | 0.002 |
 
-Three of the four states of two sites still stop at a saddle, and the run says that it has not converged.
+Two and three sites still stopped at saddles, until the circuit [began with random gates](bugs/targets-lattice-states-stop-at-a-saddle.md).
 
 Four roots of any spin of CH2 (4,4) stayed on a plateau, 0.07 mHa high. `FciSolver` leaves it by random gates, as it does for one state.
 

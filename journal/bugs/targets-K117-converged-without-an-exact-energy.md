@@ -8,6 +8,7 @@ State: cannot be fixed here
 
 **Cause.** The selected CI shows no trace of the lower state, and the higher one is a true eigenstate.
 
-**Fix.** None. Only a search of the whole space can show a state to be the lowest, and `--exact` makes one. The manual says what `converged` shows without it.
+**Fix.** None. H can be changed among the determinants that neither the circuit nor the selected CI touches, so that a lower state appears and no measured figure moves.
+So only a search of the whole space can show a state to be the lowest, and `--exact` makes one. The manual says what `converged` shows without it.
 
 **Test.** `tests/api/test_asked_states.py::test_without_an_exact_energy_only_the_lowest_state_has_converged`

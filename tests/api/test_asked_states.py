@@ -310,9 +310,35 @@ def test_a_search_whose_start_nearly_lacks_the_lowest_state_finds_it(where):
     assert found.energies[0] == pytest.approx(-1, abs=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H alone does not tell them apart")
-def test_equal_levels_of_a_lattice_have_pure_spins(where):
-    assert qshard.exact("hubbard 2 u=4 t=0", **where).spins[0] in (0, 1)
+@pytest.mark.parametrize(
+    ("lattice", "options"),
+    [
+        ("hubbard 2 u=4 t=0", {}),
+        ("hubbard 4 u=4 t=0", {"states": 7, "ranks": 3}),
+        ("hubbard 5 u=4 t=0", {"vectors": 2}),
+        ("hubbard 5 u=4 t=0", {"vectors": 4}),
+        ("hubbard bonds=0-1,1-2,2-3,3-0 u=0", {"vectors": 2}),
+        ("hubbard bonds=0-1,1-2,2-3,3-0 u=0", {"states": 5}),
+        ("hubbard bonds=0-1,1-2,3-4,4-5 u=3", {"states": 3, "tolerance": 1e-4}),
+    ],
+)
+def test_equal_levels_of_a_lattice_have_pure_spins(lattice, options, where):
+    found = qshard.exact(molecule := qshard.load_molecule(lattice), **options, **where)
+    space = DenseSpace(0, molecule.one_body[0], molecule.two_body[0], molecule.electrons)
+    count, limit = len(found.energies), 1e-6 if "tolerance" in options else 1e-10
+    states = np.array([qshard.ci_matrix(state=k, **where).ravel() for k in range(count)])
+    assert_allclose(found.energies, space.levels(None, None)[0][:count], atol=limit, rtol=0)
+    assert_allclose(states @ states.T, np.eye(count), atol=1e-10, rtol=0)
+    spins = qshard.exact(molecule, **where).spins
+    for state, energy, spin in zip(states, found.energies, spins, strict=True):
+        assert space.moments(state)[0] == pytest.approx(energy, abs=1e-10, rel=0)
+        assert np.linalg.norm(space.spin @ state - spin * (spin + 1) * state) < 1e-5
+
+
+def test_two_separate_chains_of_spins_make_a_singlet_and_a_triplet(where):
+    found = qshard.exact("heisenberg bonds=0-1,1-2,3-4,4-5", states=2, **where)
+    assert sorted(found.spins) == [0, 1]
+    assert_allclose(found.energies, [-2, -2], atol=1e-10, rtol=0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every derivative is zero there")
@@ -390,12 +416,37 @@ def test_a_right_run_in_fewer_symmetries_goes_on(tmp_path, cluster, monkeypatch)
     assert energies() == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only saved states are measured")
-def test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty(where):
+@pytest.mark.parametrize("options", [{"vectors": 2}, {"states": 3, "save_state": "never"}])
+def test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty(options, where):
     chain = qshard.load_molecule("hubbard bonds=0-1,1-2,2-3,3-4 t=1 u=8", multiplicity=2)
-    found = qshard.exact(chain, tolerance=1e-4, vectors=2, **where)
+    found = qshard.exact(chain, tolerance=1e-4, **options, **where)
+    space = DenseSpace(0, chain.one_body[0], chain.two_body[0], chain.electrons)
+    for k, figures in enumerate(zip(found.energies, found.residuals, strict=True)):
+        true = space.moments(qshard.ci_matrix(state=k, **where))[:2]
+        assert_allclose(figures, true, atol=1e-10, rtol=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only saved states are measured")
+def test_the_residual_of_a_state_that_is_not_saved_has_the_true_part_of_a_broken_symmetry(where):
+    molecule = qshard.load_molecule(TRIANGLE, spin=1, irrep="A1")
+    molecule = replace(molecule, one_body=molecule.one_body + 2e-6)
+    found = qshard.exact(molecule, save_state="never", **where)
     variance = qshard.analyze(variance=True, **where).variance
-    assert found.residuals[0] == pytest.approx(variance**0.5, abs=1e-9, rel=0)
+    assert found.residuals[0] == pytest.approx(variance**0.5, abs=1e-10, rel=0)
+
+
+def test_an_irrep_that_only_a_triple_excitation_has_is_found(where):
+    molecule = qshard.load_molecule("Li 0 0 0", spin=1, irrep="Au")
+    p_shell = DenseSpace(
+        molecule.constant,
+        molecule.one_body[0, 2:, 2:],
+        molecule.two_body[0, 2:, 2:, 2:, 2:],
+        (2, 1),
+    )
+    lowest = pytest.approx(p_shell.levels(2, None)[0][0], abs=1e-9, rel=0)
+    assert qshard.exact(molecule, **where).energies[0] == lowest
+    found = qshard.solve(molecule, ansatz="adapt", **where | {"run": f"{where['run']}-trained"})
+    assert found.converged and found.exact_energy == lowest
 
 
 def test_halves_of_two_pi_pairs_make_no_delta_state_for_the_solver():
@@ -407,3 +458,23 @@ def test_halves_of_two_pi_pairs_make_no_delta_state_for_the_solver():
         for ask in cas.kernel, lambda: cas.fcisolver.kernel(*integrals, orbsym=irreps):
             with pytest.raises(qshard.InputError, match="degenerate pair"):
                 ask()
+
+
+@pytest.mark.parametrize(("ss", "ansatz"), [(2, "uccsd"), (2, "lucj"), (6, "lucj")])
+def test_a_solver_s_state_of_higher_spin_keeps_its_energy_at_a_lower_sz(ss, ansatz):
+    field = gto.M(atom=[("H", (0, 0, 1.3 * k)) for k in range(6)], verbose=0).RHF().run()
+    cas = mcscf.CASCI(field, 6, 6)
+    with FciSolver(ansatz, steps=3) as cas.fcisolver:
+        state = cas.fix_spin_(ss=ss).run().fcisolver.ci_matrix(cas.ci, (3, 3)).ravel()
+    space = DenseSpace.in_orbitals(field.mol, field.mo_coeff, 0, (3, 3))
+    assert_allclose(state.conj() @ space.hamiltonian @ state, cas.e_cas, atol=1e-10, rtol=0)
+
+
+@pytest.mark.parametrize(("sites", "count"), [(2, 2), (2, 3), (3, 3)])
+def test_several_states_of_a_small_lattice_leave_the_saddle_of_their_starts(sites, count, where):
+    assert qshard.solve(f"hubbard {sites} u=4", states=count, **where).converged
+
+
+def test_a_tolerance_that_rounding_does_not_allow_is_said_to_be_missed(where, caplog):
+    assert qshard.exact("hubbard 6 u=4", tolerance=1e-15, **where).residuals[0] < 1e-11
+    assert "above --tolerance" in caplog.text

@@ -7,13 +7,14 @@ from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.targets import Aim, group_of_irrep
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
-from qshard.chemistry import SpinLattice, SpinOrder
+from qshard.chemistry import SpinLattice, SpinOrder, build_ansatz
 from qshard.chemistry.determinants import Determinants, without_reference
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.states.configurations import StartVectors, leading_configurations
 from qshard.chemistry.states.evidence import Expectation
 from qshard.chemistry.states.guesses import lowest_guesses
 from qshard.chemistry.states.rivals import clearing_shifts
+from qshard.chemistry.states.start import with_random_gates
 from qshard.chemistry.states.survey import state_name
 from qshard.cluster.protocol.options import whole_number
 from qshard.errors import InputError
@@ -68,7 +69,10 @@ def aim_at_several(question: Question, ansatz: str, spin_order: SpinOrder) -> Ai
     spin, momentum = clearing_shifts(wanted, guesses, count)
     momentum *= momentum > _LEAST_MOMENTUM_SHIFT * wanted.energy_scale
     penalties = Penalties(spin_squared=spin * spin_weight(wanted), lz=momentum)
-    return Aim(replace(wanted, occupied=occupied), state, penalties)
+    wanted, start = replace(wanted, occupied=occupied), None
+    if wanted.on_sites and ansatz == "adapt":  # The starts' slopes can cancel for every gate.
+        start = with_random_gates(build_ansatz("adapt", wanted, spin_order), wanted, spin_order)
+    return Aim(wanted, state, penalties, start)
 
 
 def with_starts(
