@@ -1,5 +1,7 @@
 """PySCF writes ISYM=1 for every state, so only its orbitals can tell which one it had."""
 
+import re
+
 import pytest
 from pyscf import gto, mcscf
 from pyscf.tools import fcidump
@@ -9,6 +11,7 @@ from qshard import chemistry
 from qshard.api.targets import aim_at
 from qshard.api.wanted import resolve
 from tests.oracle.dense_states import DenseSpace
+from tests.support import commands
 
 
 def amino_radical(**electrons):
@@ -102,3 +105,24 @@ def test_a_smaller_space_without_isym_has_its_lowest_singlet(tmp_path):
     molecule, lowest = qshard.load_molecule(path, active_space=(4, 4)), space.levels(1, None)[0][0]
     found = qshard.solve(molecule, ansatz="adapt", run=tmp_path / "run")
     assert abs(found.exact_energy - lowest) < 1e-6 and abs(found.energy - lowest) < 1.6e-3
+
+
+@pytest.mark.parametrize("is_cut_by_pyscf", [False, True])
+def test_the_command_gives_the_lowest_singlet_once_the_file_has_one_reading(
+    is_cut_by_pyscf, tmp_path
+):
+    field = gto.M(atom="C 0 0 0; C 0 0 1.25", basis="6-31g", symmetry=True, verbose=0).RHF().run()
+    if is_cut_by_pyscf:
+        fcidump.from_mcscf(mcscf.casci.CASCI(field, 4, 4), str(tmp_path / "FCIDUMP"))
+    else:
+        fcidump.from_scf(field, str(tmp_path / "FCIDUMP"))
+    (tmp_path / "plain").write_text((tmp_path / "FCIDUMP").read_text().replace("ISYM=1,", ""))
+    space = DenseSpace.in_orbitals(field.mol, field.mo_coeff[:, :8], 4, (2, 2))
+    lowest, options = space.levels(1, None)[0][0], ["--active-space", "4,4", "--ansatz", "adapt"]
+    refusal = commands.qshard("solve", "FCIDUMP", *options, "--run", "r", cwd=tmp_path, expect=2)
+    advice = re.search(r"ISYM=1.*Give (--irrep) (\w+) for that state", refusal.stderr).groups()
+    for name, more in ("FCIDUMP", advice), ("plain", ()):
+        words = "solve", name, *options, *more, "--run", f"{name}-run"
+        *_, found = commands.qshard_json(*words, cwd=tmp_path)
+        assert abs(found["exact_energy"] - lowest) < 1e-6 and abs(found["energy"] - lowest) < 1.6e-3
+        assert found["analysis"]["sector"]["spin_squared"] < 0.01

@@ -228,6 +228,19 @@ def test_canonical_orbitals_that_a_writer_chose_are_not_sorted(atoms, basis, act
     assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-7)
 
 
+def test_a_default_casscf_without_symmetry_gives_its_own_space_or_asks_for_it(tmp_path):
+    """It splits degenerate pairs, so its orbitals, and whether it converges, depend on rounding."""
+    field = gto.M(atom=NITROGEN, verbose=0).RHF().run()
+    orbitals = np.array(mcscf.CASSCF(field, 4, 4).run().mo_coeff)
+    fcidump.from_mo(field.mol, path := str(tmp_path / "FCIDUMP"), orbitals)
+    try:
+        molecule = qshard.load_molecule(path, active_space=(4, 4))
+    except qshard.InputError:
+        molecule = qshard.load_molecule(path, **as_advised(path, (4, 4)))
+    wanted = casci_energy(field, orbitals, (4, 4))
+    assert chemistry.exact_energy(molecule) == pytest.approx(wanted, abs=1e-7)
+
+
 def test_sorted_rohf_orbitals_in_which_another_determinant_is_lower(tmp_path):
     system = gto.M(atom="N 0 0 0; N 0 0 1.12", basis="6-31g", charge=1, spin=1, symmetry="D2h")
     field = system.set(verbose=0).ROHF().run(conv_tol=1e-12)
