@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Titles were skipped unread, and the rest was normalised.
 
-**Fix.** Positive numbers that add up to at most 1 are refused if the file speaks of weights, or if they add up to 1 and it does not call them coefficients. Truncated weights without such a title cannot be told from amplitudes. A further named column is no longer an imaginary part.
+**Fix.** Positive numbers that add up to at most 1 are refused unless the file calls them coefficients and does not speak of weights. We first let truncated weights without a title pass, since they cannot be told from amplitudes. That is the very reason to refuse them. A further named column is no longer an imaginary part.
 Our first rules missed a column that did not follow the coefficient directly, and took `S^2` for a word of weights. The second took titles for headers, so a header must now have a name for each column.
 
 **Test.** `tests/formats/test_determinants.py::test_bad_input_is_refused_with_its_cause`, `tests/formats/test_written_tables.py::test_determinants`

@@ -213,7 +213,7 @@ def test_a_strength_that_a_spreadsheet_spoiled_is_refused(tmp_path, cell):
         ("# J (K) | i | j  # note: a chain\n2 0 1\n3 1 2\n", 1, "another order"),
         ("# (J, i, j)\n(2, 0, 1)\n(3, 1, 2)\n", 1, "another order"),
         ("i,j,J1,J2\n0,1,2,1\n", 1, "'J2'"),
-        ('"i" "j"\n"1" 0 2\n', 2, "3 values, for 2 columns"),
+        ('"i" "j"\n1 0 2\n', 2, "3 values, for 2 columns"),
     ],
 )
 def test_a_table_in_doubt_is_refused(tmp_path, text, line, cause):

@@ -57,6 +57,13 @@ def test_titles_above_bonds(title, saved):
         ("chain i j\n7 0 1\n7 1 2", "not clear"),
         ("3 2\n0 1\n1 2", "numbers of sites and bonds"),
         ("0,1,2\n0,3,2\n3,1,1", "as pandas writes"),
+        ("0,1\n0,2\n2,1", "as pandas writes"),
+        ("0,1\n0,2\n1,2\n1,4\n3,4\n0,3", "as pandas writes"),
+        ("0,1\n0,2\n0,3\n1,3\n1,4", "as pandas writes"),
+        ("0;1;2\n0;3;2\n3;1;1", "as pandas writes"),
+        ("{(0, 1): 1.0, (1, 2): 0.5, (0, 1): 2.0}", "line 1"),
+        ('[{"i": 0, "j": 1}, {"i": 1, "j": 2, "J": 0.5}]', "line 1"),
+        ('{"bonds": [[0, 1], [1, 2]], "scale": 2}', "line 1"),
         ("weak bond 0 1\n1 2", "line 1"),
         ("O 1\n1 2", "line 1"),
     ],
@@ -66,9 +73,26 @@ def test_bonds_in_doubt(text, cause, saved):
         qshard.read_bonds(saved(text))
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "4 3\n3 2\n2 1\n1 0",
+        "0 1 2\n1 2 0.5",
+        "0,1,2\n1,2,0.5\n2,3,1",
+        "0,1,2\n1,2,1\n2,3,2",
+        "0,1,2\n1,2,0.5\n2,0,0.5",
+        "0,1\n1,2\n2,3\n3,0",
+        "0,1\n0,2\n1,3\n2,3",
+        "0,1\n0,2\n0,3",
+    ],
+)
+def test_a_first_row_that_belongs_to_the_others_is_a_bond(text, saved):
+    assert len(qshard.read_bonds(saved(text))) == len(text.splitlines())
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header is spelled as a bond is")
 def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
-    assert qshard.read_bonds(saved("0,1\n0,2\n2,1\n")) == {(0, 2): 1, (1, 2): 1}
+    assert qshard.read_bonds(saved("0,1\n0,2\n1,2\n")) == {(0, 2): 1, (1, 2): 1}
 
 
 @pytest.mark.parametrize(
@@ -178,7 +202,7 @@ def test_a_column_that_is_no_amplitude(text, saved):
     ("source", "plain"),
     [
         ("amplitude bitstring\n(0.9+0.1j) 20\n0.3 02", {"20": 0.9 + 0.1j, "02": 0.3}),
-        ("# S^2 = 0\n0.9 20\n0.05 02", {"20": 0.9, "02": 0.05}),
+        ("# S^2 = 0\ncoefficient\n0.9 20\n0.05 02", {"20": 0.9, "02": 0.05}),
         ("Ground state amplitudes\n0.9 0.1 20\n0.3 0 02", {"20": 0.9 + 0.1j, "02": 0.3}),
         ("state expansion\n0.9999 20\n0.012 02", {"20": 0.9999, "02": 0.012}),
         ({(0, 0, 1, 1): 1}, {0b1100: 1}),

@@ -13,6 +13,7 @@ import qshard
 from qshard.formats import read_params
 from qshard.formats.determinants import load_determinants
 
+LAYOUTS = ["columns", "index", "records", "split"]
 TITLES = ["", "# Second attempt\n", "Results for the ring of 6 sites\n\n"]
 
 
@@ -68,6 +69,11 @@ def test_bonds(seed, tmp_path):
         plain.to_csv(),
         plain.to_csv(header=False, index=False),
         str(named),
+        str(plain),
+        json.dumps({"bonds": rows}),
+        *(shuffled.to_json(orient=layout) for layout in LAYOUTS),
+        plain.to_json(orient="records"),
+        str({(p, q): strength for p, q, strength in rows}),
         with_csv([names, *rows], quoting=csv.QUOTE_ALL),
         json.dumps(rows),
         json.dumps(rows, indent=1),
@@ -80,18 +86,15 @@ def test_bonds(seed, tmp_path):
         plain.to_csv(index=False),
         plain.to_csv(index=False, sep=" "),
         plain.to_csv(header=False),
-        str(plain),
-        json.dumps({"bonds": rows}),
-        named.to_json(),
-        named.to_json(orient="split"),
-        str({(p, q): strength for p, q, strength in rows}),
+        plain.to_json(),
     ]
     clear, doubtful = ([t + text for t in TITLES for text in each] for each in (clear, doubtful))
     wanted = {(min(p, q), max(p, q)): strength for p, q, strength in rows}
     check(qshard.read_bonds, wanted, clear, doubtful, tmp_path)
     bare = named[names[:2]]
     clear = [bare.to_csv(), savetxt(pairs, fmt="%d"), f"edges = {np.array(pairs)}", str(pairs)]
-    doubtful = [bare.to_csv(header=False), str(bare), f"6 {len(pairs)}\n{with_csv(pairs)}"]
+    clear += [str(bare), pd.DataFrame(pairs).to_json(orient="records")]
+    doubtful = [bare.to_csv(header=False), f"6 {len(pairs)}\n{with_csv(pairs)}"]
     check(qshard.read_bonds, dict.fromkeys(wanted, 1), clear, doubtful, tmp_path)
 
 
@@ -113,20 +116,24 @@ def test_parameters(seed, tmp_path):
         json.dumps({"names": order, "params": moved, "energy": -1.5, "units": "hartree"}),
         json.dumps({"params": [*values], "name": "gamma-beta-pi", "graph": {"degree": 3}}),
         *map(str, (values, [*values], series.to_dict())),
-    ]
-    doubtful = [
         str(series),
         str(pd.Series(values)),
+        str([*series.items()]),
         pd.Series(values).to_csv(header=False),
+        series.to_json(orient="split"),
+        *(series.to_frame().T.to_json(orient=layout) for layout in LAYOUTS),
+    ]
+    doubtful = [
         pd.Series(values)[::-1].to_csv(),
         pd.Series(values)[::-1].to_json(),
-        series.to_json(orient="split"),
         json.dumps({"params": moved, "metadata": {"names": order}}),
         json.dumps({"params": moved, "order": ", ".join(order)}),
         json.dumps({"params": moved, "order": [*map(names.index, order)]}),
         json.dumps({"params": moved, "names": {name: order.index(name) for name in names}}),
     ]
-    clear += [title + text for title in TITLES for text in clear if not text.startswith('{"')]
+    clear += [
+        title + text for title in TITLES for text in clear if not text.startswith(('{"', "[{"))
+    ]
     check(lambda path: [*read_params(path, names)], [*values], clear, doubtful, tmp_path)
 
 
@@ -142,7 +149,10 @@ def test_determinants(seed, tmp_path):
         frame.to_string(index=False),
         with_csv([row[::-1] for row in rows], quoting=csv.QUOTE_NONNUMERIC),
         frame.to_csv(),
-        str(frame),
+        *map(str, (frame, rows, dict(rows), pd.Series(dict(rows)))),
+        pd.Series(dict(rows), name="coefficient").to_csv(),
+        json.dumps(dict(rows), indent=1),
+        *(frame.to_json(orient=layout) for layout in LAYOUTS),
         *(pd.DataFrame(rows).to_csv(index=index) for index in (True, False)),
     ]
     doubtful = [
@@ -150,8 +160,6 @@ def test_determinants(seed, tmp_path):
         weighed.to_csv(index=False),
         weighed.drop(columns="coefficient").to_csv(index=False),
         frame.assign(error=0.01).to_csv(index=False),
-        *map(str, (rows, dict(rows))),
-        json.dumps(dict(rows), indent=1),
     ]
     clear, doubtful = ([t + text for t in TITLES for text in each] for each in (clear, doubtful))
     wanted = load_determinants(rows, 6, "blocked")

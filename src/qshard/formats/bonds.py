@@ -14,14 +14,25 @@ from qshard.formats.bond_columns import (
     mentioned_columns,
     stated_columns,
 )
-from qshard.formats.tables import VALUE, TableRow, counted, is_index, parse_table
+from qshard.formats.bond_first_row import other_meaning
+from qshard.formats.table_labels import is_index
+from qshard.formats.tables import VALUE, Grammar, TableRow, parse_table
 from qshard.formats.text import located, parse_float, read_text
 from qshard.paths import FilePath
 
 _MOST_BYTES = 1 << 20
 _DECIMAL_COMMA = re.compile(r"(?!\W?[1-9]\d{0,2},\d{3}$)\W?\d+,\d+([eE][-+]?\d+)?")
 """Not one that may separate thousands."""
+_NUMBER = r"\d++\.?+\d*+(?>(?:e[-+]\d++)?)"
+_TWO_NUMBERS = re.compile(rf'(?<![\w./:-]){_NUMBER}"?(?:[\s,;]+"?-?|-){_NUMBER}(?![\w./:-])')
+_NAME_WITH_SIZES = re.compile(r"\b[A-Z]\w+\(\d+, ?\d+\)(?= *[^\W\d]|$)")
+"""As in `CAS(4,4)` or `Grid(3, 2)`."""
+_BONDS = Grammar(
+    lambda line: _TWO_NUMBERS.search(_NAME_WITH_SIZES.sub("", line)),
+    re.compile(r"(?<=[)\]])\s*,?\s*(?=[(\[]\s*-?\d)"),
+)
 _NAME_THEM = "Name the columns in a line of their own, like 'i j strength' or 'index i j'"
+_SETTLE_IT = "Remove it, or put a header like 'i j' or 'i j J' above"
 
 
 def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
@@ -38,7 +49,8 @@ class _BondFile:
 
     def __init__(self, path: FilePath) -> None:
         self._path = path
-        self._rows, self._texts, self._separator = parse_table(read_text(path, _MOST_BYTES), path)
+        self._table = table = parse_table(read_text(path, _MOST_BYTES), path, _BONDS)
+        self._rows, self._texts, self._separator = table.rows, table.texts, table.separator
         if not self._rows:
             raise InputError(
                 f"{path} has no bonds. Write one on each line, like '0 1' or '0 1 0.5'"
@@ -47,6 +59,8 @@ class _BondFile:
 
     def read(self) -> BondStrengths:
         header = self._numbered_header() or self._header()
+        if self._table.labels and not header:
+            raise located(self._path, self._rows[0].line, f"the first column has no name. {ADVICE}")
         columns = header or Columns(min(self._width, 3), [0, 1, 2][: self._width])
         self._refuse_other_orders(columns, has_header=bool(header))
         bonds = self._bonds(columns, self._rows)
@@ -54,16 +68,21 @@ class _BondFile:
             self._require_idle_rest(header)
         else:
             self._refuse_other_sites()
-            self._refuse_header_of_numbers(bonds)
+            if meaning := other_meaning(self._table, [*bonds]):
+                cause = f"this may be a bond, or {meaning}. {_SETTLE_IT}"
+                raise located(self._path, self._rows[0].line, cause)
         return bonds
 
     def _numbered_header(self) -> Columns | None:
-        """Take away a first row in which pandas has numbered the columns beside its index."""
-        cells = self._rows[0].cells
-        if len(self._rows) < 2 or cells not in (["", *counted(2)], ["", *counted(3)]):
-            return None
-        del self._rows[0]
-        return Columns(len(cells), [*range(1, len(cells))])
+        """Return columns that pandas has numbered. Its row is no bond if that bond comes again."""
+        columns, rest = Columns(self._width, [*range(self._width)]), self._table.numbered()
+        has_text = any(not (text.is_comment or is_phrase(text)) for text in self._texts)
+        if rest and rest.rows[1:] and self._separator and not (has_text or self._header()):
+            with suppress(InputError):
+                is_whole = len(self._rows[0].cells) == self._width
+                if is_whole and (0, 1) in self._bonds(columns, rest.rows):
+                    self._table, self._rows = rest, rest.rows
+        return columns if self._table.is_numbered else None
 
     def _header(self) -> Columns | None:
         """Find the last line above the bonds that names the columns, or else the last comment."""
@@ -108,24 +127,6 @@ class _BondFile:
             if is_lattice and (has_names or (sites == [1, 2] and self._counts_rows(0))):
                 cause = f"the sites may also be in columns {sites[0] + 1} and 3. {_NAME_THEM}"
                 raise located(self._path, self._rows[0].line, cause)
-
-    def _refuse_header_of_numbers(self, bonds: BondStrengths) -> None:
-        """Refuse a first row that may number the columns, or count the sites and the bonds."""
-        (first, *rows), (pair, *others) = self._rows, bonds
-        if first.is_printed or not rows:
-            return
-        twos = [row.cells[-1] == "2" for row in rows]
-        is_usual_strength = all(twos) if self._separator == "," else any(twos)
-        counts = [str(1 + max(map(max, others))), str(len(others))]
-        is_apart = not any(site in pair for bond in others for site in bond)
-        if first.cells == counted(3) and not is_usual_strength:
-            meaning = "the numbers of the columns, as pandas writes them"
-        elif first.cells == counts or (first.cells == counts[::-1] and is_apart):
-            meaning = "the numbers of sites and bonds"
-        else:
-            return
-        cause = f"this may be a bond, or {meaning}. Remove it, or put a header like 'i j J' above"
-        raise located(self._path, first.line, cause)
 
     def _require_idle_rest(self, columns: Columns) -> None:
         """Refuse a skipped column of numbers that may be the strengths, since no other is."""

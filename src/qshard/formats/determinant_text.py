@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from qshard.errors import InputError
-from qshard.formats.tables import is_index
-from qshard.formats.text import NUMPY_TYPE, located, parse_complex, without_comments
+from qshard.formats.table_labels import counted, is_index, plain_cells
+from qshard.formats.tables import Grammar, Table, Text, parse_table
+from qshard.formats.text import NUMPY_TYPE, located, parse_complex
 from qshard.paths import FilePath
 
 Spelling = tuple[str | list[int], ...]
@@ -20,7 +21,7 @@ _SETTINGS = {
 _NEARLY_A_SETTING = re.compile(r"interleav|(?:orbital|qubit)s? ?\d+ (?:first|last)")
 _STRING = re.compile(r"[01]{2,}|[02udab]{2,}|0b[01]+", re.IGNORECASE)
 _ORBITALS = re.compile(r"(?:(?:array|OIndexList)\()?\[([\d\s,]*)\](?:, dtype=\w+)?\)?")
-_TUPLE_ENDS = re.compile(r"""(?:(?<=['"\]])|(?<=int\d\d))\)+\s*,\s*(?=\()""")
+_TUPLE_ENDS = re.compile(r"""(?:(?<=['"\]])|(?<=int\d\d))\)+\s*,\s*(?=\()|(?<=\)),\s*(?=\(['"])""")
 _COMPLEX = re.compile(r"(?<=[\d.])\s*([+-])\s*([\d.]+(?:[eE][+-]?\d+)?)[ij]\b")
 _WRAPPING = re.compile(NUMPY_TYPE + r"""|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}]""")
 _NEGATED = re.compile(rf"[-\N{{MINUS SIGN}}]\s*(?:{NUMPY_TYPE})?\(([^(),]*[\d.][ij])\s*\)")
@@ -34,9 +35,7 @@ _WEIGHTS = re.compile(
 _AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
 _DETERMINANTS = re.compile(r"(?i)\b(?:det|conf|occ|state|string|bit)")
 _PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?|mag\w*|abs|modulus|psi|vector|list|c_\w)\b")
-_FIRST_CELL = re.compile(r'(?m)^ *"?([-+\N{MINUS SIGN}]?[\d.][\w.+-]*)"?[,;\t ]')
-_NUMBERED_COLUMNS = re.compile(r"(?m)^([,;\t]?) *0(?:[,;\t]| +)1$")
-_HEADER_WITH_INDEX = re.compile(r'(?im)^"?(?:index)?"?[,;\t]"?[a-z]')
+_COLUMN = re.compile(r"(?i)det(?:erminant)?|coef(?:f(?:icient)?)?|amplitude")
 _IMAGINARY = re.compile(r"(?i)(?<![a-z])im(?:ag|(?![a-z]))|complex")
 _NAME = re.compile(r"[^\W\d][^\d.]*")
 
@@ -58,50 +57,68 @@ class DeterminantList(NamedTuple):
 
 
 def parse_determinants(text: str, source: FilePath) -> DeterminantList:
-    """Titles and column names may stand above the first determinant."""
-    rows, settings, titles = list[GivenDeterminant](), {}, {}
-    for number, line in enumerate(_without_index(without_comments(text, source)).split("\n"), 1):
-        if (words := " ".join(line.lower().strip(" \t,;:.\"'").split())) in _SETTINGS:
-            settings[_SETTINGS[words]] = True
-            continue
-        if _NEARLY_A_SETTING.search(words):
-            known = " or ".join(map(repr, _SETTINGS))
-            raise located(source, number, f"write {known} on a line of its own, or # for a comment")
+    """Read a table of determinants. Titles and column names may stand above the first."""
+    plain, settings = _without_settings(text, source)
+    table = _without_numbering(parse_table(plain, source, Grammar(_is_mostly_data, _TUPLE_ENDS)))
+    titles = [each for each in table.texts if not each.is_comment]
+    rows = list[GivenDeterminant]()
+    for row in table.rows:
         try:
-            rows += _rows_of(line, f"{source}, line {number}", is_first=not rows)
+            rows += _determinant_in(row.text, f"{source}, line {row.line}")
         except InputError as error:
-            raise located(source, number, error) from None
-        if not rows:
-            titles[number] = line
+            raise located(source, row.line, error) from None
     if not rows:
         raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ab0")
-    for number, line in titles.items():
-        if _may_be_determinant(line, rows[0].determinant):
+    for title in titles:
+        if _may_be_determinant(title.words, rows[0].determinant):
             cause = "this may be a title or a determinant; put # before a title or a remark"
-            raise located(source, number, cause)
-    remarks = [*titles.values(), *re.findall("#.*", text)]
+            raise located(source, title.line, cause)
+    remarks = [*(each.words for each in table.texts), *re.findall("#.*", text)]
     _refuse_weights([row.coefficient for row in rows], remarks, source)
     if any(row.coefficient.imag for row in rows) and not re.search(r"[\d.][ij]\b", text):
-        _require_imaginary_column(text.split("\n")[: max(titles, default=0)], source)
+        _require_imaginary_column([x for x in table.texts if x.line <= table.rows[0].line], source)
     return DeterminantList(rows, **settings)
 
 
-def _without_index(text: str) -> str:
-    """Drop a first column that counts the rows, and pandas' numbers for the other two.
+def _without_settings(text: str, source: FilePath) -> tuple[str, dict[str, bool]]:
+    """Empty the lines that state a setting, and return those too."""
+    lines, settings = text.split("\n"), {}
+    for place, line in enumerate(lines):
+        words = " ".join(line.partition("#")[0].lower().strip(" \t,;:.\"'").split())
+        if words in _SETTINGS:
+            lines[place], settings[_SETTINGS[words]] = "", True
+        elif _NEARLY_A_SETTING.search(words):
+            known = " or ".join(map(repr, _SETTINGS))
+            cause = f"write {known} on a line of its own, or # for a comment"
+            raise located(source, place + 1, cause)
+    return "\n".join(lines), settings
 
-    Without a 2 or a header it stays, since it may be the real parts of complex coefficients.
+
+def _without_numbering(table: Table) -> Table:
+    """Take off numbers of the columns, and a first column that counts the rows.
+
+    Without a 2 it may be the coefficients' real parts, and stays unless a header leaves it out.
+    Labels that are determinants, as those of a Series, go back into their rows.
     """
-    text = _NUMBERED_COLUMNS.sub(r"\1determinant,value", text, count=1)
-    index = _FIRST_CELL.findall(text)
-    counts_rows = is_index(index) and ("2" in index or _HEADER_WITH_INDEX.search(text))
-    return _FIRST_CELL.sub("", text) if counts_rows else text
+    if table.labels and all(map(_STRING.fullmatch, table.labels)):
+        pairs = zip(table.labels, table.rows, strict=True)
+        return table._replace(rows=[row._replace(text=f"{x} {row.text}") for x, row in pairs])
+    has_two_numbers = bool(table.rows) and table.rows[0].cells == counted(2)
+    table = table.numbered() or table
+    names = [plain_cells(text.words) for text in table.texts if not text.is_comment][-1:]
+    has_two_names = has_two_numbers or any(
+        len(x) == 2 and all(map(_COLUMN.fullmatch, x)) for x in names
+    )
+    is_spare = has_two_names and len(plain_cells(table.rows[0].text)) == 3 if table.rows else False
+    index = table.first_column()
+    return table.labelled() if is_index(index) and (is_spare or "2" in index) else table
 
 
-def _require_imaginary_column(above: list[str], source: FilePath) -> None:
+def _require_imaginary_column(above: list[Text], source: FilePath) -> None:
     """Refuse a header that gives a second column of numbers another name than imaginary parts."""
-    if any(map(_IMAGINARY.search, above)):
+    if any(_IMAGINARY.search(text.words) for text in above):
         return
-    for number, line in enumerate(above, 1):
+    for number, line, _ in above:
         names = re.sub(r" *\(.*?\)", "", line).strip("#,; \t")
         *first, last = re.split("[,;\t]+" if re.search("[,;\t]", names) else " +", names)
         has_numbers = any(_AMPLITUDES.search(x) or _PLAIN_NUMBERS.search(x) for x in first)
@@ -126,59 +143,47 @@ def _refuse_weights(values: list[complex], lines: list[str], source: FilePath) -
     if not are_positive or total > 1 + _PRINTED_WEIGHT or sum(map(bool, values)) < 2:
         return
     sums_to_one = abs(total - 1) < min(_PRINTED_WEIGHT, abs(sum(z.real**2 for z in values) - 1))
-    remarks, is_odd = (
-        " ".join(lines),
-        sums_to_one or (total < 1 and any(map(_names_other_numbers, lines))),
-    )
-    if _WEIGHTS.search(remarks) or (is_odd and not _AMPLITUDES.search(remarks)):
+    remarks = " ".join(lines)
+    if _WEIGHTS.search(remarks) or ((sums_to_one or total < 1) and not _AMPLITUDES.search(remarks)):
         raise InputError(
             f"{source} may hold weights, which have lost their signs. Give amplitudes, not "
             "weights. If these are amplitudes, let their only title be 'coefficient'"
         )
 
 
-def _names_other_numbers(line: str) -> bool:
-    """Tell whether a line heads two columns, such as `determinant fraction`."""
-    names = re.findall(r"[^\s,;#]+", line)
-    has_determinant = any(_DETERMINANTS.search(name) and name[-1] != "s" for name in names)
-    return (
-        len(names) == 2
-        and has_determinant
-        and not (_PLAIN_NUMBERS.search(line) or re.search(r"(?i) \d|\w state", line))
-    )
-
-
-def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant]:
-    """Python prints a whole list of tuples on one line."""
-    if found := _BRACKETED.search(line):
+def _determinant_in(row: str, place: str) -> Iterator[GivenDeterminant]:
+    """Yield a row's determinant, unless the row has nothing but brackets."""
+    if found := _BRACKETED.search(row):
         raise InputError(f"{found[0]} may be a negative number; write it without brackets")
-    for entry in _TUPLE_ENDS.split(line):
-        lists = [list(map(int, re.findall(r"\d+", each))) for each in _ORBITALS.findall(entry)]
-        rest = _ORBITALS.sub(" ", entry) if len(lists) == 2 else entry
-        rest = _NEGATED.sub(lambda found: f" {-parse_complex(found[1].replace('i', 'j'))}", rest)
-        has_outer_sign = re.search(r"-\s*[(\[{]", rest)
-        rest = _COMPLEX.sub(r"\1\2j", _WRAPPING.sub(" ", rest))
-        factors, rest = rest.split("*"), rest.replace("*", " ")
-        has_commas = not re.search(r"[;\t]", rest.strip()) or re.search(r",\s", rest)
-        words = [each for each in re.split(r"[\s;:,]" if has_commas else r"[\s;:]", rest) if each]
-        strings = [word.lower() for word in words if _STRING.fullmatch(word)]
-        numbers = [word for word in words if not _STRING.fullmatch(word)]
-        determinant = (*strings, *lists) if len(lists) == 2 else tuple(strings)
-        if not words or (is_first and _is_title(words)):
-            continue
-        if numbers[:1] in (["+"], ["-"]) and len(numbers) > 1:
-            numbers[:2] = [numbers[0] + numbers[1]]
-        is_product = sum(map(_has_number, factors)) > 1
-        if is_product or not (0 < len(determinant) <= 2 and 0 < len(numbers) <= 2):
-            raise InputError(
-                f"expected a coefficient and a determinant, such as 0.9 2ab0 or 0.9 0b11 0b101, "
-                f"not {entry.strip()[:60]!r}"
-            )
-        real, *imaginary = map(parse_complex, numbers)
-        is_complex = real.imag or any(imaginary)
-        if (has_outer_sign and is_complex) or (imaginary and (real.imag or imaginary[0].imag)):
-            raise InputError("write a coefficient as (0.1-0.2j), or as two real numbers")
-        yield GivenDeterminant(place, determinant, real + 1j * sum(imaginary))
+    lists = [list(map(int, re.findall(r"\d+", each))) for each in _ORBITALS.findall(row)]
+    rest = _ORBITALS.sub(" ", row) if len(lists) == 2 else row
+    rest = _NEGATED.sub(lambda found: f" {-parse_complex(found[1].replace('i', 'j'))}", rest)
+    has_outer_sign = re.search(r"-\s*[(\[{]", rest)
+    rest = _COMPLEX.sub(r"\1\2j", _WRAPPING.sub(" ", rest))
+    if not (words := _words(rest)):
+        return
+    strings = [word.lower() for word in words if _STRING.fullmatch(word)]
+    numbers = [word for word in words if not _STRING.fullmatch(word)]
+    determinant: Spelling = (*strings, *lists) if len(lists) == 2 else tuple(strings)
+    if numbers[:1] in (["+"], ["-"]) and len(numbers) > 1:
+        numbers[:2] = [numbers[0] + numbers[1]]
+    is_product = sum(map(_has_number, rest.split("*"))) > 1
+    if is_product or not (0 < len(determinant) <= 2 and 0 < len(numbers) <= 2):
+        raise InputError(
+            f"expected a coefficient and a determinant, such as 0.9 2ab0 or 0.9 0b11 0b101, "
+            f"not {row.strip()[:60]!r}"
+        )
+    real, *imaginary = map(parse_complex, numbers)
+    is_complex = real.imag or any(imaginary)
+    if (has_outer_sign and is_complex) or (imaginary and (real.imag or imaginary[0].imag)):
+        raise InputError("write a coefficient as (0.1-0.2j), or as two real numbers")
+    yield GivenDeterminant(place, determinant, real + 1j * sum(imaginary))
+
+
+def _words(line: str) -> list[str]:
+    """Split a line. Beside semicolons or tabs, a comma may be a decimal one."""
+    has_commas = not re.search(r"[;\t]", line.strip()) or re.search(r",\s", line)
+    return re.findall(r"[^\s;:*,]+" if has_commas else r"[^\s;:*]+", line)
 
 
 def _has_number(text: str) -> bool:
@@ -204,9 +209,8 @@ def _may_be_determinant(line: str, usual: Spelling) -> bool:
     return bool(alike) and any(_AT_MOST_ONE.match(x) for x in words if x not in alike)
 
 
-def _is_title(words: list[str]) -> bool:
-    """It is mostly names, as a line with one mistyped determinant is not."""
+def _is_mostly_data(line: str) -> bool:
+    """Tell whether a line has so few names that it may be a mistyped determinant."""
+    words = _words(_WRAPPING.sub(" ", line))
     names = [word for word in words if _NAME.fullmatch(word) and not _STRING.fullmatch(word)]
-    if set(names) <= {*"udab"} and re.search(r"\d\.\d", " ".join(words)):
-        return False
-    return 2 * len(names) > len(words) or len(names) > 2
+    return bool(words) and len(names) <= min(2, len(words) / 2)

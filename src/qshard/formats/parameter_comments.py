@@ -10,7 +10,7 @@ import re
 from qshard.formats.parameter_mentions import OTHER_ORDER, InputMentions
 from qshard.formats.parameter_names import ParameterNames
 from qshard.formats.parameter_tables import words_of
-from qshard.formats.tables import is_title
+from qshard.formats.tables import Grammar, is_title
 from qshard.formats.text import located, without_comments
 from qshard.paths import FilePath
 
@@ -24,8 +24,11 @@ _WORD = re.compile(r"[\w\[\].°˚-]+")
 _LETTERS = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[°º˚π]")
 _STATED_UNIT = re.compile(r"(?i)#[ \t]*units? *[=:] *(gon|grads?|cycles?|revs?|turn)\b")
 """These words are units only behind the key."""
-_PHRASE = re.compile(r'(?!.*\d\.\d)"?[^\W\d]+ [^\W\d][^\[{=]*')
+_PHRASE = re.compile(
+    r'(?!.*(?:\d\.\d|(?<![\w./:-])\d+[\s,;]+-?\d+(?![\w./:-])))"?[^\W\d]+ [^\W\d][^\[{=]*'
+)
 """It begins with two words, and has no fraction or list."""
+_TITLES = Grammar(lambda line: not _PHRASE.fullmatch(line))
 _NUMBER = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
 _FRACTION_OF_PI = re.compile(r"[ =-]*(\d{0,9})[ *]*(?:pi|π)(?: */ *([1-9]\d{0,8}))?\s*")
 
@@ -77,11 +80,7 @@ def with_titles_commented(text: str, names: ParameterNames) -> str:
         if not (words := words_of(line := line.partition("#")[0].strip(",; \t"))):
             continue
         has_input = any(names.first_place(word.rstrip(":")) is not None for word in words)
-        if (
-            has_input
-            or len(words) == len(names)
-            or not (_PHRASE.fullmatch(line) and is_title(line))
-        ):
+        if has_input or len(words) == len(names) or not is_title(line, _TITLES):
             break
         lines[place] = f"# {lines[place]}"
     return "\n".join(lines)

@@ -1,34 +1,37 @@
 """Reads parameter values from lines of text: a column, a row, or names beside values."""
 
 import re
-from typing import Any, TypeAlias
+from typing import Any
 
 from qshard.errors import InputError
 from qshard.formats.parameter_mentions import OTHER_ORDER, InputMentions
 from qshard.formats.parameter_names import ParameterNames, without_repeats
-from qshard.formats.tables import counted, is_index
+from qshard.formats.table_labels import is_index, plain_cells
+from qshard.formats.tables import VALUE, Grammar, Table, parse_table
 from qshard.formats.text import located, log, parse_float
 from qshard.paths import FilePath
 
-_Lines: TypeAlias = list[tuple[int, str]]
-"""Each with its number."""
-
+_TWO_COLUMNS = "give two columns, of names and of values"
+_NO_HEADER = "the header neither names the parameters nor counts them in order"
 _NAMED_VALUE = re.compile(r"""["']?([^\W\d][\w\[\].-]*)["']?(?:\s*[=:,;]\s*|\s+)([^\s,;]+)[,;]?""")
 _SEPARATOR = re.compile(r"\s*[,;]\s*|\s+")
 _DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d+,\d+(?:[eEdD][-+]?\d+)?")
 
 
 def table_values(text: str, path: FilePath, names: ParameterNames) -> Any:
-    """A list of numbers, or a mapping by name."""
-    lines = [(k, line) for k, line in enumerate(text.split("\n"), 1) if line.strip(" \t,;")]
-    lines = [(k, line.strip()) for k, line in _without_labels(lines, path, names)]
-    named = [_NAMED_VALUE.fullmatch(line) for _, line in lines]
-    if lines and all(
-        each and names.is_name(each[1]) and not names.is_name(each[2]) for each in named
-    ):
-        pairs = zip(lines, filter(None, named), strict=True)
-        return _by_name([(each[1], numbers(each[2], k, path)[0]) for (k, _), each in pairs], path)
-    return _column_or_row(lines, path, names)
+    """Read a list of numbers, or a mapping by name."""
+    grammar = Grammar(bool, is_header=lambda line: _may_be_header(line, names))
+    table = _without_numbering(parse_table(text, path, grammar), path, names)
+    if table.texts[1:] or (table.texts and not table.rows):
+        number, words, _ = table.texts[-1]
+        raise located(path, number, f"{words.strip()[:40]!r} is not a number")
+    if pairs := _named_rows(table, path, names):
+        rows = zip(table.rows, pairs, strict=True)
+        return _by_name([(name, _value(x, row.line, path)) for row, (name, x) in rows], path)
+    if table.labels and table.labels[1:] and not is_index(table.labels):
+        cause = "the index column does not count the rows, so their order is in doubt"
+        raise located(path, table.rows[0].line, cause)
+    return _column_or_row(table, path, names)
 
 
 def numbers(line: str, number: int, path: FilePath) -> list[float]:
@@ -38,55 +41,82 @@ def numbers(line: str, number: int, path: FilePath) -> list[float]:
         raise located(path, number, error) from None
 
 
-def _without_labels(lines: _Lines, path: FilePath, names: ParameterNames) -> _Lines:
-    """Drops what pandas and R add to a table: row numbers, column numbers, a header over names."""
-    cells = [
-        [x.strip(" \"'") for x in re.split("[,;\t]", line.rstrip(",;\t "))] for _, line in lines
-    ]
-    if len(cells) < 2:
-        return lines
-    (header, *rows), is_name = cells, names.is_name
-    if has_index := not header[0] and rows[0][0] != "":
-        if short := [k for (k, _), row in zip(lines, cells, strict=True) if len(row) < len(header)]:
-            raise located(path, short[0], "a value is missing beside the index column")
-        if is_index([row[0] for row in rows]):
-            header, rows = header[1:], [row[1:] for row in rows]
-        elif not is_name(rows[0][0]):
-            cause = "the index column does not count the rows, so their order is in doubt"
-            raise located(path, lines[1][0], cause)
-    if len(rows[0]) > 1 and all(map(is_name, header)) and any(map(is_name, rows[0])):
-        if len(rows[0]) > 2 and len(header) > 2:
-            raise located(path, lines[1][0], "give two columns, of names and of values")
-        rows = rows if is_name(rows[0][0]) else [row[::-1] for row in rows]
-    are_floats = not any(cell.lstrip("-").isdigit() for row in rows for cell in row)
-    # A lone 0 above a column is a header only if there is no parameter left for it.
-    is_spare = len(rows) == 1 < len(header) or len(rows) == len(names)
-    is_numbered = header == counted(len(header)) and are_floats and is_spare
-    if is_numbered and not has_index and len(header) == 1:
-        log.warning("warning: the 0 in line %d of %s is taken for a header.", lines[0][0], path)
-    if has_index and not all(map(is_name, header)):
-        if len(rows) == 1 < len(header) and not is_name(rows[0][0]) and not is_index(header):
-            cause = "the header neither names the parameters nor counts them in order"
-            raise located(path, lines[0][0], cause)
-        is_numbered = True
-    is_title = len(header) == 2 and is_name(rows[0][0]) and is_name(header[1])
-    if not (has_index or is_numbered or is_title):
-        return lines
-    kept = [(k, ", ".join(row)) for (k, _), row in zip(lines, [header, *rows], strict=True)]
-    return kept[is_numbered or is_title :]
+def _value(cell: str, number: int, path: FilePath) -> float:
+    value, *others = _row(cell.strip(), number, path)
+    if others:
+        raise located(path, number, _TWO_COLUMNS)
+    return value
 
 
-def _column_or_row(lines: _Lines, path: FilePath, names: ParameterNames) -> Any:
-    """It may have a header, and its rows may then be numbered."""
-    header = words_of(lines[0][1]) if len(lines) > 1 else []
+def _may_be_header(line: str, names: ParameterNames) -> bool:
+    """Tell whether a line has only names, or any words after an empty first cell."""
+    words = [*filter(None, words_of(line))]
+    has_corner = plain_cells(line)[:1] == [""] and not any(map(VALUE.fullmatch, words))
+    return has_corner or all(map(names.is_name, words))
+
+
+def _without_numbering(table: Table, path: FilePath, names: ParameterNames) -> Table:
+    """Take off numbers of the columns or rows, where no parameter is left for them."""
+    if table.labels:
+        if empty := [row.line for row in table.rows if not row.cells]:
+            raise located(path, empty[0], "a value is missing beside the index column")
+        return table
+    if not table.texts and (rest := table.numbered()):
+        first, count = table.rows[0], len(rest.rows)
+        are_floats = not any(x.lstrip("-").isdigit() for row in rest.rows for x in row.cells)
+        if are_floats and (count == len(names) or (count == 1 and first.cells[1:])):
+            if len(first.cells) == 1:
+                log.warning(
+                    "warning: the 0 in line %d of %s is taken for a header.", first.line, path
+                )
+            return rest
+    index = table.first_column()
+    if not is_index(index) or not (index[1:] or table.texts):
+        return table
+    if table.separator == "," and not all("." in row.text for row in table.rows):
+        return table  # `0,5` may be one number.
+    rest = table.labelled()
+    cells = [cell for row in rest.rows for cell in row.cells if not names.is_name(cell)]
+    is_headed_column = table.texts and index[1:] and index[0] == "0" and len(cells) == len(index)
+    is_headed_row = table.texts and names.are_all(words_of(table.texts[0].words)) and cells[1:]
+    if is_headed_row and index[1:]:
+        return table
+    is_spare = len(cells) == len(names) and (index[1:] or is_headed_row)
+    return rest if is_spare or is_headed_column else table
+
+
+def _named_rows(table: Table, path: FilePath, names: ParameterNames) -> list[tuple[str, str]]:
+    """List each row's name and value, if all rows have them."""
+    is_name, texts = names.is_name, [row.text.strip() for row in table.rows]
+    if table.labels and all(map(is_name, table.labels)) and not table.rows[0].cells[1:]:
+        return [*zip(table.labels, texts, strict=True)]
+    if table.texts and texts and any(map(is_name, first := plain_cells(texts[0]))):
+        if first[2:] and "=" not in first:
+            raise located(path, table.rows[0].line, _TWO_COLUMNS)
+        if not is_name(first[0]):
+            texts = [",".join(plain_cells(text)[::-1]) for text in texts]
+    found = [_NAMED_VALUE.fullmatch(text.rstrip(",; \t")) for text in texts]
+    pairs = [(x[1], x[2]) for x in found if x and is_name(x[1]) and not is_name(x[2])]
+    return pairs if len(pairs) == len(texts) else []
+
+
+def _column_or_row(table: Table, path: FilePath, names: ParameterNames) -> Any:
+    """Read one column or one row of values, by name if its header lists the parameters."""
+    first, title, _ = table.texts[0] if table.texts else (0, "", False)
+    header, title = words_of(title), title.strip()
+    if table.labels and table.rows[1:]:
+        header, title = [*filter(names.is_name, header)], ""  # It names the column.
     if not all(map(names.is_name, header)):
-        header = []
-    (first, title), lines = lines[0] if header else (0, ""), lines[bool(header) :]
-    if header and all(line.startswith(f'"{k}" ') for k, (_, line) in enumerate(lines, 1)):
-        lines = [(number, line.partition(" ")[2]) for number, line in lines]  # R's write.table
-    rows = [_row(line, number, path) for number, line in lines]
+        raise located(path, first, _NO_HEADER)
+    if table.rows[1:] and table.rows[0].text.startswith((",", ";")):
+        raise located(path, table.rows[0].line, _NO_HEADER)
+    rows = [_row(row.text.strip(), row.line, path) for row in table.rows]
     values = [value for row in rows for value in row]
-    is_list = names.are_all(header) or "," in title.rstrip(",") or ";" in title.rstrip(";")
+    is_list = (
+        (names.are_all(header) and not table.labels)
+        or "," in title.rstrip(",")
+        or ";" in title.rstrip(";")
+    )
     is_list &= not _only_counts(header, names)
     if len(header) == len(values) > 1 and (
         len(rows) == 1 or (len(rows) == len(values) and is_list)
@@ -94,9 +124,7 @@ def _column_or_row(lines: _Lines, path: FilePath, names: ParameterNames) -> Any:
         return _by_name(list(zip(header, values, strict=True)), path)
     if header and not InputMentions(names).fit_title(header):
         raise located(path, first, f"the words of this header {OTHER_ORDER}")
-    if header and len(rows) > 1 and all(row[:-1] == [place] for place, row in enumerate(rows)):
-        return [value for _, value in rows]
-    for (number, _), row in zip(lines, rows, strict=True):
+    for (number, *_), row in zip(table.rows, rows, strict=True):
         if len(row) > 1 and len(rows) > 1:
             cause = f"this row has {len(row)} values, and a table has no one order"
             raise located(path, number, f"{cause}; give one column or one row")

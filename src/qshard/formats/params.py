@@ -21,7 +21,8 @@ from qshard.formats.parameter_names import ParameterNames, elements, without_rep
 from qshard.formats.parameter_records import is_a_record, values_of_object
 from qshard.formats.parameter_tables import numbers, table_values
 from qshard.formats.signatures import JSON, NUMPY_ARRAY, ZIP_ARCHIVE, describe_bytes, describe_text
-from qshard.formats.tables import counted
+from qshard.formats.table_labels import counted
+from qshard.formats.table_literals import literal_lines
 from qshard.formats.text import MAX_TEXT_BYTES, NUMPY_TYPE, decode_text, read_bytes
 from qshard.model.numbers import named_or_ordered, number_array
 from qshard.paths import FilePath
@@ -34,6 +35,7 @@ _NAMED_LIST = re.compile(
 )
 _NUMPY_SCALAR = re.compile(rf"{NUMPY_TYPE}\(([^()]*)\)")
 _PRINTED_DICTIONARY = re.compile(r"\s*+\{(.*)\}\s*", re.DOTALL)
+_PAIRS = re.compile(r"""\s*+\[\s*[\[(]\s*['"]""")
 _NAMES_BYTES = 16 << 20
 """Beside `params`, a larger array of an archive is no list of names, and is not unpacked."""
 _QISKIT_PARAMETER = re.compile(r"Parameter(?:VectorElement)?\(([^()]*)\)")
@@ -116,6 +118,8 @@ def _text_values(text: str, path: FilePath, names: ParameterNames) -> Any:
     refuse_other_units(text, path, names)
     text = with_titles_commented(text, names)
     text = _NUMPY_SCALAR.sub(r"\1", with_names_uncommented(text, path, names))
+    if _PAIRS.match(text) and (lines := literal_lines(text)):
+        text = "\n".join(lines)
     if printed := _PRINTED_LIST.fullmatch(text):
         return _listed_values(printed["list"], 1 + text.count("\n", 0, printed.start("list")), path)
     if printed := _PRINTED_DICTIONARY.fullmatch(text):
@@ -136,6 +140,8 @@ def _by_element(name: str, printed: str, path: FilePath) -> str:
 def _json_values(text: str, path: FilePath, names: ParameterNames) -> Any:
     try:
         content = json.loads(text, object_pairs_hook=without_repeats)
+        if _is_a_frame(content, names) and (lines := literal_lines(text)):
+            return _text_values("\n".join(lines), path, names)
         if not isinstance(content, dict):
             return content
         if list(content) == counted(len(content)):
@@ -143,6 +149,15 @@ def _json_values(text: str, path: FilePath, names: ParameterNames) -> Any:
         return values_of_object(content, names)
     except (ValueError, RecursionError) as error:
         raise InputError(f"cannot read {path} as JSON: {error}") from None
+
+
+def _is_a_frame(content: Any, names: ParameterNames) -> bool:
+    """Tell whether JSON has one of the layouts in which pandas saves a table."""
+    if isinstance(content, list):
+        return all(isinstance(row, dict) for row in content)
+    if content.keys() in ({"name", "index", "data"}, {"columns", "index", "data"}):
+        return names.first_place("data") is None
+    return "params" not in content and all(isinstance(x, dict) for x in content.values())
 
 
 def _listed_values(text: str, first_line: int, path: FilePath) -> Floats:
