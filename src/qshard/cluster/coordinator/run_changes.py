@@ -15,6 +15,7 @@ from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Result
 from qshard.cluster.protocol.goals import goal_for
+from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.procedures.kinds import procedure_at
@@ -93,17 +94,18 @@ class RunChanges:
         return await self._runs.result_of(job, tell)
 
     async def _resized(self, call: calls.Submit) -> bytes | None:
-        """The plan of a run at rest that is to train on other ranks than those it has stored."""
-        given = call.goal.options
+        """Fetch the plan of a run that is to be read, or to go on from rest, on other ranks."""
+        given, is_read = call.goal.reader or call.goal.options, call.goal.reader is not None
         asks_for_ranks = any((given.ranks, given.min_ranks, given.threads, given.spares))
-        if not asks_for_ranks or self._runs.job_of(call.run.name, call.run.identity):
+        has_job = self._runs.job_of(call.run.name, call.run.identity)
+        if not asks_for_ranks or (has_job and not is_read):
             return None
         with suppress(InputError, DamagedError):
             run = await self._runs.existing(RunView, call.run)
             stored = records.goal_of(run.entry)
             goal = goal_for(run.entry, call.goal, self._context.is_private)
             is_complete = procedure_at(run.entry, goal.steps).is_complete
-            if stored and stored.options != goal.options and not is_complete:
+            if is_read or (stored and stored.options != goal.options and not is_complete):
                 return await asyncio.to_thread(run.blob, run.spec.plan)
         return None
 
@@ -111,7 +113,8 @@ class RunChanges:
         """Before the plan or the options are replaced, since a refusal must change nothing."""
         run = await self._runs.existing(RunView, call.run)
         if not has_receipt(await asyncio.to_thread(run.receipts), call.request):
-            options = goal_for(run.entry, call.goal, self._context.is_private).options
+            goal = goal_for(run.entry, call.goal, self._context.is_private)
+            options = goal.options if call.goal.reader is None else goal.reader or goal.options
             try:
                 await self._scheduler.require_room(plan, options)
             except RefusedError:
@@ -130,8 +133,8 @@ class RunChanges:
         if old and not call.new_plan:
             if goal.repair_only:
                 raise InputError(f"{name} is {old.state}. Stop it before repairing it")
-            if goal.reader or old.goal.reader:  # Whoever came first keeps its ranks.
-                goal = replace(goal, reader=old.goal.reader or old.goal.options)
+            if goal.reader or old.goal.reader:
+                goal = replace(goal, reader=_shared_options(old, goal.reader or goal.options))
             if old.goal == goal:
                 await old.annotate(call.request)
                 self._scheduler.forget_limits(old)
@@ -282,6 +285,13 @@ class RunChanges:
             if not is_of_one_file(error):
                 raise
         return found
+
+
+def _shared_options(job: RunJob, later: JobOptions) -> JobOptions:
+    """Give a job that two commands wait for the higher priority. It keeps any ranks that it has."""
+    first = job.goal.reader or job.goal.options
+    kept = later if job.state in ("queued", "refused") else first
+    return replace(kept, priority=max(first.priority, later.priority))
 
 
 def _require_not_ending(job: Job | None) -> None:
