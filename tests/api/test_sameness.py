@@ -1,6 +1,9 @@
 """Problems whose terms are equal or nearly so: which are the same question, and which are not."""
 
 import pickle
+import shutil
+from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,6 +16,7 @@ import qshard
 from qshard.api.inputs import load_operator
 from qshard.chemistry import qubit_map
 from qshard.chemistry.hamiltonian_parts import mean_field_of, repulsion_of
+from qshard.cli.molecules import MoleculeOptions
 from qshard.formats import write_fcidump
 
 WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
@@ -29,17 +33,33 @@ def water(noise=0.0, field=0.0, kind="RHF"):
     return qshard.load_molecule(mean_field, active_space=(6, 5))
 
 
-@COMMANDS
 @pytest.mark.parametrize("kind", ["RHF", "UHF"])
 def test_orbitals_that_round_otherwise_go_on_but_a_weak_field_does_not(
-    cluster, tmp_path, caplog, command, kind
+    cluster, tmp_path, caplog, kind
 ):
     same = {"run": tmp_path / "run", "cluster": cluster}
-    command(water(kind=kind), steps=1, **same)
-    command(water(noise=3e-9, kind=kind), steps=2, **same)
+    qshard.solve(water(kind=kind), steps=1, **same)
+    qshard.solve(water(noise=3e-9, kind=kind), steps=2, **same)
     assert "rounded otherwise" in caplog.text
     with pytest.raises(qshard.InputError, match="another Hamiltonian"):
-        command(water(noise=3e-9, field=2e-8, kind=kind), steps=2, **same)
+        qshard.solve(water(noise=3e-9, field=2e-8, kind=kind), steps=2, **same)
+
+
+def test_a_search_goes_on_in_otherwise_rounded_orbitals_only_if_they_are_no_input(
+    cluster, tmp_path, mocker
+):
+    same = {"run": tmp_path / "given", "cluster": cluster}
+    qshard.exact(water(), steps=1, **same)
+    with pytest.raises(qshard.InputError, match=r"rounded otherwise.*qshard resume"):
+        qshard.exact(water(noise=3e-9), steps=2, **same)
+
+    machines = water(), water(noise=3e-9), water(noise=3e-9, field=2e-8)
+    mocker.patch("qshard.chemistry.molecule_from_geometry", side_effect=machines)
+    same["run"] = tmp_path / "geometry"
+    qshard.exact(WATER, steps=1, **same)
+    assert qshard.exact(WATER, **same).converged
+    with pytest.raises(qshard.InputError, match="another Hamiltonian"):
+        qshard.exact(WATER, **same)
 
 
 def test_a_heavy_atoms_relativistic_core_may_round_otherwise(cluster, tmp_path):
@@ -272,16 +292,54 @@ def test_spinors_that_round_otherwise_go_on(cluster, tmp_path, caplog):
         qshard.solve(replace(rounded, constant=rounded.constant + 1e-8), **same)
 
 
-@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="AVAS keeps LAPACK's signs")
-def test_avas_orbitals_that_came_out_with_other_signs_go_on(cluster, tmp_path, mocker):
-    def with_other_signs(*inputs, **keywords):
-        count, electrons, orbitals, *rest = kernel(*inputs, **keywords)
-        return count, electrons, orbitals * np.where(np.arange(7) == 5, -1, 1), *rest
+def on_another_processor(mocker):
+    """Have AVAS flip every other sign, and turn each degenerate pair of N2's orbitals."""
 
-    same, kernel = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}, avas._kernel
-    qshard.solve(qshard.load_molecule(WATER, avas=["O 2p", "H 1s"]), **same)
-    mocker.patch.object(avas, "_kernel", with_other_signs)
-    qshard.solve(qshard.load_molecule(WATER, avas=["O 2p", "H 1s"]), **same)
+    def with_other_choices(search, *inputs, **keywords):
+        count, electrons, orbitals, *rest = kernel(search, *inputs, **keywords)
+        energies = np.einsum("mp,mn,np->p", orbitals, search._scf.get_hcore(), orbitals)
+        pairs = np.triu(abs(energies[:, None] - energies) < 1e-8, 1) * 0.4
+        signs = (-1) ** np.arange(len(energies))
+        return count, electrons, orbitals @ expm(pairs - pairs.T) * signs, *rest
+
+    kernel = avas._kernel
+    mocker.patch.object(avas, "_kernel", with_other_choices)
+
+
+def sweep_of_one(molecule, run, **settings):
+    (point,) = qshard.sweep({"point": molecule}, run=run, **settings)
+    assert len(list(run.iterdir())) == 1, "it has begun another run"
+    return SimpleNamespace(status=point)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [qshard.solve, partial(qshard.solve, optimize_orbitals=True), sweep_of_one, qshard.exact],
+    ids=["solve", "orbitals", "sweep", "exact"],
+)
+def test_a_command_with_avas_goes_on_on_another_processor(cluster, tmp_path, mocker, command):
+    def energy(run, steps, bond=1.1):
+        molecule = MoleculeOptions(f"N 0 0 0; N 0 0 {bond}", avas="N 2p").load()
+        found = command(molecule, run=tmp_path / run, steps=steps, cluster=cluster)
+        return found.status.step, found.status.energy
+
+    energy("run", 1)
+    twin = energy("twin", 3)
+    on_another_processor(mocker)
+    assert energy("run", 3) == twin
+    if command is not sweep_of_one:
+        with pytest.raises(qshard.InputError, match="another Hamiltonian"):
+            energy("run", 3, bond=1.10000001)
+
+
+def test_a_caller_that_holds_other_avas_orbitals_gets_no_result_in_the_stored_ones(
+    cluster, tmp_path, mocker
+):
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
+    qshard.solve(qshard.load_molecule("N 0 0 0; N 0 0 1.1", avas="N 2p"), **same)
+    on_another_processor(mocker)
+    with pytest.raises(qshard.InputError, match="qshard resume"):
+        qshard.solve(qshard.load_molecule("N 0 0 0; N 0 0 1.1", avas="N 2p"), **same)
 
 
 @pytest.mark.parametrize("symmetry", [True, False])
@@ -330,3 +388,20 @@ def test_another_frozen_core_makes_no_ion(cluster, tmp_path):
         qshard.exact(molecule, run=tmp_path / str(electrons), cluster=cluster)
     with pytest.raises(qshard.InputError, match="different orbitals"):
         qshard.overlap(tmp_path / "4", tmp_path / "6", cluster=cluster)
+
+
+def test_the_same_training_goes_on_after_its_warm_start_was_deleted(cluster, tmp_path):
+    def train(run, steps, **settings):
+        return qshard.train(
+            ansatz.circuit, molecule, run=tmp_path / run, steps=steps, cluster=cluster, **settings
+        )
+
+    molecule, source = qshard.load_molecule("lih"), tmp_path / "source"
+    ansatz = qshard.build_ansatz("uccsd", molecule)
+    train("source", 2)
+    twin, _ = train("twin", 3, warm_start=source), train("run", 1, warm_start=source)
+    shutil.rmtree(source)
+    assert train("run", 3, warm_start=source).params.tolist() == twin.params.tolist()
+    for other in {"warm_start": tmp_path / "other"}, {"warm_start": source, "params": twin.params}:
+        with pytest.raises(qshard.InputError):
+            train("run", 4, **other)

@@ -16,7 +16,7 @@ from qshard.api.orbitals import orbitals_of
 from qshard.api.run_states import RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.same_target import has_target
-from qshard.api.sameness import require_same
+from qshard.api.sameness import in_orbitals_of, require_same
 from qshard.api.search_problem import System, Wanted, require_whole_search, search_problem
 from qshard.api.search_results import measured_roots, momentum_of_state
 from qshard.api.search_runs import recipe_of, start_search
@@ -149,6 +149,7 @@ def exact(  # type: ignore[misc]
         earlier = _intact_problem(connection, ref) if entry else None
         if not isinstance(loaded, PauliSum):
             count = earlier.search.count if earlier and earlier.search else states or 1
+            loaded = in_orbitals_of(earlier, loaded)
             question = resolve(loaded, count, is_search=True, has_run=bool(entry))
             loaded = question.system
         if warm_start is not None and not isinstance(warm_start, RunState):
@@ -260,7 +261,8 @@ def _require_alike(
         and earlier.search.tolerances != (tolerance, tolerance),
     }
     names = " and ".join(name for name in differs if differs[name])
-    require_same(run, earlier, problem, [f"another {names}"] if names else [])
+    may_round = isinstance(system, Molecule) and system.is_from_geometry
+    require_same(run, earlier, problem, [f"another {names}"] if names else [], may_round)
 
 
 def _began_at(
