@@ -6,6 +6,7 @@ import numpy as np
 
 from qshard.arrays import Floats
 from qshard.chemistry.orbital_basis import OrbitalBasis
+from qshard.chemistry.pyscf_copies import with_one_set_of_integrals
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.errors import InputError
 from qshard.model.relaxation import PackedIntegrals
@@ -107,10 +108,16 @@ def casscf_in(
             mean_field.set(mo_coeff=coefficients, mo_occ=filling)
         if len(mean_field.get_ovlp()) != len(coefficients):
             raise InputError(f"the run has {len(coefficients)} basis functions, unlike mean_field")
-        mean_field = _without_symmetry(mean_field)
-        cas = pyscf.mcscf.CASSCF(mean_field, len(integrals.irreps), electrons, ncore=basis.ncore)
-        cas.mo_coeff = coefficients
-        _require_small(_largest_difference(pyscf, cas, integrals))
+        # A run that began from a CAS object has its approximations of exchange, and others do not.
+        for is_exact in False, True:
+            field = _without_symmetry(
+                with_one_set_of_integrals(mean_field) if is_exact else mean_field
+            )
+            cas = pyscf.mcscf.CASSCF(field, len(integrals.irreps), electrons, ncore=basis.ncore)
+            cas.mo_coeff = coefficients
+            if (difference := _largest_difference(pyscf, cas, integrals)) < _SAME_INTEGRALS:
+                break
+        _require_small(difference)
     return cas
 
 

@@ -12,12 +12,12 @@ import numpy as np
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.active_space import OrbitalChoice, partition
 from qshard.chemistry.molecule import Molecule
+from qshard.chemistry.pyscf_copies import private_copy
 from qshard.chemistry.pyscf_integrals import (
     adjoint,
     check_determinant_energy,
     has_ewald_term,
     has_no_functional,
-    private_copy,
     require_small_overlap_error,
     without_noise,
 )

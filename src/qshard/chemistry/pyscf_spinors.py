@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from qshard.arrays import Ints
 from qshard.chemistry.active_space import Avas, OrbitalChoice, OrbitalList, checked_numbers
 from qshard.chemistry.molecule import Molecule, check_size
+from qshard.chemistry.pyscf_copies import with_one_set_of_integrals
 from qshard.chemistry.pyscf_integrals import (
     adjoint,
     check_determinant_energy,
@@ -16,7 +17,6 @@ from qshard.chemistry.pyscf_integrals import (
     has_no_functional,
     integrals_spanning,
     transformed,
-    with_one_set_of_integrals,
 )
 from qshard.chemistry.pyscf_orbitals import spinor_basis
 from qshard.chemistry.spinors import molecule_from_spinors
