@@ -19,15 +19,16 @@ value is right. Paths are under `src/qshard`.
 | `adapters/synthesis.py` | A matrix or state is off by up to 1e-5 | Likewise: the result is exact for the nearest unitary or normalised one |
 | `chemistry/hartree_fock.py`, `chemistry/stability.py`, `chemistry/pyscf_molecules.py` | A mean field or CASSCF is unconverged, unstable or perhaps not the lowest | The Hamiltonian is exact in those orbitals, which are returned |
 | `chemistry/pyscf_molecules.py`, `chemistry/pyscf_integrals.py` | A basis lacks core functions, or a CAS object lacks its mean field's solvent | It is the object's own Hamiltonian, as in PySCF |
-| `chemistry/pyscf_integrals.py` | The mean field approximates exchange, or has a coarse mesh | Its orbitals get exact integrals, so only its own energy differs |
+| `chemistry/pyscf_copies.py`, `chemistry/pyscf_integrals.py` | The mean field approximates exchange, or has a coarse mesh | Its orbitals get exact integrals, so only its own energy differs |
 
 ## Results
 
 | Where | Warning | Why the value is right |
 | --- | --- | --- |
 | `api/solution.py`, `api/relaxed_solution.py`, `api/runs.py`, `adapters/pyscf.py` | Not converged, stalled, or of mixed spin | The figures are measured on the returned state, and the result says so too |
-| `api/solution.py`, `api/relaxed_solution.py`, `api/exact_yardstick.py`, `api/yardsticks.py` | A variance, gradient or yardstick is left out, or planned anew | No value is given, or it is computed afresh |
+| `api/solution.py`, `api/relaxed_solution.py`, `api/exact_yardstick.py`, `api/yardsticks.py`, `chemistry/yardsticks.py` | A variance, gradient or yardstick is left out, or planned anew | No value is given, or it is computed afresh |
 | `api/exact.py` | A state mixes spins of one energy | The energy is an eigenvalue, and no spin is claimed |
+| `api/exact.py` | A residual stays above the tolerance | That residual is returned, and bounds the energy's error |
 | `chemistry/states/rivals.py` | A state of another spin or symmetry may lie lower | The state that was asked for is returned |
 | `api/relaxation.py` | Integrals break the point group | They are all kept |
 | `api/sameness.py` | A run goes on with its stored integrals | They are the same molecule's, and the stored orbitals are returned |

@@ -91,6 +91,7 @@ def test_a_truncated_vector_is_normalised_and_that_is_said(tmp_path, caplog):
         ("# det CI^2\n220 0.8\n202 0.1", "may hold weights"),
         ("220 0.8\n202 0.2", "may hold weights"),
         ("220 0.86\n202 0.07\n022 0.01", "may hold weights"),
+        ("0,220,1.0", "an index or a real part"),
         ("# nothing", "has no line with a coefficient"),
         ({}, "1 to 100,000 determinants"),
         ({"220": "much"}, "determinant 0: expected a determinant and a finite coefficient"),

@@ -111,6 +111,7 @@ def test_parameters(seed, tmp_path):
         *(each.to_csv() for each in (series, pd.Series(values), series.to_frame().T)),
         series.to_csv(header=False),
         series.to_json(),
+        "sep=,\n" + with_csv([("name", "value", "note"), *((*x, "kept") for x in series.items())]),
         with_csv([order, moved]),
         with_csv([("name", "value"), *series.items()], delimiter=";"),
         json.dumps({"names": order, "params": moved, "energy": -1.5, "units": "hartree"}),
@@ -125,6 +126,7 @@ def test_parameters(seed, tmp_path):
     ]
     doubtful = [
         pd.Series(values)[::-1].to_csv(),
+        *(pd.DataFrame({"value": moved, "note": order}).to_csv(index_label=x) for x in ("", "n")),
         pd.Series(values)[::-1].to_json(),
         json.dumps({"params": moved, "metadata": {"names": order}}),
         json.dumps({"params": moved, "order": ", ".join(order)}),
@@ -149,6 +151,7 @@ def test_determinants(seed, tmp_path):
         frame.to_string(index=False),
         with_csv([row[::-1] for row in rows], quoting=csv.QUOTE_NONNUMERIC),
         frame.to_csv(),
+        frame.assign(Notes=["leading, by far", "", "", ""]).to_csv(index=False),
         *map(str, (frame, rows, dict(rows), pd.Series(dict(rows)))),
         pd.Series(dict(rows), name="coefficient").to_csv(),
         json.dumps(dict(rows), indent=1),

@@ -7,7 +7,7 @@ from itertools import combinations
 from typing import NamedTuple
 
 from qshard.errors import InputError
-from qshard.formats.tables import VALUE, Text, cells_of
+from qshard.formats.tables import NOTES, VALUE, Text, cells_of
 
 ADVICE = "Name the columns like 'i j strength', and begin any other text with #"
 
@@ -32,7 +32,7 @@ _STRENGTH_NAME = re.compile(
     r"|in|m?ev|[mgt]?hz|k|cm-1|hartree|ha|au))*"
 )
 """A symbol or a unit may follow the word. With anything else, as in coupling_type, it is none."""
-_IDLE_NAME = re.compile(r"(?i)|id|index|bond|edge|unnamed.*|(note|comment|remark)s?|label|name")
+_IDLE_NAME = re.compile(rf"(?i)|id|index|bond|edge|unnamed.*|{NOTES}|label|name")
 _HEADER_LABEL = re.compile(r"(?i)\W*(columns?|fields|format|header)?\s*")
 _WORD_OF_A_TITLE = re.compile(
     r"(?i)(?<!\S)(?:of|the|in|on|for|with|by|and|my|ring|chain|ladder|lattice|cluster|model|graph"

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from qshard.errors import InputError
 from qshard.formats.table_labels import counted, is_index, plain_cells
-from qshard.formats.tables import Grammar, Table, Text, parse_table
+from qshard.formats.tables import Grammar, Table, parse_table
 from qshard.formats.text import NUMPY_TYPE, located, parse_complex
 from qshard.paths import FilePath
 
@@ -76,7 +76,7 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     remarks = [*(each.words for each in table.texts), *re.findall("#.*", text)]
     _refuse_weights([row.coefficient for row in rows], remarks, source)
     if any(row.coefficient.imag for row in rows) and not re.search(r"[\d.][ij]\b", text):
-        _require_imaginary_column([x for x in table.texts if x.line <= table.rows[0].line], source)
+        _require_imaginary_column(table, source)
     return DeterminantList(rows, **settings)
 
 
@@ -114,10 +114,14 @@ def _without_numbering(table: Table) -> Table:
     return table.labelled() if is_index(index) and (is_spare or "2" in index) else table
 
 
-def _require_imaginary_column(above: list[Text], source: FilePath) -> None:
-    """Refuse a header that gives a second column of numbers another name than imaginary parts."""
+def _require_imaginary_column(table: Table, source: FilePath) -> None:
+    """Refuse two columns of numbers if one may be an index, or a header calls it something else."""
+    above = [text for text in table.texts if text.line <= table.rows[0].line]
     if any(_IMAGINARY.search(text.words) for text in above):
         return
+    if table.first_column() == ["0"]:
+        cause = "the 0 may be an index or a real part; give one number, such as 0.9 or 0.9j"
+        raise located(source, table.rows[0].line, cause)
     for number, line, _ in above:
         names = re.sub(r" *\(.*?\)", "", line).strip("#,; \t")
         *first, last = re.split("[,;\t]+" if re.search("[,;\t]", names) else " +", names)

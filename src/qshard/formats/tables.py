@@ -11,13 +11,16 @@ from statistics import mode
 from typing import NamedTuple
 
 from qshard.errors import InputError
-from qshard.formats.table_labels import names_beside_labels, numbers_columns, split_label
+from qshard.formats.table_labels import is_index, names_beside_labels, numbers_columns, split_label
 from qshard.formats.table_literals import literal_lines
 from qshard.formats.text import NUMPY_TYPE, without_comments
 from qshard.paths import FilePath
 
 VALUE = re.compile(r"(?i)[-+\N{MINUS SIGN}]?\.?\d[-+\d.,de]*|nan|inf|n/?a")
 """A cell that is meant as a number, whether or not it is one."""
+
+NOTES = "(?:note|comment|remark)s?"
+"""The names of a column that holds no data."""
 
 _SCALAR = re.compile(rf"{NUMPY_TYPE}\(([^()\[\]j]*)\)")
 _LABEL = re.compile(r"[^\[]*?(?=(?:\w+\()?[\[(]\s*[\[(]\s*(?:-?\d|'))(?:\w+\()?")
@@ -26,8 +29,8 @@ _WRAPPED_ROW = re.compile(r"\[\n(?: *[-+\d.e]+,\n){1,2} *[-+\d.e]+\n *\]")
 """As indented JSON has it."""
 _LITERAL = re.compile(r"""(?m)^ *(?:\[\s*)?\{|^ *\[\s*\[\s*(?:[-+\d.e]+,\s*)?['"]""")
 """The start of dictionaries, or of rows that hold strings."""
-_FOOTER = re.compile(r"(?:Name: .*, )?dtype: \w+")
-"""Below a printed Series."""
+_FRAME = re.compile(r"(?:Name: .*, )?dtype: \w+|sep=[,;\t]")
+"""The line below a printed Series, or that which tells a spreadsheet the separator."""
 _PRINTED = re.compile(r"\s*[(\[]+[^()]*[\d.][\s,]+\d[^()]*[)\]]+,?\s*|[\d\s,;]+\{.*\}\s*")
 _WRAPPING = re.compile(r"""['"]weight['"]:|[,;()\[\]{}]""")
 _SPACED_VALUES = re.compile(r'\s*"?[\d.e+]+"?\s+"?\d')
@@ -72,6 +75,14 @@ class Table(NamedTuple):
     is_numbered: bool = False
     """Whether a header that only numbers the columns has been taken off."""
 
+    def header(self) -> Text | None:
+        """Return the last line of text that is no comment."""
+        return next((text for text in reversed(self.texts) if not text.is_comment), None)
+
+    def with_header(self, words: str) -> "Table":
+        old = self.header()
+        return self._replace(texts=[x._replace(words=words) if x is old else x for x in self.texts])
+
     def first_column(self) -> list[str]:
         return [split_label(row.text)[0] for row in self.rows]
 
@@ -91,7 +102,7 @@ def parse_table(text: str, source: FilePath, grammar: Grammar) -> Table:
     """Split a table. Its rows are the first line that cannot be a title, and all below that."""
     lines, texts = list[tuple[int, str]](), list[Text]()
     for number, line, comment in _lines(text, source):
-        if not line.strip(' \t,;"[]') or _FOOTER.fullmatch(line):
+        if not line.strip(' \t,;"[]') or _FRAME.fullmatch(line):
             texts += [Text(number, comment.lstrip("# \t"), True)] * bool(comment)
             continue
         if not lines and (label := _LABEL.match(line)) and is_title(label[0], grammar):
@@ -104,7 +115,8 @@ def parse_table(text: str, source: FilePath, grammar: Grammar) -> Table:
         lines += [(number, part) for part in parts]
     separator = mode([_separator_of(line) for _, line in lines] or [","])
     try:
-        return _without_labels(Table([_row(*each, separator) for each in lines], texts, separator))
+        rows = [_row(*each, separator) for each in lines]
+        return _without_labels(_without_notes(Table(rows, texts, separator)))
     except csv.Error as error:
         raise InputError(f"cannot split {source} into cells: {error}") from None
 
@@ -127,11 +139,31 @@ def _without_labels(table: Table) -> Table:
     names = names_beside_labels(lines[0], lines[1:]) if lines[1:] else None
     if names and (numbers_columns(names) or names.strip().isdigit()):  # A Series has any number.
         return table._replace(rows=table.rows[1:], is_numbered=True).labelled()
-    header = next((text for text in reversed(table.texts) if not text.is_comment), None)
+    header = table.header()
     if lines and header and (names := names_beside_labels(header.words, lines)):
-        texts = [header._replace(words=names) if text is header else text for text in table.texts]
-        return table._replace(texts=texts).labelled()
+        return table.with_header(names).labelled()
     return table
+
+
+def _without_notes(table: Table) -> Table:
+    """Take off a last column that the header calls notes, unless it holds a number.
+
+    Beside a single other column it stays, since it may say what each value belongs to.
+    """
+    header, mark = table.header(), table.separator or "\t"
+    *names, last = (cells_of(header.words, mark) if header else []) or [""]
+    if not re.fullmatch(NOTES, last.lower()):
+        return table
+    if len(names) - (not all(names) or is_index(table.first_column())) < 2:
+        return table
+    rows = []
+    for row in table.rows:
+        cells = cells_of(row.text, mark)
+        kept, rest = cells[: len(names)], cells[len(names) :]
+        if rest[1:] or any(map(VALUE.fullmatch, rest)) or any(mark in cell for cell in kept):
+            return table
+        rows.append(_row(row.line, mark.join(kept), table.separator))
+    return table._replace(rows=rows).with_header(mark.join(names))
 
 
 def _row(number: int, line: str, separator: str) -> TableRow:
