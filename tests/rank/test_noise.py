@@ -2,16 +2,21 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import qshard
 from qshard.chemistry import jordan_wigner
+from qshard.compiler.lowering.lower import lower
 from qshard.compiler.planner import make_plan
 from qshard.model import reference
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
+from qshard.rank.growing import next_round
 from qshard.rank.requests import Evaluate, Step
 from tests.rank.test_eigen import molecule
+from tests.rank.test_insertion import model_at
+from tests.rank.test_take_over import growth, planned
 from tests.support.ranks import run_ranks
 from tests.support.rotating import is_rotated, rotated_plan
 
@@ -114,12 +119,29 @@ def test_derivatives_that_pass_the_tolerance_together_are_not_converged(name):
     assert not first.outcome.converged and second.optimizer.point.all()
 
 
+def test_adapt_adds_no_generator_for_the_noise_in_its_slope():
+    problem, _, params = planned("grown sector")
+    limits = replace(problem.adaptation.limits, pool_gradient=0.0, pool_gain=0.0)
+    problem = replace(problem, adaptation=replace(problem.adaptation, limits=limits))
+    (request,) = growth(problem, params)
+    request = replace(request, state=replace(request.state, drops_noise=True))
+    model = model_at(problem, lower(problem.circuit).initial)
+    for slope, is_true in (1e-15, False), (1e-9, True):
+        slopes = np.full(len(problem.adaptation.pool.parameters), slope)
+        assert bool(len(next_round(request, problem, model, -1.0, slopes).generators)) == is_true
+
+
 def test_a_run_of_an_earlier_release_goes_on_with_the_gradient_as_it_is():
     plan, settings = symmetric_plan(), OptimizerSettings("sgd", 1.0)
     params = np.zeros(len(BREAKS))
     gradient = run_ranks(plan, 1, [Evaluate(params, True)])[0][0].outcome.gradient
     point = point_after(plan, 1, [Step(2, settings, initial_state(settings, params))])
     assert gradient[BREAKS].any() and np.array_equal(point, -gradient)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit follows from all terms")
+def test_a_true_derivative_below_the_rounding_of_the_whole_hamiltonian_moves_its_angle():
+    test_a_small_true_derivative_moves_its_angle(1.0, 1e-15)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a run keeps its bits")

@@ -20,6 +20,22 @@ def without_noise(
     parameter that of the angles' derivatives by it. A derivative that reaches the user's
     `tolerance` for the gradient stays, since the run would otherwise seem to have converged.
     """
+    floor = np.minimum(_most_noise(weight, slopes), tolerance or np.inf)
+    return np.where(np.abs(gradient) < floor, 0.0, gradient)
+
+
+def refined(
+    gradient: Floats, finer: Floats, weight: float, slopes: Floats | float
+) -> tuple[Floats, Floats]:
+    """Take each `finer` derivative that is not 0, and is the measured one but for its rounding.
+
+    Also return the `slopes`, with 0 for those, so that `without_noise` keeps them however small.
+    """
+    is_taken = (finer != 0) & (np.abs(finer - gradient) < _most_noise(weight, slopes))
+    return np.where(is_taken, finer, gradient), np.where(is_taken, 0.0, slopes)
+
+
+def _most_noise(weight: float, slopes: Floats | float) -> Floats:
     noise = _NOISE * _ROUNDOFF * weight * slopes
-    floor = np.minimum(_MARGIN * noise, np.where(noise < _MOST_DROPPED, _MOST_DROPPED, np.inf))
-    return np.where(np.abs(gradient) < np.minimum(floor, tolerance or np.inf), 0.0, gradient)
+    most = np.where(noise < _MOST_DROPPED, _MOST_DROPPED, np.inf)
+    return np.asarray(np.minimum(_MARGIN * noise, most))

@@ -18,6 +18,7 @@ from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts
 from qshard.numerics.custody import Custody
 from qshard.optimizers.growth import NewParameters, grown
+from qshard.optimizers.noise import without_noise
 from qshard.rank.idle_orbitals import for_idle_orbitals
 from qshard.rank.insertion import appended, inserted
 from qshard.rank.pool_model import PoolModel
@@ -61,8 +62,10 @@ def next_round(
     """Work out all of the answer but its plan, from the energy's derivative by each generator."""
     adaptation, chosen = problem.adaptation, len(request.chosen)
     assert adaptation and problem.hamiltonian
-    curvatures = model.curvatures(problem.hamiltonian, energy, slopes)
     limits, weight = adaptation.limits_at(energy), math.fsum(abs(problem.hamiltonian.coefficients))
+    if request.state.drops_noise:  # All that is dropped stays below the pool's limit together.
+        slopes = without_noise(slopes, weight, 1.0, limits.pool_gradient / max(len(slopes), 1))
+    curvatures = model.curvatures(problem.hamiltonian, energy, slopes)
     answer = Grown(*select(model, slopes, curvatures, limits, chosen))
     answer = replace(answer, weight=weight, least_gain=limits.pool_gain, is_estimated=is_estimated)
     if (space := problem.relaxation) and not len(answer.generators):
