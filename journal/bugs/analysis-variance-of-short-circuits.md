@@ -1,6 +1,6 @@
 # The variance of a short ADAPT circuit took minutes
 
-State: partly fixed
+State: fixed
 
 **Found by** timing `solve --states 2 --steps 4` for water in 36 qubits.
 
@@ -8,6 +8,6 @@ State: partly fixed
 
 **Cause.** The analysis plans the circuit without its pool. After one round, that circuit kept a third parity by chance, so only an eighth of the sector was stored. Then 30,320 terms of H left the storage, and the variance applied them as plain Pauli strings.
 
-**Fix.** If a growing circuit's excitations span less than its pool's, its variance is planned with the pool, and so in the run's own storage. A fixed circuit with such a parity still pays, since its run may have had no room for more. `--storage sector` avoids that. Choosing so unasked needs a second plan for when memory is short, and has not been tried.
+**Fix.** If a growing circuit's excitations span less than its pool's, its variance is planned with the pool, and so in the run's own storage. Any other circuit is measured in its whole sector, if over a tenth of the terms of H would leave its irrep. The irrep is used only if it was asked for, or if the sector is refused.
 
-**Test.** `tests/api/test_several_states.py::test_the_variance_of_a_short_circuit_is_measured_in_its_run_s_storage`. For a fixed circuit, `tests/api/test_variance_storage.py` is expected to fail.
+**Test.** `tests/api/test_several_states.py::test_the_variance_of_a_short_circuit_is_measured_in_its_run_s_storage`. For a fixed circuit, `tests/api/test_variance_storage.py`.

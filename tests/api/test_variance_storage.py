@@ -7,15 +7,20 @@ from qshard.forecast import sizing
 from tests.compiler.pinned import excitations, molecule
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a growing circuit is so planned"
-)
-def test_a_parity_that_a_fixed_circuit_keeps_by_chance_is_not_used(monkeypatch, cluster):
-    def checked(*arguments, plan_for_job=sizing.plan_for_job, **options):
+def test_a_parity_that_a_circuit_keeps_by_chance_is_used_only_for_want_of_memory(
+    monkeypatch, cluster
+):
+    leaving = []
+
+    def planned(*arguments, plan_for_job=sizing.plan_for_job, **options):
         plan = plan_for_job(*arguments, **options)
-        assert not plan.phases["hamiltonian"].leaving, "these terms would be applied one by one"
+        leaving.append(bool(plan.phases["hamiltonian"].leaving))
+        if len(leaving) == 1:
+            raise qshard.RefusedError("refused: not enough memory")
         return plan
 
-    monkeypatch.setattr(sizing, "plan_for_job", checked)
-    circuit = excitations(12, 6, 40, irreps=2).circuit
-    qshard.analyze(circuit, molecule(12), [0.1] * 40, variance=True, ranks=1, cluster=cluster)
+    monkeypatch.setattr(sizing, "plan_for_job", planned)
+    given = excitations(12, 6, 40, irreps=2).circuit, molecule(12), [0.1] * 40
+    narrow, wide = (qshard.analyze(*given, variance=True, ranks=1, cluster=cluster) for _ in "12")
+    assert leaving == [False, True, False]
+    assert wide.variance == pytest.approx(narrow.variance, rel=1e-12, abs=0)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Unpack
 
 import numpy as np
@@ -33,7 +34,7 @@ from qshard.arrays import Complexes, Floats
 from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder, qubit_map
 from qshard.chemistry.molecule import MAX_ORBITALS, electron_counts
 from qshard.cluster.protocol.options import Options
-from qshard.errors import InputError
+from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import EXCITATIONS
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
@@ -41,6 +42,11 @@ from qshard.numerics.gf2 import Basis
 from qshard.rank.queries import DensityMatrices, Expectations, Matrices, Query, Values
 from qshard.rank.requests import Evaluate
 from qshard.state.layout import mask_of
+from qshard.state.strings import labels_of
+
+_MOST_UNLABELLED_QUBITS = 18
+_MOST_LEAVING = 0.1
+"""Of the Hamiltonian's terms. For the variance, those are applied one by one."""
 
 
 class Analysis(Simulation, frozen=True, eq=False):
@@ -152,8 +158,13 @@ def analyze(
             by_spin = of_orbitals or not shares_orbitals(operator, notes)
             queries = *queries, DensityMatrices(by_spin)
 
-        session = connection.session(problem, options, source.shape)
-        moments = session.request(Evaluate(values, variance=True)) if variance else None
+        session, moments = connection.session(problem, options, source.shape), None
+        if variance and _leaves_its_irrep(problem, options):
+            wider = connection.session(problem, replace(options, storage="sector"), source.shape)
+            with suppress(RefusedError):  # The irrep may still fit.
+                session, moments = wider, wider.request(Evaluate(values, variance=True))
+        if variance and not moments:
+            moments = session.request(Evaluate(values, variance=True))
         result = session.request(source.request(*queries))
         means, *rest = result.outcome.answers[len(questions.queries) :]
         assert isinstance(means, Values)
@@ -208,6 +219,18 @@ def _keeps_more_than_its_pool(problem: Problem) -> bool:
         for circuit in (problem.circuit, problem.adaptation.pool)
     )
     return len(Basis(own)) < len(Basis(own | pooled))
+
+
+def _leaves_its_irrep(problem: Problem, options: Options) -> bool:
+    """Tell whether much of H would leave a storage that nobody has asked for."""
+    if options.storage not in (None, "auto") or problem.circuit.qubits <= _MOST_UNLABELLED_QUBITS:
+        return False
+    from qshard.compiler.planner import Planner  # It needs Numba.
+
+    assert problem.hamiltonian
+    sector, flips = Planner(problem, storage="auto").shapes(1)[0].sector, problem.hamiltonian.x
+    leaving = np.count_nonzero(labels_of(flips, sector.labels)) if sector else 0
+    return bool(leaving > _MOST_LEAVING * len(flips))
 
 
 def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
