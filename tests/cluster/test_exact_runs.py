@@ -111,6 +111,18 @@ def test_damage_that_no_check_sees_does_not_stop_a_search(standing, arm, step, i
         assert (bits_of(connection, "hit") == bits_of(connection, "twin")) == is_repeated
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check sees so small a change")
+def test_a_search_has_its_twin_s_bits_after_the_least_damage(standing, arm):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0)
+    with qshard.Connection(cluster.path) as connection:
+        search = partial(qshard.exact, LATTICE, steps=6, ranks=1, vectors=4, cluster=connection)
+        search(run="twin")
+        arm("search.applied", "damage", step=3)
+        search(run="hit")
+        assert bits_of(connection, "hit") == bits_of(connection, "twin")
+
+
 def test_a_request_gets_the_machine_that_holds_its_state_if_that_is_soon_back(standing, arm):
     cluster = standing(timeouts=PATIENT)
     cluster.start(0, slots=0)

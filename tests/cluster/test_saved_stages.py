@@ -40,7 +40,9 @@ def test_ranks_return_to_their_files_though_the_nodes_joined_in_another_order(st
     assert found == whole and not said(heard, "damaged")
 
 
-@pytest.mark.xfail(strict=True, reason="a rank reads shard files only from its own node")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rank reads shard files only from its own node"
+)
 def test_another_rank_count_goes_on_from_the_saved_state(standing):
     cluster = standing()
     cluster.start(0, 1)
