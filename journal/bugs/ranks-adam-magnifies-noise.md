@@ -12,6 +12,23 @@ State: partly fixed
 
 A true derivative below that limit is dropped too, also where the plan happens to compute it exactly. Telling the two apart would need the sum of the terms' sizes from every gate kernel. Giving up rotated bases for symmetric operators would have left the cancelling terms.
 
-The check that found the bug also demands the last parameters to 1e-10, and still fails there: they are 7e-10 off, and the energies 1.7e-12. Its first step has true derivatives of 2e-9 to 2e-8, where Adam's formula has a slope of up to 7e5, so an error of 2e-15 is enough. Only giving up rotated bases would meet that. Our test follows Adam's formulas to 1e-10 from a start without such derivatives.
+**The first step.** With that limit, the check that found the bug still had its last parameters 7.0e-10 off, against its 1e-10. We first thought that only giving up rotated bases could meet it, and then that no code in doubles could. Both were wrong.
 
-**Test.** `tests/rank/test_noise.py`. For what remains, `tests/rank/test_noise.py::test_noise_moves_no_angle_in_a_run_of_an_earlier_release` and `tests/rank/test_noise.py::test_adam_follows_its_formulas_for_true_derivatives_near_epsilon` are expected to fail.
+| H12, against that check's oracle | Largest error of a single's first derivative | Of the last parameters |
+| --- | --- | --- |
+| The oracle, with the spins exchanged in H psi | 1.7e-18 | 1.5e-13 |
+| The oracle, with the one-electron terms summed apart | 6.4e-17 | 1.6e-11 |
+| qshard on the full vector | 2.7e-17 | 1.1e-11 |
+| qshard on the sector, without rotated bases | 5.6e-17 | 1.3e-11 |
+| qshard with rotated bases | 8.8e-16 | 7.0e-10 |
+| The same, with the exact first gradient, on one rank or two | | 7.8e-12 |
+
+At a Hartree-Fock state the singles' derivatives are what the mean field left over, here 2e-9 to 2e-8. Adam's first move multiplies their errors by up to 7e5, which gave 3e-10 to 5e-10, and later steps carried that along. Other passes take a determinant to another by only its own terms. Rotated bases mix in the rounding of all.
+
+So where all parameters start at 0, on a basis state, `optimizers/first_gradient.py` sums each derivative exactly from its own terms. The run stores that gradient. Ranks take an entry only if it is the measured one but for its rounding, so it can do no more harm than that. Such a derivative moves its angle down to two roundoffs of its own terms. The cost is one more lowering of the circuit when such a run is created.
+
+ADAPT-VQE now drops the noise of its pool's slopes too. With limits of 0 it had added generators for it.
+
+**What remains.** From any other start, a true derivative near epsilon has its rounding magnified, and one below the limit moves no angle. Runs of 0.4.0 keep their noise.
+
+**Test.** `tests/optimizers/test_first_gradient.py` and `tests/rank/test_noise.py`, which has an expected failure for each of those three.

@@ -1,13 +1,21 @@
-# A machine that always computes H psi wrongly can pass the test of a new machine
+# A machine that always computed H psi wrongly could pass the test of a new machine
 
-State: open
+State: partly fixed
 
 **Found by** a model that read [the rehearsal's limits](rehearsal-skips-remaps-and-digests.md).
 
-**How it showed.** With a sweep of Pauli terms switched off, a rank returns a wrong energy and still has the rehearsal of a sound one. No real machine has shown it.
+**How it showed.** With a sweep of Pauli terms switched off, a rank returned a wrong energy and still had the rehearsal of a sound one. No real machine has shown it.
 
-**Cause.** For a training, the rehearsal and the proof run only the circuit. A step's own checks show damage, but not arithmetic that is wrong in a consistent way. A defect that begins after the test, and keeps the norm and the checksum, is missed as well.
+**Cause.** For a training, the rehearsal and the proof ran only the circuit. A step's own checks show damage, but not arithmetic that is wrong in a consistent way. `simulate --run` had neither test.
 
-**Fix.** None yet. Both tests would have to run a whole step, about four times their work, while a handover has only its notice. A later defect needs all work done twice.
+**Fix.** A rehearsal runs H psi and the adjoint too, and hashes both vectors, the energy and each derivative. The proof repeats the last step, and compares its energy and a weighted sum of its derivatives, which the manifest now holds. The gradient's norm was already stored, but it shows no wrong sign. A step of an earlier release has only its energy compared. A simulation stores the digest of its third stage, which new machines must reproduce, and rehearses two stages.
 
-**Test.** `tests/rank/test_rehearsal.py::test_a_machine_that_leaves_out_terms_fails_its_rehearsal` is expected to fail.
+The proof allows 1e-10. Had it demanded the same bits, one flipped bit too small for any check would have made every later machine look faulty, and ended the run.
+
+Our first rehearsal made up the values of H psi as well. They stayed in a sector's padding, which no sweep clears, and the next real step was called damaged.
+
+**Cost.** A proof takes a whole step, where it took a quarter, and it has no saved positions. A rehearsal grows alike, so a handover needs a longer notice to avoid the proof. Ready spares still rehearse while they are idle. `plan` forecasts the new cost. Each step has one more sum over the ranks.
+
+**What remains.** A defect that begins after the test, or that a run's first machines have, needs all work done twice. Until a simulation has ended its third stage, its proof is shorter, and tests little on a rank whose shards are still empty. Neither test measures density matrices or a pool.
+
+**Test.** `tests/rank/test_rehearsal.py` and `tests/cluster/test_defective_machines.py`, which has an expected failure for what remains.

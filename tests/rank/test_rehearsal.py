@@ -1,23 +1,32 @@
-"""A rehearsal is alike on sound machines, and shows what a forward pass by all ranks would show."""
+"""A rehearsal is alike on sound machines, and shows what a step by all ranks would show."""
 
 import numpy as np
 import pytest
 
 from qshard import codec
+from qshard.compiler.planner import make_plan
 from qshard.exchange import remap
+from qshard.model.problem import Problem
 from qshard.placement import overlap
 from qshard.placement.placement import place
+from qshard.procedures.procedure import Ask, JointAnswer
 from qshard.rank import state
 from qshard.rank.program import Program
-from qshard.rank.requests import Evaluate, Prepare
+from qshard.rank.requests import Prepare
 from qshard.rank.worker import Worker
-from qshard.sweeps.hamiltonian.paulis import PauliSweep
 from tests.rank.test_take_over import planned, steps
+from tests.support import damage
+from tests.support.clusters import small_problem
 from tests.support.meshes import run_on_mesh
+
+PLANS = (
+    *("wide rotation", "tapered", "rotated vector", "small irrep", "complex sector", "half"),
+    *("rotated sector", "bridged", "late terms", "sector with Pauli terms", "several starts"),
+)
 
 
 @pytest.mark.parametrize("machines", [[1, 1, 1], [2, 1]])
-@pytest.mark.parametrize("name", ["wide rotation", "small irrep", "complex sector", "half"])
+@pytest.mark.parametrize("name", PLANS)
 def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(
     name, machines, tmp_path, monkeypatch
 ):
@@ -35,6 +44,21 @@ def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(
 
     fresh, used = zip(*run_on_mesh(rehearse, machines, threads=2), strict=True)
     assert fresh == used and len(set(fresh)) == 3
+
+
+def test_a_simulation_rehearses_only_its_first_stages(tmp_path):
+    problem, params = small_problem(gates=400)
+    plan, stops = make_plan(Problem(problem.circuit), 2), []
+    program = Program(plan, place(plan, 2))
+
+    def rehearse(mesh):
+        pytest.MonkeyPatch().setattr(
+            state.LocalState, "_run_passes", lambda *run: stops.append(run[3])
+        )
+        Worker(program, mesh, 1, tmp_path).rehearse(params)
+        return max(stops)
+
+    assert run_on_mesh(rehearse, [1, 1]) == [plan.phases["forward"].stops[1]] * 2
 
 
 def with_wrong_digests(patch):
@@ -90,16 +114,52 @@ def test_a_machine_that_only_the_digest_would_betray_fails_its_rehearsal(spoil, 
     assert rehearsal != bad_rehearsal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rehearsal applies no Hamiltonian")
-def test_a_machine_that_leaves_out_terms_fails_its_rehearsal(tmp_path):
-    _, plan, params = planned("wide rotation")
-    program = Program(plan, place(plan, 1))
+def without_terms(work):
+    work.lam[:], work.energy_sum[:], work.lam_sum[:] = 0, 0, 0
+
+
+def with_twice_the_energy(work):
+    work.energy_sum *= 2
+
+
+def with_negative_derivatives(work):
+    work.angle_sums *= -1
+
+
+def with_swapped_derivatives(work):
+    work.angle_sums[:] = work.angle_sums[::-1].copy()
+
+
+@pytest.mark.parametrize("storage", ["full", "sector"])
+@pytest.mark.parametrize(
+    ("kind", "spoiled", "spoil"),
+    [
+        ("gradient", "hamiltonian", without_terms),
+        ("energy", "hamiltonian", with_twice_the_energy),
+        ("gradient", "backward", with_negative_derivatives),
+        ("gradient", "backward", with_swapped_derivatives),
+    ],
+)
+def test_a_defect_in_h_psi_or_the_adjoint_fails_the_rehearsal_and_the_proof(
+    storage, kind, spoiled, spoil, tmp_path
+):
+    """Each of these passes the checks of a step, and leaves its digest as it is."""
+    plan = make_plan(damage.problem(storage), 1, gradient=kind == "gradient", storage=storage)
+    program, proof = Program(plan, place(plan, 1)), Prepare(damage.PARAMS, repeats=kind)
+
+    def run_wrongly(own, phase, start, stop, part, run=state.LocalState._run_passes):
+        run(own, phase, start, stop, part)
+        if phase == spoiled and stop == len(plan.phases[phase].passes):
+            spoil(own.work)
 
     def work(mesh):
         worker = Worker(program, mesh, 1, tmp_path)
-        sound = worker.handle(Evaluate(params)).outcome.energy, worker.rehearse(params)
-        pytest.MonkeyPatch().setattr(PauliSweep, "run", lambda *_: None)
-        return sound, (worker.handle(Evaluate(params)).outcome.energy, worker.rehearse(params))
+        sound = worker.handle(proof).outcome, worker.rehearse(proof.params)
+        pytest.MonkeyPatch().setattr(state.LocalState, "_run_passes", run_wrongly)
+        return sound, (worker.handle(proof).outcome, worker.rehearse(proof.params))
 
-    (((energy, rehearsal), (bad_energy, bad_rehearsal)),) = run_on_mesh(work, [1])
-    assert energy == bad_energy or rehearsal != bad_rehearsal
+    (((outcome, rehearsal), (bad_outcome, bad_rehearsal)),) = run_on_mesh(work, [1])
+    ask = Ask(proof, energy=outcome.energy, gradient_sum=outcome.gradient_sum)
+    assert rehearsal != bad_rehearsal
+    assert [*ask.mismatches(JointAnswer(bad_outcome, {}))]
+    assert not [*ask.mismatches(JointAnswer(outcome, {}))]

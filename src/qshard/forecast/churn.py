@@ -9,8 +9,8 @@ from qshard.forecast.positions import expected_step_s, positions_per_step, save_
 
 _RECOVERY_S = 13.0
 """To give up a silent machine, and launch the ranks again."""
-_LAUNCH_S, _PROOF_STEPS = 1.0, 0.25
-"""Between two steps, new ranks are launched, and prove themselves in a forward pass."""
+_LAUNCH_S, _PROOF_STEPS = 1.0, 1.0
+"""Between two steps, new ranks are launched, and prove themselves by repeating the last."""
 _SHORTEST_MOVED_STEP_S = 2.0
 _SPARE_START_S, _NODE_END_S = 3.0, 2.0
 _FIXED_PAUSE_S = 0.1

@@ -16,8 +16,8 @@ from qshard.placement.moves import PassRange, Remap
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.traffic import Traffic
 
-_SPARE_START_STEPS = 0.25
-"""A spare builds its tables, touches its memory and proves itself in a forward pass."""
+_SPARE_START_STEPS = 1.0
+"""A spare builds its tables, touches its memory and proves itself by repeating a step."""
 _SLOW_STEPS, _SLOWDOWN = 0.5, 3
 """So many steps run that much slower before a slow machine is replaced."""
 _DAY_S = 86400

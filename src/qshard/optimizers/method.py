@@ -16,6 +16,7 @@ Total: TypeAlias = Callable[[Ints], Ints]
 SMALLEST_GRADIENT = 1e-12
 """Of an energy that is scaled to a weight from 1 to 256. Below it a gradient is rounding noise."""
 _SMALLEST_SQUARE, _RESCALING, _MOST_RESCALINGS = 2.0**-100, 80, 13
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
 def alone(sums: Ints) -> Ints:
@@ -43,6 +44,15 @@ def length_of(block: Floats, total: Total) -> float:
             break
         exponent += -_RESCALING if math.isnan(square) else _RESCALING
     return math.ldexp(math.sqrt(square), -exponent)
+
+
+def weighted_sum(block: Floats, length: float, first_parameter: int, total: Total) -> float:
+    """Add up a vector of this `length`, with a weight between 1 and 2 for each parameter.
+
+    Unlike the length, that shows a wrong sign, or two entries that have changed places.
+    """
+    weights = 1 + (first_parameter + np.arange(len(block))) * _GOLDEN_RATIO % 1
+    return length * dots([(block / (length or 1.0), weights)], total)[0]
 
 
 class Observation(NamedTuple):

@@ -10,12 +10,12 @@ from qshard import codec
 from qshard.arrays import Floats
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Read
 from qshard.procedures.training import Training
-from qshard.rank.requests import Grow, Grown, Outcome, Prepare
+from qshard.rank.requests import Grow, Grown, Outcome
 from qshard.state.ownership import even_bounds
 from qshard.storage.advance import Advance
 from qshard.storage.growth import Growth, Settling
 from qshard.storage.history import StoredEvent
-from qshard.storage.manifest import PSI, Manifest, Point, SavedState
+from qshard.storage.manifest import Manifest, Point, SavedState
 from qshard.units import counted
 
 HasParams = TypeVar("HasParams", Manifest, Point, SavedState)
@@ -56,8 +56,8 @@ class Adapt(Training):
     def proof(self, plan: bytes) -> Ask | None:
         ask, last = super().proof(plan), self.entry.manifest
         if ask and last and self.proof_plan != self.entry.spec.plan:
-            params = last.params[: codec.decode(plan, _ParameterCount).parameter_count]
-            return ask._replace(request=Prepare(params), digests={PSI: last.state.digest})
+            parameters = codec.decode(plan, _ParameterCount).parameter_count
+            return self._repetition(last, parameters, last.step - 1)
         return ask
 
     def commit_of(self, params: Floats, answer: JointAnswer) -> Commit:

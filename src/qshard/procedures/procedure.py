@@ -1,6 +1,6 @@
 """What a kind of durable job provides, and the actions that it may ask its driver for."""
 
-from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Literal, NamedTuple, TypeAlias
 
@@ -17,6 +17,8 @@ from qshard.storage.view import RunView
 if TYPE_CHECKING:  # It loads the kernels, which no leader or client needs.
     from qshard.rank.state import LocalState
 
+_ACCURACY, _LAST_DIGITS = 1e-10, 1e-14
+
 
 class Ask(NamedTuple):
     """Have every rank carry out a request. The reply is a `JointAnswer` that has been checked."""
@@ -32,6 +34,27 @@ class Ask(NamedTuple):
     """The parameters that the ranks must compute from, if the request names none."""
     is_interlude: bool = False
     """Whether it comes between steps. Then it is not timed as one, and the same ranks do it."""
+    energy: float | None = None
+    gradient_sum: float | None = None
+    """Those that the outcome must have, because the ledger holds them already."""
+
+    def mismatches(self, answer: "JointAnswer") -> Iterator[tuple[str, str]]:
+        """Describe each known value that the answer contradicts, and what it has instead.
+
+        Damage that is too small for any check may have changed the last digits of a committed
+        energy or gradient. That must not make every later machine look faulty.
+        """
+        for name, digest in self.digests.items():
+            if answer.vectors[name].digest != digest:
+                yield f"digest {digest:016x}", f"{answer.vectors[name].digest:016x}"
+        size = abs(self.energy or 0.0) + abs(self.gradient_sum or 0.0)
+        tolerance = max(_ACCURACY * min(size, 1.0), _LAST_DIGITS * size)
+        for what, known, found in (
+            ("the energy", self.energy, answer.outcome.energy),
+            ("derivatives with the weighted sum", self.gradient_sum, answer.outcome.gradient_sum),
+        ):
+            if known is not None and (found is None or abs(found - known) > tolerance):
+                yield f"{what} {known!r}", repr(found)
 
 
 class JointAnswer(NamedTuple):
@@ -99,6 +122,8 @@ class Procedure:
     files_are_damaged: bool = False
     can_afford_a_save: bool = True
     """Whether enough has been computed since the last save to be worth another."""
+    forward_s: float = 0.0
+    """How long the last request spent on gates."""
     restored_ask: Ask | None = None
     """That of `later_asks` whose position the new ranks have loaded. It must come first."""
 
@@ -157,7 +182,7 @@ class Procedure:
 
     @property
     def own_rehearsal(self) -> tuple[Floats, float] | None:
-        """The parameters and seconds of a rehearsal, if that is no forward sweep of a training."""
+        """The parameters and seconds of a rehearsal, if that is no step of a training."""
         return None
 
     def proof(self, plan: bytes) -> Ask | None:

@@ -2,11 +2,26 @@
 
 from collections.abc import Sequence
 
+from msgspec import Struct, field
+
+from qshard import codec
+from qshard.arrays import Floats
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
 from qshard.rank.requests import Prepare
 from qshard.storage.advance import Advance
 from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
 from qshard.storage.state import StoredState
+
+_PROOF_STAGES = 3
+"""The first leaves all but one shard empty. After two remaps, most circuits have filled them."""
+
+
+class EarlyState(Struct, frozen=True):
+    """A simulation's data: what its first machines got from the first passes of a plan."""
+
+    plan: str = field(name="plan")
+    passes: int = field(name="passes")
+    digest: int = field(name="digest")
 
 
 class StagedSimulation(Procedure):
@@ -18,6 +33,18 @@ class StagedSimulation(Procedure):
     @property
     def is_complete(self) -> bool:
         return self.entry.position == CIRCUIT_END
+
+    @property
+    def own_rehearsal(self) -> tuple[Floats, float] | None:
+        return self.entry.spec.initial_params, 2 * self.forward_s
+
+    def proof(self, plan: bytes) -> Ask | None:
+        early = codec.decode(self.entry.data, EarlyState) if self.entry.data else None
+        if not early or early.plan != self.entry.spec.plan or self.is_complete:
+            return None
+        request = Prepare(self.entry.spec.initial_params, stop_pass=early.passes)
+        subject = "the state after the first stages"
+        return Ask(request, digests={PSI: early.digest}, subject=subject, is_interlude=True)
 
     def later_asks(self, stops: Sequence[int]) -> list[Ask]:
         done = self._passes_saved(stops)
@@ -32,13 +59,19 @@ class StagedSimulation(Procedure):
             assert isinstance(restored.request, Prepare)
             done, start = restored.request.start_pass, None
         is_finished = start is not None and done == end
+        early = None
         for stop in _stages_after(done, stops):
             is_saved = (stop is None or self.can_afford_a_save) and not is_finished
             ask = restored or self._ask(done, stop, start, is_saved)
             answer: JointAnswer = yield ask
+            state = answer.vectors[PSI]
+            if stop and stop in stops[:_PROOF_STAGES]:
+                early = codec.encode(EarlyState(self.entry.spec.plan, stop, state.digest))
             if ask.saves:
-                saved = SavedState(0, params, answer.vectors[PSI], stop)
-                yield Commit(Advance(position=stop or CIRCUIT_END, vectors={PSI: saved}))
+                vectors = {PSI: SavedState(0, params, state, stop)}
+                yield Commit(Advance(position=stop or CIRCUIT_END, data=early, vectors=vectors))
+            elif stop in stops[:-1][:_PROOF_STAGES][-1:]:
+                yield Commit(Advance(data=early))
             done, start, restored = stop or end, None, None
 
     def _passes_saved(self, stops: Sequence[int]) -> int:

@@ -10,6 +10,7 @@ from qshard.arrays import Floats
 from qshard.model.problem import Problem
 from qshard.model.relaxation import OrbitalStart, PackedIntegrals
 from qshard.optimizers.retired import ended_without_evidence
+from qshard.optimizers.settings import needs_gradient
 from qshard.optimizers.state import join_blocks
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure, Read
 from qshard.rank.requests import WHOLE, Grow, Prepare, Step
@@ -63,7 +64,9 @@ class Training(Procedure):
     def proof(self, plan: bytes) -> Ask | None:
         if not (last := self.entry.manifest) or not (self.has_steps_left or self.makes_plans):
             return None  # What is left to compute is itself compared with a digest.
-        return self._again(Prepare(last.params), last.step, last.state.digest)
+        if last.step <= self._plan_step:
+            return self._again(Prepare(last.params), last.step, last.state.digest)
+        return self._repetition(last, len(last.params), self._plan_step)
 
     def actions(self, stops: Sequence[int]) -> Actions:
         self._ranks_hold_optimizer = False
@@ -91,6 +94,7 @@ class Training(Procedure):
         if before and not (outcome.accepted and outcome.energy < before.best.energy):
             best = before.best
         blocks = answer.optimizer_blocks
+        measured = before if before and outcome.orbitals and not outcome.accepted else outcome
         manifest = Manifest(
             step=step,
             epoch=entry.epoch,
@@ -105,6 +109,7 @@ class Training(Procedure):
             result=result,
             best=best,
             orbitals=outcome.orbitals,
+            gradient_sum=measured.gradient_sum,
         )
         vectors = {PSI: SavedState(step, params, saved)} if saved.attempt else None
         following = () if has_ended else map(self._ask_step, range(step + 1, self.steps + 1))
@@ -146,7 +151,8 @@ class Training(Procedure):
         elif manifest:
             ask = self._ask_step(self.step + 1, start=manifest.optimizer, orbitals=orbitals)
         else:
-            ask = self._ask_step(1, initial=params, curvatures=spec.curvatures, orbitals=orbitals)
+            known = {"curvatures": spec.curvatures, "first_gradient": spec.first_gradient}
+            ask = self._ask_step(1, initial=params, orbitals=orbitals, **known)
         answer: JointAnswer = yield ask._replace(held_point=params)
         self._ranks_hold_optimizer, retreat = True, answer.outcome.point
         yield self.commit_of(params if retreat is None else retreat, answer)
@@ -166,6 +172,23 @@ class Training(Procedure):
         """Ask for a committed step's state, which must have its digest if this plan computed it."""
         digests = {name: digest} if step > self._plan_step else {}
         return Ask(request, digests=digests, subject=f"step {step}'s state", is_interlude=True)
+
+    def _repetition(self, last: Manifest, parameters: int, plan_step: int) -> Ask:
+        """Ask for the last step's state, energy and gradient, by a plan in use since `plan_step`.
+
+        A rejected trial's orbitals are not kept, so there the last accepted step stands in.
+        """
+        assert self.entry.spec.optimizer
+        point, is_measured = Point(last.step, last.params, last.energy, last.state.digest), True
+        if last.orbitals and (is_measured := last.result.step > plan_step):
+            point = last.result
+        request, subject = Prepare(point.params[:parameters]), f"step {point.step}'s state"
+        ask = Ask(request, digests={PSI: point.digest}, subject=subject, is_interlude=True)
+        if not is_measured:
+            return ask
+        repeats = "gradient" if needs_gradient(self.entry.spec.optimizer) else "energy"
+        request = replace(request, repeats=repeats, orbitals=last.orbitals)
+        return ask._replace(request=request, energy=point.energy, gradient_sum=last.gradient_sum)
 
     def _store(
         self, step: int, params: Floats, digest: int, repair: str = "", name: str = PSI

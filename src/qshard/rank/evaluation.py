@@ -11,7 +11,7 @@ from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats, Ints
 from qshard.compiler.halving import NO_VARIANCE
 from qshard.errors import CorruptionError, InputError
-from qshard.faults import fault_context
+from qshard.faults import fault_context, memory_fault_point
 from qshard.kernels.state.sums import add_residual_squares
 from qshard.numerics.exact import (
     accumulate_all,
@@ -226,6 +226,7 @@ def _own_gradient(state: LocalState, params: Floats) -> Floats:
     carry(rows)
     own = slice(bounds[mesh.rank], bounds[mesh.rank + 1])
     terms = to_floats(mesh.reduce_scatter(rows, bounds)) * tape.derivatives(params)[own]
+    memory_fault_point("defect.derivative", terms)
     if not np.isfinite(terms).all():
         raise CorruptionError("the state is damaged: a derivative is not finite")
     first, stop = owners[mesh.rank : mesh.rank + 2]

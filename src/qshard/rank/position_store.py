@@ -94,13 +94,15 @@ class PositionStore:
                 memory_fault_point("position.loaded", worker.vectors[0])
                 if reader.problem:
                     raise AttemptError(reader.problem)
-                if worker.fingerprint(header.position.vectors) != header.fingerprint or (
-                    header.request and _checksum_of(worker.request) != header.request_checksum
-                ):
+                if worker.fingerprint(header.position.vectors) != header.fingerprint:
                     raise CorruptionError("it holds other values than were saved", (self._rank,))
 
+        def check_request(request: Request) -> None:
+            if _checksum_of(request) != header.request_checksum:
+                raise CorruptionError("the request of the position is damaged in memory")
+
         worker.stand_by()
-        worker.take_over(header.position, arrive)
+        worker.take_over(header.position, arrive, check_request)
         return PositionReply(request=header.request)
 
     def _fetch_missing(self, saved: SavedPosition, partners: Sequence[int]) -> str:

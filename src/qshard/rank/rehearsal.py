@@ -1,9 +1,11 @@
 """A test of one machine that needs no other machine.
 
-Its ranks run their part of the forward sweep on made-up amplitudes, with its remaps and its digest.
-A search for eigenstates has no circuit to speak of, so its ranks apply H instead.
+Its ranks run their part of a step's sweeps on made-up amplitudes, with the remaps and the digest.
+A search for eigenstates only applies H, and a simulation runs its first stages.
 Two machines that hold the same ranks in turn must get the same bits.
 """
+
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -11,33 +13,70 @@ from qshard.arrays import Floats, Ints
 from qshard.exchange.made_up_peers import make_up
 from qshard.faults import fault_context, memory_fault_point
 from qshard.kernels.state.digest import checksum_of
+from qshard.kernels.state.sums import clear
+from qshard.numerics.exact import to_floats
 from qshard.numerics.seals import hash_of
+from qshard.placement.moves import PassRange
 from qshard.rank.eigen.starts import rest
 from qshard.rank.eigen.trips import LAM, PSI, VectorTrip
-from qshard.rank.state import LocalState
+from qshard.rank.state import AnyInstruction, LocalState
+
+_SIMULATED_STAGES = 2
+"""A remap lies between them."""
 
 
 def rehearse(state: LocalState, params: Floats) -> int:
-    """Return a hash of the result. All ranks of a machine must do so at once, and lose psi."""
+    """Hash the result. All ranks of a machine must do so at once, and lose their vectors."""
     fault_context(phase="rehearsal")
-    is_search = bool(state.program.plan.search)
-    state.begin(params, with_lam=is_search)
-    phase = "hamiltonian" if is_search else "forward"
-    work, instructions = state.work, state.instructions(phase, None, None)
+    plan, work = state.program.plan, state.work
+    has_lam = bool(plan.search) or "backward" in plan.phases
+    vectors = state.vectors[: 1 + has_lam]
+    state.drop_integrals()
+    state.begin(params, has_lam)
+    sweeps, hashes = list(_sweeps(state)), []
     with state.replay.suspended(), state.mesh.exchanger.with_made_up_peers() as peers:
         state.reset()
         start: tuple[Floats | Ints, ...] = state.start_of("forward")
         make_up(work.psi)
-        if is_search:
+        for lam in vectors[1:]:
+            state.scan(clear, lam)
+        if plan.search:
             start = (_rehearse_trip(state),)
         work.is_rehearsal = True
-        state.execute(instructions, phase)
+        for phase, instructions in sweeps:
+            state.execute(instructions, phase)
+            if instructions:  # The adjoint undoes the circuit, and might undo its mistakes too.
+                hashes.append(hash_of([*vectors, work.checksum]))
         work.is_rehearsal, work.copies[:] = False, 0  # Made-up copies match no original.
         memory_fault_point("handover.rehearsed", work.psi)
         digests = state.digest_sums()
-    vectors = state.vectors[: 1 + is_search]
-    found = [*vectors, work.angles, work.checksum, *start, peers.heard, digests]
+        for lam in vectors[1:]:  # No sweep clears its padding.
+            state.scan(clear, lam)
+    sums = to_floats(np.vstack([work.energy_sum, work.angle_sums]))
+    found = [np.array(hashes, np.uint64), work.psi, work.angles, sums, *start, peers.heard, digests]
     return hash_of([*found, np.array([_flushes_subnormals()])])
+
+
+def _sweeps(state: LocalState) -> Iterator[tuple[str, Sequence[AnyInstruction]]]:
+    """Yield the phases that are rehearsed, in order, each with its instructions."""
+    plan, placed = state.program.plan, state.program.placement.phases
+    if plan.search:
+        yield "hamiltonian", state.instructions("hamiltonian", None, None)
+        return
+    if "hamiltonian" not in plan.phases:
+        stops = plan.phases["forward"].stops[_SIMULATED_STAGES - 1 :]
+        actions = enumerate(placed["forward"].actions, 1)
+        ends = (end for end, run in actions if isinstance(run, PassRange) and run.stop in stops)
+        yield "forward", state.instructions("forward", None, next(ends, None))
+        return
+    for phase in "forward", "basis":
+        yield phase, state.instructions(phase, None, None)
+    yield "singles", state.moves_of("singles")
+    if "backward" in plan.phases:
+        yield "hamiltonian", state.instructions("hamiltonian", None, plan.before_adjoint.stop)
+        yield "backward", state.instructions("backward", None, None)
+    else:
+        yield "hamiltonian", state.instructions("hamiltonian", None, None)
 
 
 def _rehearse_trip(state: LocalState) -> Ints:

@@ -1,7 +1,7 @@
 """What ranks are asked to do, and what they report. Every rank gets the same request."""
 
 import math
-from typing import TYPE_CHECKING, NamedTuple, TypeAlias
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -37,6 +37,8 @@ class Step(Struct, frozen=True, tag=True):
     """At step 1, ranks make `start` from these parameters and the `curvatures`."""
     orbitals: OrbitalStart | None = None
     """Beside `start` or `initial`, if the orbitals relax."""
+    first_gradient: Floats | None = None
+    """Beside `initial`, if it is known. It gives the measured gradient its last digits."""
 
 
 class Evaluate(Struct, frozen=True, tag=True):
@@ -75,6 +77,10 @@ class Prepare(Struct, frozen=True, tag=True):
     """It is loaded in place of the circuit's state."""
     applies_h: bool = False
     """For the plan of a search: whether the outcome has the state's energy and variance."""
+    repeats: Literal["energy", "gradient"] | None = None
+    """For the test of a new machine: what is measured afterwards, as a step measures it."""
+    orbitals: RelaxedOrbitals | None = None
+    """Those that the repeated step relaxed to."""
 
 
 class RequestSeries(Struct, frozen=True, tag=True):
@@ -175,6 +181,8 @@ class Outcome(Struct, frozen=True):
     variance: float | None = None
     gradient: Floats | None = None
     gradient_norm: float | None = None
+    gradient_sum: float | None = None
+    """See `weighted_sum`."""
     norm: float = 1.0
     """The sum of squared amplitudes, which energies and gradients are divided by."""
     accepted: bool = True

@@ -16,7 +16,7 @@ from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.replay import Replay
 from qshard.exchange.shuffle import shuffle
-from qshard.faults import fault_context, memory_fault_point
+from qshard.faults import INJECTED_DAMAGE, fault_context, fault_point, memory_fault_point
 from qshard.kernels.state import lookup  # noqa: F401  It must be loaded before ranks are forked.
 from qshard.kernels.state.digest import (
     COARSE_BITS,
@@ -28,7 +28,7 @@ from qshard.kernels.state.digest import (
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
-from qshard.numerics.custody import Custody
+from qshard.numerics.custody import Custody, ValueSeal
 from qshard.numerics.exact import zero_sums
 from qshard.numerics.seals import Seal, arrays_in, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
@@ -85,7 +85,7 @@ class LocalState:
         self._integral_seals: list[Seal] = []
         self.integrals: SpinIntegrals | None = None
         """The Hamiltonian's at this point, if they depend on it."""
-        self._piece_hashes: dict[Program, bytes] = {}
+        self._piece_hashes: dict[Program, tuple[bytes, ValueSeal]] = {}
         self.file_progress = 0
         self.stopwatch = Stopwatch()
         self.timeline = Timeline(
@@ -187,6 +187,8 @@ class LocalState:
     def begin(self, params: Floats, with_lam: bool = False) -> None:
         """Take a new point. The amplitudes stay as they are."""
         angles, phase = self.program.tape.values(params), self.program.global_phase.values(params)
+        if fault_point("defect.angle"):
+            angles += INJECTED_DAMAGE
         self.take_angles(angles, phase, with_lam)
         if last := self.program.plan.last_singles:
             self.take_integrals(
@@ -263,9 +265,12 @@ class LocalState:
 
     def skip(self, phase: str) -> None:
         """Make only the moves of a phase that just measures, if the plan has it."""
-        if placed := self.program.placement.phases.get(phase):
-            moves = (action for action in placed.actions if not isinstance(action, PassRange))
-            self.execute(moves, phase)
+        self.execute(self.moves_of(phase), phase)
+
+    def moves_of(self, phase: str) -> list[Action]:
+        placed = self.program.placement.phases.get(phase)
+        actions = placed.actions if placed else ()
+        return [action for action in actions if not isinstance(action, PassRange)]
 
     def _overlapping_if_it_pays(
         self, instructions: Iterable[AnyInstruction]
@@ -329,8 +334,11 @@ class LocalState:
         if self.program not in self._piece_hashes:
             orders = (self.instructions(phase, None, None) for phase in self.program.plan.phases)
             pieces = [[getattr(each, "pieces", None) for each in order] for order in orders]
-            self._piece_hashes[self.program] = sha256(repr(pieces).encode()).digest()
-        return self._piece_hashes[self.program]
+            found = sha256(repr(pieces).encode()).digest()
+            self._piece_hashes[self.program] = found, ValueSeal("remaps' pieces", found)
+        found, seal = self._piece_hashes[self.program]
+        seal.check()
+        return found
 
     def meet_new_ranks(self) -> None:
         """Compare the pieces again after a pause, in which some ranks may have moved."""

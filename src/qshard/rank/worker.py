@@ -18,7 +18,8 @@ from qshard.kernels.team import Team
 from qshard.model.starts import mean_over_starts, start_points
 from qshard.numerics.custody import ValueSeal, hash_of_value, hash_on_arrival
 from qshard.numerics.seals import check_used_tables, hash_of
-from qshard.optimizers.method import Move, length_of
+from qshard.optimizers.method import Move, length_of, weighted_sum
+from qshard.optimizers.noise import refined
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState, as_reported, block_of
 from qshard.optimizers.update import initial_state, retreated, steepest_for, update
@@ -28,6 +29,7 @@ from qshard.rank.eigen import search  # noqa: F401  It must be loaded before ran
 from qshard.rank.eigen.estimates import with_variance
 from qshard.rank.evaluation import (
     CheckedEvaluation,
+    Relax,
     evaluate_energy,
     evaluate_gradient,
     own_slopes,
@@ -118,6 +120,7 @@ class Worker:
         """Of psi and lam, as the last `Operate` left them."""
         self._vectors: dict[str, tuple[ShardRecord, ...]] = {}
         self._writer = ""
+        self._check_request: Callable[[Request], None] | None = None
         self._orbitals = OrbitalKeeper(self._state)
 
     @property
@@ -128,7 +131,7 @@ class Worker:
         self, request: Request, is_recorded: bool = True, checksum: int | None = None
     ) -> Report:
         """Answer a request. The `checksum` is its sender's, if it came from another process."""
-        state, self.request = self._state, request
+        state, self._request = self._state, request
         state.custody.add(ValueSeal("request's values", request, checksum))
         state.stopwatch.lap()
         self._sent_before = self._mesh.bytes_sent
@@ -175,7 +178,7 @@ class Worker:
             carried=self._carried,
             effects=self._replay.effects,
             sums=state.sums,
-            vectors=len(self.vectors) if needs_lam or isinstance(self.request, Operate) else 1,
+            vectors=len(self.vectors) if needs_lam or isinstance(self._request, Operate) else 1,
             choices=self._mesh.exchanger.choices,
             seconds=state.stopwatch.lap_so_far(),
             bytes_sent=self._mesh.bytes_sent - self._sent_before,
@@ -207,10 +210,15 @@ class Worker:
         self.team.run(poison)
         _ = self._state.hash_of_pieces  # It is cached, so that no paused rank waits for it.
 
-    def take_over(self, position: RankPosition, on_arrival: Callable[[], None]) -> None:
+    def take_over(
+        self,
+        position: RankPosition,
+        on_arrival: Callable[[], None],
+        check_request: Callable[[Request], None] | None = None,
+    ) -> None:
         """Make the next request skip to this position. There `on_arrival` must fill the vectors."""
         state, carried = self._state, position.carried
-        given = replace(position, checksum=0)
+        given, self._check_request = replace(position, checksum=0), check_request
         state.custody.add(ValueSeal("values that were taken over", given, position.checksum))
         if carried.optimizer:
             self._keep(carried.optimizer)
@@ -248,6 +256,9 @@ class Worker:
         )
 
     def _begin_request(self, request: Request, is_recorded: bool) -> None:
+        check, self._check_request = self._check_request, None
+        if check:
+            check(request)
         if isinstance(request, Step):
             start = request.start
             if request.initial is not None:
@@ -299,6 +310,11 @@ class Worker:
                 outcome = self._step(request)
             case Evaluate():
                 outcome = self._evaluate(request)
+            case Prepare(repeats=str()):
+                take_orbitals(self._state, request.orbitals)
+                outcome, _ = self._measure(
+                    request.params, request.repeats == "gradient", None, may_relax=False
+                )
             case Prepare(bra=Prepare() as bra):
                 outcome = self._between(bra, request)
             case Prepare():
@@ -336,9 +352,15 @@ class Worker:
         ):
             move = Move(nearer, accepted=False)
         else:
-            seen = request.step, found.energy, found.gradient, self._first_parameter
-            slopes = 1.0 if found.gradient is None else own_slopes(self._state, point)
-            move = update(settings, block, *seen, summed, self._state.program.checks.weight, slopes)
+            gradient, weight = found.gradient, self._state.program.checks.weight
+            slopes = 1.0 if gradient is None else own_slopes(self._state, point)
+            if gradient is not None and request.first_gradient is not None:
+                finer = request.first_gradient[self._first_parameter : self._stop_parameter]
+                gradient, slopes = self._state.keep(
+                    "derivatives", refined(gradient, finer, weight, slopes)
+                )
+            seen = request.step, found.energy, gradient, self._first_parameter
+            move = update(settings, block, *seen, summed, weight, slopes)
         self._keep(move.state)
         self._point = self._gather(move.state.point)
         return replace(outcome.after(move), orbitals=self._orbitals.conclude(move.accepted))
@@ -497,13 +519,22 @@ class Worker:
         return self._record(save_as)
 
     def _measure(
-        self, params: Floats, gradient: bool, save_as: str | None, variance: bool = False
+        self,
+        params: Floats,
+        gradient: bool,
+        save_as: str | None,
+        variance: bool = False,
+        may_relax: bool = True,
     ) -> tuple[Outcome, CheckedEvaluation]:
+        relaxes = may_relax and self._plan.relaxation
+        relax = self._orbitals.relax_to_psi if relaxes and not self._plan.starts else None
+
         def measure_start(point: Floats, is_first: bool) -> tuple[Outcome, CheckedEvaluation]:
-            return self._measure_start(point, gradient, save_as if is_first else None, variance)
+            attempt = save_as if is_first else None
+            return self._measure_start(point, gradient, attempt, variance, relax)
 
         by_densities, checks = None, self._state.program.checks
-        if self._plan.relaxation and self._plan.starts:
+        if relaxes and self._plan.starts:
             by_densities = self._orbitals.relax_to_mean(
                 params, lambda point: self._forward(point, False).norm
             )
@@ -511,16 +542,22 @@ class Worker:
         found, summed = mean_evaluation(self._state, parts), partial(total, self._state)
         if by_densities is not None:
             checks.densities(by_densities, found.energy, 1.0)
-        length = None if found.gradient is None else length_of(found.gradient, summed)
-        outcome = replace(outcomes[0], energy=found.energy, gradient_norm=length)
+        outcome = replace(outcomes[0], energy=found.energy)
+        if found.gradient is not None:
+            length = self._state.keep("results", length_of(found.gradient, summed))
+            weighted = weighted_sum(found.gradient, length, self._first_parameter, summed)
+            outcome = replace(outcome, gradient_norm=length, gradient_sum=weighted)
         return self._state.keep("results", outcome), found
 
     def _measure_start(
-        self, params: Floats, gradient: bool, save_as: str | None, variance: bool
+        self,
+        params: Floats,
+        gradient: bool,
+        save_as: str | None,
+        variance: bool,
+        relax: Relax | None,
     ) -> tuple[Outcome, CheckedEvaluation]:
         state, outcome = self._state, self._forward(params, gradient or variance, save_as)
-        relaxes_here = self._plan.relaxation and not self._plan.starts
-        relax = self._orbitals.relax_to_psi if relaxes_here else None
         if gradient or variance:
             found = confirmed(
                 partial(

@@ -52,6 +52,8 @@ class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
     """MessagePack that only the run's own kind reads. It is part of the run's identity."""
     relaxes: bool = field(name="relaxes", default=False)
     """Whether the problem has an orbital space."""
+    first_gradient: Floats | None = field(name="first_gradient", default=None)
+    """That at `initial_params`, if it is known to more digits than ranks can measure."""
 
     def __post_init__(self) -> None:
         """Work out the kind of a run of formats 1 to 4, which do not store it."""
@@ -100,6 +102,8 @@ class Manifest(Struct, frozen=True, eq=False, kw_only=True):
     """Of those, the one with the lowest energy."""
     orbitals: RelaxedOrbitals | None = field(name="orbitals", default=None)
     """Those of the `result`, if they relax."""
+    gradient_sum: float | None = field(name="gradient_sum", default=None)
+    """What a new machine must reproduce of the gradient. If orbitals relax, of the `result`'s."""
 
 
 class SavedState(Struct, frozen=True, eq=False):

@@ -93,6 +93,10 @@ def creation_for(
         identity=identity_of(entry.spec) if entry else calls.new_token(),
         settings=settings,
     )
+    if not entry and optimizer and optimizer.name == "adam":
+        from qshard.optimizers.first_gradient import first_gradient
+
+        spec = replace(spec, first_gradient=first_gradient(problem, params))
     return calls.Creation(spec, encoded, planned)
 
 

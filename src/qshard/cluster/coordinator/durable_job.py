@@ -29,8 +29,6 @@ from qshard.wire.timeouts import scaled_timeout_s
 _QUICK_STEP_S = 0.25
 _LONG_STEP_S = 10.0
 """Such a step is committed before the next one loads the network that the ledger needs."""
-_FORWARD_SHARE = 0.2
-"""Of a step's time in exchange. A rehearsal saves about this much of a proof."""
 _WORK_PER_SAVE = 2.0
 """A save can be afforded once this many times the last one's time has gone into computing."""
 _WORK_PER_REHEARSAL = 100
@@ -79,8 +77,8 @@ class DurableJob(RunJob):
         if own := self.procedure.own_rehearsal:
             params, rehearsed_s = own
             return orders.Rehearse(0, params) if rehearsed_s < seconds else None
-        manifest, forward_s = self.entry.manifest, self._last_phase_seconds.get("forward", math.inf)
-        if not (manifest and forward_s < seconds):
+        manifest = self.entry.manifest
+        if not (manifest and (_rehearsed_s(self._last_phase_seconds) or math.inf) < seconds):
             return None
         if self.procedure.proof_plan != self.load.plan_hash:
             return orders.Rehearse(0, manifest.optimizer.point)  # Only it has the new parameters.
@@ -136,6 +134,7 @@ class DurableJob(RunJob):
                     if isinstance(action.request, Operate | Prepare):
                         held = {name: state.digest for name, state in reply.vectors.items()}
                     is_training = isinstance(action.request, Step)
+                    self.procedure.forward_s = reports.phase_seconds.get("forward", 0.0)
                     await self._prove_newcomers(group)
                     if self.has_client:
                         self.add_to_result(reports, clock.now() - started)
@@ -252,7 +251,7 @@ class DurableJob(RunJob):
         """Tell whether idle spares lack a trusted rehearsal, and the run can afford one."""
         if self.context.is_private or not self.options.spares or self._known_rehearsal(group):
             return False
-        cost_s = _WORK_PER_REHEARSAL * reports.phase_seconds.get("forward", 0.0)
+        cost_s = _WORK_PER_REHEARSAL * _rehearsed_s(reports.phase_seconds)
         is_affordable = clock.now() >= self._next_rehearsal_at
         is_affordable &= cost_s < self.steps_left * group.worked_s
         return is_affordable and group.is_worth_saving(group.worked_s)
@@ -297,7 +296,7 @@ class DurableJob(RunJob):
         """Have them repeat a trusted rehearsal. Failing that, all ranks compute the proof."""
         plan_hash, machines, rehearsal = self.load.plan_hash, list(group.counts), None
         new = [machine for machine in machines if machine.hello.instance not in self._proven]
-        saving_s = _FORWARD_SHARE * self._last_phase_seconds.get("exchange", 0.0)
+        saving_s = self._last_phase_seconds.get("exchange", 0.0)
         if group.is_worth_saving(saving_s) and isinstance(proof.request, Prepare):
             if self._rehearsal and await self._rehearsal.is_repeated_by(new, group, plan_hash):
                 return
@@ -325,6 +324,11 @@ class DurableJob(RunJob):
                 if not untested <= group.counts.keys():  # One has left again.
                     raise RestartOnOtherRanks
             self._proven |= {machine.hello.instance for machine in verdicts}
+
+
+def _rehearsed_s(phase_seconds: dict[str, float]) -> float:
+    """Estimate a rehearsal's time from that of a step's phases."""
+    return sum(phase_seconds.get(phase, 0.0) for phase in ("forward", "hamiltonian", "backward"))
 
 
 def _first_machines(group: RankGroup) -> set[Machine]:

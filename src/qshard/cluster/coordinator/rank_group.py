@@ -395,16 +395,15 @@ class RankGroup:
             nodes = writers if records[0].file else ()
             outline = outcome.whole if outcome.whole and name == WHOLE else planned
             vectors[name] = StoredState.from_records(*outline, records, nodes, outcome.phase)
-        for name, digest in ask.digests.items():
-            if vectors[name].digest != digest:
-                raise DigestMismatchError(
-                    "corruption",
-                    f"{ask.subject} has digest {digest:016x}, but computing it again gave "
-                    f"{vectors[name].digest:016x}. A CPU is faulty, or the software has changed "
-                    "and the run needs resume --replan",
-                )
         blocks = [report.optimizer for report in reports.by_rank if report.optimizer]
-        return JointAnswer(outcome, vectors, blocks)
+        answer = JointAnswer(outcome, vectors, blocks)
+        for known, found in ask.mismatches(answer):
+            raise DigestMismatchError(
+                "corruption",
+                f"{ask.subject} has {known}, but computing it again gave {found}. "
+                "A CPU is faulty, or the software has changed and the run needs resume --replan",
+            )
+        return answer
 
     def halt(self, is_between_plans: bool = False) -> None:
         self.rest()
