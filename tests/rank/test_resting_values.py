@@ -1,6 +1,7 @@
 """One bit flips in each number that rests in a rank. That is detected, or changes no report."""
 
-from functools import cache, partial
+from functools import cache
+from itertools import count, product
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
 from qshard.numerics.seals import arrays_in
+from qshard.optimizers.first_gradient import first_gradient
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.placement.placement import place
 from qshard.rank.eigen.progress import SearchProgress
@@ -17,7 +19,6 @@ from qshard.rank.queries import DensityMatrices, Expectations, Largest
 from qshard.rank.requests import Evaluate, Prepare, RequestSeries, Step
 from tests.rank import test_eigen, test_relaxation, test_take_over
 from tests.support import damage
-from tests.support.meshes import run_on_mesh
 from tests.support.resting import strike_each_number
 from tests.support.searches import application, random_operator, run_search, search_plan
 
@@ -38,25 +39,29 @@ def steps(settings, params):
 
 
 @cache
-def job(kind):
-    """Return a plan for one rank, and its requests."""
+def job(kind, ranks=1):
+    """Return a plan for so many ranks, and its requests."""
     full, params = damage.problem("full"), damage.PARAMS
     if kind in OPTIMIZERS:
-        return damage.case("sector", "gradient")[0].plan, steps(OPTIMIZERS[kind], params)
+        return damage.case("sector", "gradient", ranks)[0].plan, steps(OPTIMIZERS[kind], params)
     if kind in SEARCHES:
-        plan = search_plan(random_operator(3, "XYZ", terms=6) + 0.3, 1, **SEARCHES[kind])
-        plan = test_eigen.with_search(plan, tolerances=(0.5, 0.5))
-        *earlier, _ = SearchProgress(), *run_search(plan, 1)
+        operator = random_operator(3 if ranks == 1 else 7, "XYZ", terms=6 * ranks)
+        plan = search_plan(operator + 0.3, ranks, **SEARCHES[kind])
+        plan = test_eigen.with_search(plan, tolerances=(0.5 * ranks, 0.5 * ranks))
+        *earlier, _ = SearchProgress(), *run_search(plan, ranks)
         return plan, [*map(application, earlier), RequestSeries(())]
     if "transition" in kind:
         both = replace(full, hamiltonian=None, is_transition=True)
+        if "sector" in kind:  # Its matrices are always planned alone.
+            both = replace(both, observables=())
         query = Expectations() if kind == "transition" else DensityMatrices()
-        plan = make_plan(both, 1, storage="sector" if "sector" in kind else "full")
+        plan = make_plan(both, ranks, storage="sector" if "sector" in kind else "full")
         return plan, [Prepare(params, queries=(query,), bra=Prepare(params / 2))]
     match kind:
         case "orbitals":
             _, problem, params = test_relaxation.relaxing(True, 0.25, 5, (2, 1))
-            return make_plan(problem, 1, storage="sector"), test_relaxation.steps(problem, params)
+            plan = make_plan(problem, ranks, storage="sector")
+            return plan, test_relaxation.steps(problem, params)
         case "half":
             _, plan, params = test_take_over.planned("half")
             return plan, steps(OPTIMIZERS["adam"], params)
@@ -64,38 +69,52 @@ def job(kind):
             problem, plan, params = test_take_over.planned("several starts")
             growth = test_take_over.growth(problem, params)
             return plan, growth if kind == "growth" else steps(OPTIMIZERS["adam"], params)[:2]
+        case "first gradient":
+            first, second, _ = steps(OPTIMIZERS["adam"], 0 * params)
+            known = first_gradient(damage.problem("sector"), first.initial)
+            return job("adam", ranks)[0], [replace(first, first_gradient=known), second]
+        case "stages":
+            _, plan, params = test_take_over.planned("wide rotation")
+            return plan, test_take_over.stages(None, params)[:3]
     requests = {
         "series": RequestSeries((Evaluate(params, True, True), Evaluate(params / 2))),
         "analysis": Prepare(params, "a", (Expectations(), DensityMatrices())),
         "reading": Prepare(params, queries=(Largest(3), Expectations())),
     }
-    return make_plan(replace(full, observables=full.observables * 2), 1), [requests[kind]]
+    return make_plan(replace(full, observables=full.observables * 2), ranks), [requests[kind]]
 
 
-@pytest.mark.parametrize(
-    ("kind", "moves"),
-    [*((kind, False) for kind in MOVABLE + UNMOVABLE), *((kind, True) for kind in MOVABLE)],
-)
-def test_no_number_rests_in_a_rank_without_a_seal(kind, moves, tmp_path):
-    plan, requests = job(kind)
-    strike = partial(strike_each_number, Program(plan, place(plan, 1)), requests, tmp_path, moves)
-    ((missed, detected),) = run_on_mesh(strike, [1], deadline_s=900)
+CASES = [*product(MOVABLE + UNMOVABLE, [None]), *product(MOVABLE, ["handover", "position"])]
+
+
+def strike(kind, ranks, moves, folder, sample=slice(None)):
+    plan, requests = job(kind, ranks)
+    program = Program(plan, place(plan, ranks))
+    assert program.placement.ownership.ranks == ranks
+    missed, detected = strike_each_number(program, requests, folder, moves, sample)
     assert not missed, "\n".join(map(str, missed))
-    assert detected > 5
+    return detected
 
 
-UNFINISHED = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only building them twice would show it"
-)
+@pytest.mark.parametrize("ranks", [1, pytest.param(2, marks=pytest.mark.slow)])
+@pytest.mark.parametrize(("kind", "moves"), CASES)
+def test_no_number_rests_in_a_rank_without_a_seal(kind, moves, ranks, tmp_path):
+    assert strike(kind, ranks, moves, tmp_path) > 5
 
 
-@pytest.mark.parametrize("building", ["backward", pytest.param("hamiltonian", marks=UNFINISHED)])
-def test_damage_to_a_weight_while_tables_are_built_is_detected(building, monkeypatch):
-    plan, _ = job("adam")
+@pytest.mark.parametrize(("kind", "moves"), CASES)
+def test_a_sample_of_the_numbers_on_two_machines(kind, moves, tmp_path):
+    strike(kind, 2, moves, tmp_path, slice(CASES.index((kind, moves)) % 23, None, 23))
+
+
+@pytest.mark.parametrize("number", [0, 1])
+@pytest.mark.parametrize("building", ["backward", "hamiltonian"])
+def test_damage_to_a_weight_while_tables_are_built_is_detected(building, number, monkeypatch):
+    (plan, _), builds = job("adam"), count()
 
     def build_then_damage(program, phase, placed, build=Program.sweep_of):
         sweep = build(program, phase, placed)
-        if phase is plan.phases[building]:
+        if phase is plan.phases[building] and next(builds) == number:
             tables = arrays_in(program.sweeps.get("hamiltonian", sweep))
             max((each for each in tables if each.dtype == float), key=np.size).flat[0] += 0.01
         return sweep

@@ -9,6 +9,7 @@ import inspect
 from collections import deque
 from contextlib import ExitStack
 from functools import partial
+from itertools import chain, count
 from typing import NamedTuple
 
 import msgspec
@@ -16,16 +17,23 @@ import numpy as np
 import pytest
 
 from qshard import codec
-from qshard.errors import CorruptionError
+from qshard.errors import AttemptError, CorruptionError
+from qshard.model.relaxation import OrbitalStart
 from qshard.numerics.custody import Custody, ValueSeal, hash_on_arrival
 from qshard.numerics.seals import Seal
-from qshard.rank import answers, growing, saving
+from qshard.optimizers.state import join_blocks
+from qshard.rank import answers, growing, position_store, saving
 from qshard.rank import worker as worker_module
 from qshard.rank.eigen.trips import VectorTrip
 from qshard.rank.position import RankPosition
+from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
+from qshard.rank.requests import PositionReply, Report, Step
 from qshard.rank.state import LocalState
 from qshard.rank.worker import Worker
+from qshard.storage.position_files import PositionReader
+from qshard.storage.saved_position import SavedPosition
+from tests.support.meshes import run_on_mesh
 from tests.support.searches import OPERATIONS
 
 LONG_CALLS = (
@@ -37,15 +45,28 @@ LONG_CALLS = (
     (answers, "_read"),
     (growing, "grown_plan"),
     (worker_module, "update"),
+    (position_store, "write_position"),
+    (PositionReader, "move_all"),
+    (Worker, "stand_by"),
 )
 """Those in which a rank spends its time, or waits for others."""
-_OPENED = "qshard.rank.", "qshard.orbitals.", "qshard.model.relaxation"
-_TRIED_ELSEWHERE = LocalState, Program, Seal, ValueSeal, Custody
+_OPENED = (
+    *("qshard.rank.", "qshard.orbitals.", "qshard.model.relaxation"),
+    *("qshard.exchange.replay", "qshard.sweeps.workspace"),
+)
+_TRIED_ELSEWHERE = Program, Seal, ValueSeal, Custody
 
 
 class Strike(NamedTuple):
     name: str
+    rank: int
     moment: int
+    pause: int
+    """The number of the next pause point."""
+
+
+_NO_STRIKE = Strike("", -1, -1, -1)
+_PATIENCE = {"deadline_s": 3000, "silence_s": 600}
 
 
 def numbers_held(frame):
@@ -111,65 +132,95 @@ class _Left(Exception):
     """The worker has given its state away."""
 
 
-class Trial:
-    """Serves requests on new workers, with one strike. The last of several is not struck.
+class _Detected(Exception):
+    """The request with this number has failed, as an attempt may."""
 
-    If it `moves`, the rank is handed over at the first pause point after the strike.
+
+class _Missed(Exception):
+    """All ranks have answered a request, and not as the twin's did."""
+
+
+class Trial:
+    """Serves requests on one of a mesh's ranks, with one strike. The last of several is not struck.
+
+    With `moves`, which is "handover" or "position", all ranks go on in new workers at the first
+    pause point after the strike. They also do so once in the last struck request, so that what a
+    move holds is struck too.
     """
 
-    def __init__(self, program, mesh, folder, strike=None, moves=False):
-        leave = self._leave if moves else None
-        self._new_worker = partial(Worker, program, mesh, 1, folder, int, OPERATIONS, leave)
-        self.worker, self._strike, self._must_move = self._new_worker(), strike, False
-        self.names = []
-        """For each moment, those of the numbers that rest."""
+    def __init__(self, program, mesh, folder, strike=None, moves=None):
+        self._mesh, self._folder, self._moves = mesh, folder / str(mesh.rank), moves
+        pause = self._pause if moves else None
+        self._new_worker = partial(Worker, program, mesh, 1, folder, int, OPERATIONS, pause)
+        self.worker, self._strike, self._pauses = self._new_worker(), strike, 0
+        self._moving_at, self._moments = {strike.pause} if strike else set(), 0
+        self.strikes = []
+        """Without a strike, all that could have been made."""
 
     def reports(self, requests, wanted=None):
-        """List the reports, up to the first that differs from the `wanted` one."""
         struck, reports = max(len(requests) - 1, 1), []
         with ExitStack() as self._mending:
             for number, request in enumerate(requests):
+                if number == struck - 1:
+                    self._moving_at.add(self._pauses + 1)
                 with pytest.MonkeyPatch.context() as patch:
                     for owner, name in LONG_CALLS if number < struck else ():
                         patch.setattr(owner, name, self._after_a_moment(getattr(owner, name)))
-                    report = self.answer(request)
+                    try:
+                        report = self.answer(request)
+                    except AttemptError as error:
+                        raise _Detected(number) from error
                 assert report.is_intact
-                reports.append(codec.encode(msgspec.structs.replace(report, seconds={})))
-                if wanted and reports[-1] != wanted[number]:
-                    break
-        return reports
+                self._gather(None)  # A leader commits nothing if another rank fails.
+                reports.append(msgspec.structs.replace(report, seconds={}, bytes_sent=0))
+                if wanted and codec.encode(reports[-1]) != wanted[number][self._mesh.rank]:
+                    raise _Missed
+        return [*map(codec.encode, reports)]
 
     def answer(self, request):
         while True:
+            self._request = _sent(request)
             try:
-                return _sent(self.worker.handle(_sent(request), True, hash_on_arrival(request)))
+                return _sent(self.worker.handle(self._request, True, hash_on_arrival(request)))
             except _Left:
-                self.worker = self._new_worker()
+                pass
+            self.worker = self._new_worker()
+            if self._moves == "position":
+                request = self._restore()
+            else:
                 self.worker.stand_by()
                 self.worker.take_over(self._position, self._arrive)
 
     def _after_a_moment(self, function):
         def call(*arguments, **options):
-            strike, moment = self._strike, len(self.names)
-            is_due = strike is None or strike.moment == moment
-            held = numbers_held(inspect.currentframe()) if is_due else {}
-            self.names.append([*held])
-            if strike and is_due:
-                self._mending.callback(flip_bit(held[strike.name]))
-                self._must_move = True
+            strike, now = self._strike, (self._mesh.rank, self._moments, self._pauses)
+            self._moments += 1
+            if strike is None:
+                held = numbers_held(inspect.currentframe())
+                self.strikes += (Strike(name, *now) for name in held)
+            elif strike[1:] == now:
+                self._mending.callback(flip_bit(numbers_held(inspect.currentframe())[strike.name]))
             return function(*arguments, **options)
 
         call.__name__ = function.__name__
         return call
 
-    def _leave(self):
-        if self._must_move:
-            worker, self._must_move = self.worker, False
+    def _gather(self, value, kind=None):
+        with self._mesh.replay.suspended():
+            return [codec.decode(each, kind) for each in self._mesh.all_gather(codec.encode(value))]
+
+    def _pause(self):
+        worker, self._pauses = self.worker, self._pauses + 1
+        if self._pauses - 1 not in self._moving_at:
+            return
+        if self._moves == "position":
+            self._save()
+        else:
             self._position = codec.decode(codec.encode(worker.position()), RankPosition)
             self._vectors = [vector.copy() for vector in worker.vectors[: self._position.vectors]]
             self._fingerprint = worker.fingerprint(self._position.vectors)
-            worker._state.custody = Custody()  # A real rank is killed, and makes no more checks.
-            raise _Left
+        worker._state.custody = Custody()  # A real rank is killed, and makes no more checks.
+        raise _Left
 
     def _arrive(self):
         with self.worker.pausing():
@@ -178,28 +229,89 @@ class Trial:
             if self.worker.fingerprint(self._position.vectors) != self._fingerprint:
                 raise CorruptionError("the successor holds other values")
 
+    @property
+    def _store(self):
+        return PositionStore(self.worker, self._mesh, self._folder / f"position-{self._pauses}")
+
+    @property
+    def _partners(self):
+        return [*range(1, self._mesh.ranks), 0] if self._mesh.ranks > 1 else []
+
+    def _save(self):
+        replies = self._gather(self._store.save(self._request, self._partners), PositionReply)
+        if problems := [reply.problem for reply in replies if reply.problem]:
+            raise CorruptionError(problems[0])
+        self._saved = SavedPosition(
+            folder="",
+            inputs="",
+            arrangement=replies[0].arrangement,
+            machines={str(rank): 1 for rank in range(self._mesh.ranks)},
+            files=tuple(reply.file for reply in replies),
+            attempts=replies[0].attempts,
+            work_seconds=1.0,
+            save_seconds=1.0,
+        )
+
+    def _restore(self):
+        """Return the request that the files hold, which the leader sends in place of its own."""
+        first, *_ = self._gather(self._store.restore(self._saved, self._partners), PositionReply)
+        if first.problem:
+            raise CorruptionError(first.problem)
+        return first.request
+
 
 def _sent(message):
     return codec.decode(codec.encode(message), type(message))
 
 
-def strike_each_number(program, requests, folder, moves, mesh):
-    """Strike each number at the first and the last moment of its life.
+def _after_a_failure(requests, committed):
+    """List what new ranks are sent after these reports. A training goes on from the last."""
+    done, request = len(committed), requests[len(committed)]
+    if not (done and isinstance(request, Step)):
+        return requests
+    reports = [codec.decode(each, Report) for each in committed[-1]]
+    start, orbitals = join_blocks([each.optimizer for each in reports]), requests[0].orbitals
+    orbitals = orbitals and OrbitalStart(orbitals.integrals, reports[0].outcome.orbitals)
+    return [msgspec.structs.replace(request, start=start, orbitals=orbitals), *requests[done + 1 :]]
 
-    Return the strikes that changed a report unnoticed, and how many were detected.
+
+def strike_each_number(program, requests, folder, moves, sample=slice(None)):
+    """Strike each number of each rank, at the first and the last moment of its life.
+
+    Return the strikes that changed a report unnoticed, and how many were detected. After those,
+    new ranks must get the twin's remaining reports from what was reported before.
     """
-    twin = Trial(program, mesh, folder / "twin", None, moves)
-    wanted = twin.reports(requests)
-    every = [Strike(name, moment) for moment, names in enumerate(twin.names) for name in names]
-    strikes = {Strike(*item) for order in (every, every[::-1]) for item in dict(order).items()}
-    missed, detected = [], 0
-    for number, strike in enumerate(sorted(strikes)):
+    machines, folders = [1] * program.placement.ownership.ranks, count()
+
+    def run(work):
+        return run_on_mesh(partial(work, folder / str(next(folders))), machines, **_PATIENCE)
+
+    def twin(own, mesh):
+        trial = Trial(program, mesh, own, None, moves)
+        return trial.reports(requests), trial.strikes
+
+    def struck(strike, own, mesh, requests=requests):
+        Trial(program, mesh, own, strike, moves).reports(requests, wanted[-len(requests) :])
+
+    def failure_of(attempt, *arguments):
         try:
-            if (
-                Trial(program, mesh, folder / str(number), strike, moves).reports(requests, wanted)
-                != wanted
-            ):
-                missed.append(strike)
-        except CorruptionError:
-            detected += 1
-    return missed, detected
+            attempt(*arguments)
+        except Exception as error:
+            return error
+
+    def all_in_one_process(own, mesh):
+        return [failure_of(struck, each, own / str(k), mesh) for k, each in enumerate(strikes)]
+
+    by_rank, possible = zip(*run(twin), strict=True)
+    wanted, every = [*zip(*by_rank, strict=True)], [*chain(*possible)]
+    ends = ({each[:2]: each for each in order}.values() for order in (every, every[::-1]))
+    strikes = sorted({*chain(*ends)})[sample]
+    if len(machines) == 1:
+        (failures,) = run(all_in_one_process)
+    else:  # A rank that fails leaves the others waiting.
+        failures = [failure_of(run, partial(struck, each)) for each in strikes]
+    detected = [error.args[0] for error in failures if isinstance(error, _Detected)]
+    for number in set(detected):
+        run(partial(struck, _NO_STRIKE, requests=_after_a_failure(requests, wanted[:number])))
+    pairs = zip(strikes, failures, strict=True)
+    return [each for each in pairs if each[1] and not isinstance(each[1], _Detected)], len(detected)

@@ -15,7 +15,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from qshard import codec
-from qshard.errors import AttemptError
+from qshard.errors import AttemptError, CorruptionError
 from qshard.numerics.seals import hash_of
 
 T = TypeVar("T")
@@ -54,6 +54,8 @@ class Replay:
         """Return the record up to the pause point at which the rank stands."""
         if self._gap:
             raise AttemptError(f"the request cannot be handed over: {self._gap}")
+        if xxhash.xxh3_64_intdigest(b"".join(own for _, own in self._effects)) != self.digest:
+            raise CorruptionError("the record of the request is damaged in memory")
         return self._effects
 
     def begin(self) -> None:

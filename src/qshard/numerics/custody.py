@@ -4,7 +4,7 @@ The maker of a value seals it. Whoever makes another value of it seals that one 
 checks the old seal. So there is no moment at which a value rests without one.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache
 from typing import Any, TypeVar
@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from qshard.errors import CorruptionError
 from qshard.numerics.seals import Seal, hash_of
@@ -30,13 +31,17 @@ def hash_on_arrival(message: msgspec.Struct) -> int:
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(arrived, enc_hook=np.ndarray.tolist))
 
 
-def numbers_in(*roots: object) -> list[object]:
+class TablesWithAddresses(dict[int, NDArray[Any]]):
+    """Tables that point to others, and so differ between two builds."""
+
+
+def numbers_in(*roots: object, skipped: type = int) -> list[object]:
     """List the arrays and floats that containers and qshard's objects hold, outside records."""
     seen: dict[int, object] = {}
     waiting = list(roots)
     while waiting:
         each = waiting.pop()
-        if isinstance(each, int | msgspec.Struct) or id(each) in seen:
+        if isinstance(each, (int, msgspec.Struct, skipped)) or id(each) in seen:
             continue
         seen[id(each)] = each
         if isinstance(each, tuple | list | dict):
@@ -79,6 +84,18 @@ class Custody:
         """Seal a value until the request ends, and return it."""
         self.add(ValueSeal(what, value))
         return value
+
+    def build_twice(self, what: str, build: Callable[[], T]) -> T:
+        """Seal the tables that `build` returns. A second build shows damage from before that."""
+
+        def hashes_of(tables: T) -> set[int]:  # A cache may make two equal tables one.
+            return set(map(hash_of_value, numbers_in(tables, skipped=TablesWithAddresses)))
+
+        wanted = hashes_of(build())
+        self.keep(what, numbers_in(built := build()))
+        if hashes_of(built) != wanted:
+            raise CorruptionError(f"the {what} are damaged in memory")
+        return built
 
     def watch(self, value: object) -> None:
         """Have `resting` seal a value that the request changes in place between its sweeps."""

@@ -1,6 +1,7 @@
 """A placed plan with its tables. It is built once on a machine and shared by forked ranks."""
 
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import accumulate, chain
 from typing import Any
 
@@ -61,8 +62,8 @@ class Program:
             if earlier and earlier._source_of(name) == self._source_of(name):
                 self.sweeps[name] = earlier.sweeps[name]
             else:
-                self.sweeps[name] = self.sweep_of(phase, placed)
-            finished.keep(_WHAT, numbers_in(self.sweeps[name]))
+                build = partial(self.sweep_of, phase, placed)
+                self.sweeps[name] = finished.build_twice(_WHAT, build)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
         self.whole: Program | None = None
         """With half storage, the program that makes the whole circuit's state."""

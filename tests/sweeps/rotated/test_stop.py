@@ -193,7 +193,7 @@ def test_every_table_that_the_kernel_reads_is_sealed():
     case = Case(5, [2], 6, [3])
     case.run()
     packed = case.stop._program(case.rows.tobytes(), True, False)
-    tables = [table for table in (packed._steps, *packed._tables.values()) if table.size]
+    tables = [table for table in packed._tables.values() if table.size]
     assert len(tables) > 30
     for table in tables:
         byte = ctypes.c_uint8.from_address(table.ctypes.data)

@@ -1,19 +1,21 @@
 """Packs trips into the kernel's tables, and runs them."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.trips import run_trips
 from qshard.kernels.vector import LANES
+from qshard.numerics.custody import TablesWithAddresses
 from qshard.numerics.seals import Seal, sealed_cache
 from qshard.sweeps.rotated.steps import PanelStep, Word
 from qshard.sweeps.workspace import Workspace
 
+_STEPS = 0
+"""Their key among the tables. Every other key is the id of a table's source."""
 _DOUBLES_FOR_A_THREAD = 1 << 13
 _SHARES_A_THREAD = 3
 """A ticket takes this part of what is left for each thread."""
@@ -67,10 +69,10 @@ class TripProgram:
     """Trips in the kernel's format, and the tables whose addresses they hold."""
 
     def __init__(self, trips: Sequence[Trip]) -> None:
-        self._tables: dict[int, NDArray[Any]] = {}
+        self._tables = TablesWithAddresses()
         trips = [part for trip in trips for part in _pipelined(trip)]
         rows = [list(map(self._word, step)) for trip in trips for step in trip.steps]
-        self._steps = np.array(rows, np.int64).reshape(-1, len(PanelStep._fields))
+        self._tables[_STEPS] = np.array(rows, np.int64).reshape(-1, len(PanelStep._fields))
         self._trips = list(trips)
 
     def run(
@@ -87,7 +89,7 @@ class TripProgram:
             row[:] = first, end, len(bounds) - 1, bounds.ctypes.data, trip.waits
             first = end
         seal = Seal("tables of a pass", [trips, matrix, items])
-        tables = trips, self._steps, matrix, items
+        tables = trips, self._tables[_STEPS], matrix, items
         sums = work.energy_sum, work.lam_sum, work.checksum, work.copies
         work.team.run(run_trips, scratches, *tables, *sums, threads=threads)
         seal.check()
