@@ -228,6 +228,16 @@ def test_canonical_orbitals_that_a_writer_chose_are_not_sorted(atoms, basis, act
     assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-7)
 
 
+def test_a_header_like_molpro_s_explains_an_order_that_pyscf_would_have_chosen(tmp_path):
+    field, orbitals = orbitals_of("canonical", "H 0 0 0; H 0 0 0.74", symmetry="D2h")
+    path = tmp_path / "FCIDUMP"
+    fcidump.from_mo(field.mol, str(path), orbitals[:, [0, 2, 1, 3]], orbsym=[1, 1, 5, 5])
+    assert as_advised(path, (2, 2)) == {"orbitals": [0, 1]}
+    path.write_text(path.read_text().replace("1,1,5,5", "1,1,5,5,"))
+    found = chemistry.exact_energy(qshard.load_molecule(path, active_space=(2, 2)))
+    assert found == pytest.approx(casci_energy(field, orbitals, (2, 2)), abs=1e-7)
+
+
 def test_a_default_casscf_without_symmetry_gives_its_own_space_or_asks_for_it(tmp_path):
     """It splits degenerate pairs, so its orbitals, and whether it converges, depend on rounding."""
     field = gto.M(atom=NITROGEN, verbose=0).RHF().run()

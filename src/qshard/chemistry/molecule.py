@@ -74,6 +74,8 @@ class Molecule(Struct, frozen=True, eq=False):
     """The source's other orbitals, into which `solve` can relax these."""
     relaxing_irreps: tuple[int, ...] | None = None
     """If the orbitals are to relax, the irreps that they keep. No other symmetry then lasts."""
+    is_sorted_by_irrep: bool = False
+    """Whether its writer sorts orbitals so, as Molpro does. Their order then chooses no space."""
     averaging: "Averaging | None" = None
     """If qshard chose a linear molecule's orbitals, and so may average them about the axis."""
     is_from_geometry: bool = False

@@ -118,7 +118,8 @@ def _may_have_been_chosen(
     That leaves the filled ones first. Only a sort by irrep explains such an order otherwise, and
     it must show outside the window, where a choice of orbitals keeps the order of the energies.
     """
-    if molecule.orbital_basis or (filled != first_filling(molecule)).any():
+    is_explained = molecule.orbital_basis or molecule.is_sorted_by_irrep
+    if is_explained or (filled != first_filling(molecule)).any():
         return False
     if molecule.restricted:
         levels, filled = levels.mean(axis=0)[None], filled.sum(axis=0)[None]

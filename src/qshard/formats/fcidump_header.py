@@ -91,6 +91,8 @@ class FcidumpHeader:
             group = PointGroup.of("ORBSYM from 0", (k % 10 % 8 for k in irreps))
             target = Target(ignores_isym=state == 1)
             return replace(with_point_group(molecule, group), target=target)
+        if not self._is_from_pyscf and irreps == sorted(irreps) and irreps[0] < irreps[-1]:
+            molecule = replace(molecule, is_sorted_by_irrep=True)
         places = [(irrep, irreps[:orbital].count(irrep)) for orbital, irrep in enumerate(irreps)]
         alpha, beta = (
             [k for k, (irrep, place) in enumerate(places) if place < sum(counts[irrep - 1 : irrep])]
