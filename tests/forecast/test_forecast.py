@@ -77,8 +77,8 @@ def test_steps_an_hour_count_only_what_is_committed():
     assert failing.steps_per_hour < 0.9 * calm.steps_per_hour
 
 
-def test_a_slow_machine_costs_about_one_step_and_at_worst_two_thirds_of_all():
+def test_a_slow_machine_costs_about_two_steps_and_at_worst_two_thirds_of_all():
     calm, once = predicted(), predicted(slow_machines_per_day=1)
-    assert 24 * (calm.steps_per_hour - once.steps_per_hour) == pytest.approx(1.25)
+    assert 24 * (calm.steps_per_hour - once.steps_per_hour) == pytest.approx(2.0)
     always = predicted(slow_machines_per_day=1e6)
     assert always.steps_per_hour == pytest.approx(calm.steps_per_hour / 3)

@@ -12,6 +12,7 @@ from qshard.placement.placement import place
 from qshard.procedures.procedure import Ask, JointAnswer
 from qshard.rank import state
 from qshard.rank.program import Program
+from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Prepare
 from qshard.rank.worker import Worker
 from tests.rank.test_take_over import planned, steps
@@ -59,6 +60,20 @@ def test_a_simulation_rehearses_only_its_first_stages(tmp_path):
         return max(stops)
 
     assert run_on_mesh(rehearse, [1, 1]) == [plan.phases["forward"].stops[1]] * 2
+
+
+def test_the_time_left_of_a_proof_is_known_up_to_its_adjoint(tmp_path):
+    program, proof = damage.case("full", "gradient")[0], Prepare(damage.PARAMS, repeats="gradient")
+
+    def prove(mesh):
+        worker = Worker(program, mesh, 1, tmp_path)
+        estimator = ProgressEstimator(program, worker.timeline, 1)
+        estimator.begin(proof)
+        worker.handle(proof)
+        return estimator.estimate(0.0)
+
+    (progress,) = run_on_mesh(prove, [1])
+    assert progress.phase == "backward" and progress.share > 0
 
 
 def with_wrong_digests(patch):

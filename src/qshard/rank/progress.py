@@ -151,21 +151,23 @@ class ProgressEstimator:
         return phase_s - inside.compute_s + sum(expected[index + 1 :]) * (1 if is_saving else scale)
 
     def _phases_of(self, request: Request) -> list[str]:
-        plan = self._program.plan
+        plan, relaxes = self._program.plan, bool(self._program.plan.relaxation)
         saves = ["save"] if isinstance(request, Step | Prepare) and request.save_as else []
-        if isinstance(request, Prepare):
+        if isinstance(request, Prepare) and not request.repeats:
             measures = any(isinstance(q, Expectations | DensityMatrices) for q in request.queries)
             return ["forward", *saves, *plan.analysis * measures]
         if isinstance(request, Step):
             has_adjoint = needs_gradient(request.optimizer)
         elif isinstance(request, Evaluate):
             has_adjoint = request.gradient or request.variance
+        elif isinstance(request, Prepare):
+            has_adjoint, relaxes = request.repeats == "gradient", False
         else:
             return ["hamiltonian"] if plan.search else []
         has_gradient = request.gradient if isinstance(request, Evaluate) else has_adjoint
-        singles = ["singles"] if (has_gradient and plan.last_singles) or plan.relaxation else []
+        singles = ["singles"] if (has_gradient and plan.last_singles) or relaxes else []
         relaxing = []
-        if plan.relaxation and plan.starts:
+        if relaxes and plan.starts:
             relaxing, singles = ["forward", "basis", "singles"] * plan.state_count, []
         measuring = ["basis", *singles, "hamiltonian", *(["backward"] if has_adjoint else [])]
         last = [*measuring, *saves] if plan.whole else [*saves, *measuring]
