@@ -14,6 +14,7 @@ from importlib import import_module
 from typing import Any, TypeVar, cast
 
 import numba
+import psutil
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import CPUDispatcher
 
@@ -27,6 +28,8 @@ F = TypeVar("F", bound=Callable[..., Any])
 _LONGEST_COMPILE_S = 900
 _TICK_S = 0.1
 _NAME_BYTES = 128
+_FRESH_COMPILER_BYTES = 160 << 20
+"""Numba frees nothing, so a compiler that has grown beyond this starts afresh."""
 _unloaded: dict[str, tuple[Any, str]] = {}
 """The dispatcher and the signature of each entry, by its module and name."""
 
@@ -111,6 +114,9 @@ def compile_listed(parent_pid: int) -> None:
     while name := os.read(0, _NAME_BYTES).decode().strip():
         import_module(name.partition(":")[0])
         _load(name)
+        memory = psutil.Process().memory_info()
+        if memory.rss - memory.shared > _FRESH_COMPILER_BYTES:
+            os.execv(sys.executable, sys.orig_argv)
 
 
 def _load(name: str) -> None:
