@@ -81,6 +81,21 @@ def test_a_handover_stays_in_the_history_when_the_leader_changes(tmp_path):
         assert [event.kind for event in scene.run.events()].count("handed_over") == 1
 
 
+def test_a_tested_successor_saves_its_position_under_the_next_leader(tmp_path, monkeypatch):
+    monkeypatch.setattr(handovers, "rehearsal_result", lambda _: b"alike")
+    with training(tmp_path) as scene:
+        assert scene.world.run_until(lambda: scene.run.step, scene.world.now + 2000)
+        let_pass(scene.world, 20)
+        scene.nodes[2].give_notice(3000)
+        scene.until("ranks moved")
+        let_pass(scene.world, 5)
+        scene.cluster.leader.restart_coordinator()
+        scene.until("the last one's ranks")
+        for node in scene.nodes[3:]:
+            node.give_notice(90)
+        scene.until("s of a step, in", within_s=60)
+
+
 def test_positions_are_saved_only_once_machines_are_lost_and_do_not_pile_up(tmp_path):
     with training(tmp_path) as scene:
         let_pass(scene.world, 100)

@@ -16,6 +16,7 @@ from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.position_saver import PositionSaver
 from qshard.cluster.coordinator.rank_group import RankGroup, listing
 from qshard.cluster.coordinator.ready_spares import ReadySpares
+from qshard.cluster.protocol import orders
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 
@@ -290,6 +291,8 @@ class Departures:
     async def _vouch(self, succession: Succession) -> bool:
         is_tested = succession.spare in self._job.tested_spares
         is_alike = is_tested or await self._handover.vouch(succession)
+        if is_alike:
+            succession.spare.channel.post(orders.Vouch(0, job=self._group.job))
         del self._vouching[succession.leaver]
         self._release([succession.leaver])
         return is_alike

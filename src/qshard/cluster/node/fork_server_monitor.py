@@ -108,7 +108,7 @@ class ForkServerMonitor:
                 self._keep(self._jobs.pop(order.job))
             elif monitor:
                 self._jobs.pop(order.job).release()
-        elif monitor or not isinstance(order, orders.Halt):
+        elif monitor or not isinstance(order, orders.Halt | orders.Vouch):
             (monitor or self._add(order.job)).order(order)
         if isinstance(order, orders.Open):  # The leader counts their memory as free.
             self._release_kept()

@@ -97,6 +97,10 @@ class JobServerMonitor:
         elif isinstance(order, orders.DescribeLaunch) and self._launch:
             self._tell(self._launch.describe(order.ticket))
             return
+        elif isinstance(order, orders.Vouch):
+            if self._launch:
+                self._launch.note_vouch()
+            return
         elif isinstance(order, orders.HandoverOrder) and self._launch:
             self._launch.note_handover(order)
         elif isinstance(order, orders.Launch) and self._opened:

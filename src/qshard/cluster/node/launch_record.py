@@ -52,6 +52,11 @@ class LaunchRecord:
                 self._launch, ticket=order.ticket, addresses=order.addresses, roster=order.roster
             )
 
+    def note_vouch(self) -> None:
+        """The ranks count as new no longer, unless they hold an untested machine's work."""
+        if self._is_that_adoptable:
+            self._ticket_taken_over = 0
+
     def has(self, ticket: int) -> bool:
         return ticket in self._steps
 

@@ -251,6 +251,10 @@ class GoOn(_HandoverMessage, frozen=True):
     """End the pause. The ticket is that of the `Work`, and so is the answer."""
 
 
+class Vouch(_HandoverMessage, frozen=True):
+    """The ranks that took a step over have passed their test. The next leader must know that."""
+
+
 class Halt(_JobMessage, frozen=True):
     """Kill and reap the job's ranks. Its plan and tables stay."""
 
@@ -554,7 +558,7 @@ class Failed(_NodeMessage, frozen=True):
 
 IdleStage: TypeAlias = Rehearse | RestorePosition
 RankStage: TypeAlias = IdleStage | StandBy | GiveState | TakeState | Relink | SavePosition | GoOn
-HandoverOrder: TypeAlias = DescribeLaunch | Hold | PauseAt | RankStage
+HandoverOrder: TypeAlias = DescribeLaunch | Vouch | Hold | PauseAt | RankStage
 JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads | HandoverOrder
 _FileOrder: TypeAlias = Check | CollectGarbage | ListRuns | Record
 _Departure: TypeAlias = Stay | NoteDrain
