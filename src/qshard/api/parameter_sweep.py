@@ -42,7 +42,7 @@ from qshard.arrays import Floats
 from qshard.chemistry import AnsatzName, Molecule, SpinLattice, SpinOrder
 from qshard.cluster.client.cancellation import cancelled
 from qshard.cluster.client.leader import UnreachableError
-from qshard.cluster.client.trouble import in_haste
+from qshard.cluster.client.trouble import as_part_of_work, in_haste
 from qshard.cluster.node.resources import usable_cores
 from qshard.cluster.protocol.events import Committed, JobState, RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
@@ -147,6 +147,7 @@ def sweep(
         return sweeping.run_all(tasks, whole_number("at-once", most, 1, _MOST_AT_ONCE))
 
 
+@as_part_of_work()
 def _train(*inputs: Any, run: str, steps: int | None, **settings: Any) -> RunStatus:
     """A run that exists keeps its length."""
     entry = None if steps else settings["cluster"].client.look_up(run)[1]

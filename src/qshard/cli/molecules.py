@@ -208,13 +208,12 @@ def solve(
     resources: ResourceOptions,
 ) -> None:
     """From a molecule to its trained and analysed ground state. The same command resumes."""
-    from qshard.api.connection import run_name
+    from qshard.api.connection import run_name, started
     from qshard.api.molecules import DEFAULT_STEPS
     from qshard.formats.lattices import is_lattice
 
     keywords = resources.keywords
-    with qshard.Connection(resources.cluster) as connection:
-        connection.client.warm_up()
+    with started({"cluster": resources.cluster}) as (connection, _):
         keywords["cluster"] = connection
         entry = connection.client.look_up(run_name(run))[1]
         grows = circuit.ansatz == "adapt" or (circuit.ansatz is None and (states or 1) > 1)

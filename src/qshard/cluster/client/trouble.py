@@ -62,7 +62,7 @@ class LedgerTrouble:
         usual_s = 2 * self._timeouts.ledger_s
         if isinstance(error, RunFolderError) and _haste_s.get():
             return min(self._timeouts.heartbeat_s, usual_s)
-        if _is_working.get() and not self.is_of_run:
+        if _is_working.get() and not (self.is_of_run or _haste_s.get()):
             return max(self._timeouts.patience_s, usual_s)
         return usual_s
 
