@@ -10,7 +10,7 @@ from qshard.wire.cluster_file import Timeouts
 
 
 @pytest.mark.parametrize(
-    ("silence_s", "stall_s", "limit_s"), [(8, 8, 7), (60, 8, 7), (8, 60, 7), (60, 30, 29)]
+    ("silence_s", "stall_s", "limit_s"), [(8, 8, 7), (60, 8, 59), (8, 60, 7), (60, 30, 59)]
 )
 def test_a_cut_link_shows_before_it_could_be_taken_for_a_stall_or_a_lost_machine(
     monkeypatch, silence_s, stall_s, limit_s

@@ -102,16 +102,7 @@ def test_blows_to_short_steps(ledger, tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "raised",
-    [
-        ("silence_s", "stall_s"),
-        pytest.param(
-            ("silence_s",),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="stall_s ends it"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("raised", [("silence_s", "stall_s"), ("silence_s",)])
 def test_a_run_with_short_steps_outlasts_an_outage_if_silence_s_allows(raised, tmp_path):
     trial = partial(blows_to_short_steps, ledger="etcd", raised=raised)
     assert only(Fired, kept_promises(trial, tmp_path, "sector"))

@@ -1,6 +1,7 @@
 """A ledger that outlasts a coordinator's network, as a shared folder on another one does."""
 
 from contextlib import contextmanager
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -124,3 +125,18 @@ def test_with_halved_heartbeats_only_a_dead_machine_is_lost_and_as_soon(tmp_path
         cluster.nodes[4].host.is_cut_off = True
         let_pass(world, Timeouts().silence_s + 0.1)
         assert len(said(world, "is lost:")) == 1
+
+
+@pytest.mark.parametrize(("outage_s", "is_lost"), [(20, False), (50, True)])
+def test_silence_s_alone_decides_which_outage_ends_a_short_step(
+    tmp_path, monkeypatch, outage_s, is_lost
+):
+    patient = partial(nodes.ClusterFile, timeouts=Timeouts(silence_s=30))
+    monkeypatch.setattr(nodes, "ClusterFile", patient)
+    with training(tmp_path, monkeypatch, 0.3) as (world, cluster):
+        cluster.nodes[3].host.is_cut_off = True
+        let_pass(world, outage_s)
+        cluster.nodes[3].host.reconnect()
+        let_pass(world, 60)
+        assert not said(world, "no rank made progress")
+        assert bool(said(world, "ranks started")) == bool(said(world, "n3 is lost")) == is_lost

@@ -35,6 +35,7 @@ from qshard.wire.timeouts import BUSY_PATIENCE, scaled_timeout_s, timeout_among_
 
 _LATE_REPORTS_S = 0.05
 """How long other machines get to report on a failure, so that its cause can be told."""
+_FRESH_HEARTBEATS = 3
 _MOST_GROWTH = 20
 """A request is not recorded if it would be too short to hand over at so many times the last."""
 
@@ -337,7 +338,9 @@ class RankGroup:
         self._wait_for(round_)
         stalled_s, was_busy, advanced_at = 0.0, False, round_.began_at
         while not await round_.wait(tick_s):
-            stalled_s += tick_s / BUSY_PATIENCE if round_.busy or was_busy else tick_s
+            stalled_s += tick_s / (
+                BUSY_PATIENCE if round_.busy or was_busy else self._grace(round_)
+            )
             if round_.advanced:
                 stalled_s, advanced_at = 0.0, clock.now()
                 self.worked_s = self.work_s
@@ -349,6 +352,18 @@ class RankGroup:
                 raise RestartOnOtherRanks
         self.worked_s = self.worked_s if round_.failures else self.work_s
         return await self._answers(round_)
+
+    def _grace(self, round_: Round) -> float:
+        """Stretch `stall_s` to `silence_s` while idle ranks may only be waiting for the network."""
+        timeouts = self._timeouts
+        lately = clock.now() - _FRESH_HEARTBEATS * timeouts.heartbeat_s
+        holders = [each for each in round_.awaited if self.job in each.heartbeat.jobs]
+        heard = (each.heartbeat.jobs[self.job] for each in holders if each.heartbeat_at > lately)
+        # In a stage, paused ranks wait for nobody either.
+        is_stuck = not self._stages and any(not peers for each in heard for _, peers in each.waits)
+        if is_stuck or not holders:
+            return 1.0
+        return max(1.0, timeouts.silence_s / timeouts.stall_s)
 
     def gauges(self) -> list[Gauge | None]:
         """Each machine's latest of this launch, from its heartbeat or its last answer."""

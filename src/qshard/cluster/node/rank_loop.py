@@ -202,7 +202,7 @@ class Rank:
             launch.transport,
             encrypt=cluster.encrypt_chunks,
             # A cut link must show as one before the leader takes it for a stall.
-            silence_s=min(cluster.timeouts.silence_s, cluster.timeouts.stall_s),
+            silence_s=cluster.timeouts.silence_s,
         )
         self._team = Team(setup.threads)
         self._team.limit = setup.thread_limit

@@ -38,7 +38,7 @@ class RankTransfer:
             f"handover {ticket} of rank {self._rank}",
             "tcp",
             encrypt=cluster.encrypt_chunks,
-            silence_s=min(cluster.timeouts.silence_s, cluster.timeouts.stall_s),
+            silence_s=cluster.timeouts.silence_s,
         )
 
     def send(self) -> None:
