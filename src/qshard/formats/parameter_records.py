@@ -20,6 +20,9 @@ _KEY_OF_SCALE = re.compile(rf"{_OF_VALUES}(?:scal(?:e|ing)(?:_?factor)?|(?:pre)?
 _KEY_OF_DESCRIPTION = re.compile(rf"{_OF_VALUES}(?:|_?meta(?:data)?|info|header|attr\w*|format)")
 """Its object speaks of `params`. That of any other key, such as `scheduler`, has its own units."""
 _KEY_OF_BOUNDS = re.compile(r"(?i)bound|limit|domain")
+_KEY_OF_START = re.compile(r"(?i)start|begin|first|from|offset|lo|ind|idx|pos|slice|range")
+_PLACES = re.compile(r"(?:slice|range|params)?(?:[][()\d\s,:-]|\.\.|None|to|end)+")
+"""Such as `0:2`, `:2`, `0-1` or `slice(0, 2, None)`."""
 _RADIANS = re.compile(r"(?i)rad|radians?|as-is")
 _NO_UNIT_OF_ANGLES = re.compile(
     r"(?i)|none|1|dimensionless|hartrees?|ha|eh|m?ev|a\.?u\.?|atomic.*|[aå]ngstr[oö]ms?|bohr"
@@ -93,7 +96,9 @@ def _entries(
 def _words_in(value: Any) -> list[str]:
     """List the words of text, of a list, or of an object that gives each of its keys a place."""
     if isinstance(value, Mapping):
-        return _words_in([*value.values()]) if all(map(str.isdigit, value)) else _laid_out(value)
+        if all(map(_PLACES.fullmatch, value)):
+            return _words_in([value[key] for key in sorted(value, key=_first_place)])
+        return _laid_out(value)
     if isinstance(value, list):
         parts = ([*each.values()] if isinstance(each, Mapping) else each for each in value)
         return [word for part in parts for word in _words_in(part)]
@@ -102,20 +107,33 @@ def _words_in(value: Any) -> list[str]:
 
 def _laid_out(layout: Mapping[str, Any]) -> list[str]:
     """Order an object's keys by their places or slices. Those with sizes keep their order."""
-    spans = {key: _span(each) for key, each in layout.items()}
-    if not all(span and all(type(x) is int for x in span) for span in spans.values()):
+    if not all(map(_may_be_places, layout.values())):
         return []
-    firsts = [span[0] for span in spans.values()]
+    starts = {key: _first_place(each) for key, each in layout.items()}
+    firsts = [*starts.values()]
     if firsts.count(0) > 1:  # Neither places nor sizes.
         return []
-    return sorted(spans, key=spans.__getitem__) if 0 in firsts or _are_places(firsts) else [*spans]
+    return (
+        sorted(starts, key=starts.__getitem__) if 0 in firsts or _are_places(firsts) else [*starts]
+    )
 
 
-def _span(value: Any) -> list[Any]:
-    """Turn a number, or a slice such as "0:2", into a list."""
-    if isinstance(value, str) and re.fullmatch(r"\d{1,9}:\d{1,9}", value):
-        return [*map(int, value.split(":"))]
-    return value if isinstance(value, list) else [value]
+def _may_be_places(value: Any) -> bool:
+    """Tell whether a value is whole numbers or a slice, or an object that holds some."""
+    if isinstance(value, Mapping):
+        return any(map(_may_be_places, value.values()))
+    if isinstance(value, list):
+        return bool(value) and all(each is None or _may_be_places(each) for each in value)
+    return type(value) is int or bool(isinstance(value, str) and _PLACES.fullmatch(value))
+
+
+def _first_place(value: Any) -> int:
+    """Return the first number of such a value. A slice that is open at its start begins at 0."""
+    if isinstance(value, Mapping):
+        starts = [each for key, each in value.items() if _KEY_OF_START.match(key)]
+        value = (starts or [*filter(_may_be_places, value.values())])[0]
+    found = re.search(r"\d{1,9}|:|None|$", str(value))
+    return int(found[0]) if found and found[0].isdigit() else 0
 
 
 def _is_elsewhere(key: str, value: Any, values: list[Any], names: ParameterNames) -> bool:
