@@ -9,6 +9,6 @@ State: fixed
 **Cause.** Titles were skipped unread, and the rest was normalised.
 
 **Fix.** Positive numbers that add up to at most 1 are refused unless the file calls them coefficients and does not speak of weights. We first let truncated weights without a title pass, since they cannot be told from amplitudes. That is the very reason to refuse them. A further named column is no longer an imaginary part.
-Our first rules missed a column that did not follow the coefficient directly, and took `S^2` for a word of weights. The second took titles for headers, so a header must now have a name for each column.
+Our first rules missed a column that did not follow the coefficient directly, and took `S^2` for a word of weights. The second took titles for headers, and the third knew only headers of exactly three names, as independent testing showed. Now the nearest line that may be a header must itself name an imaginary part.
 
 **Test.** `tests/formats/test_determinants.py::test_bad_input_is_refused_with_its_cause`, `tests/formats/test_written_tables.py::test_determinants`

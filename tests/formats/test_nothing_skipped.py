@@ -106,6 +106,12 @@ def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
         {"scale": 3.14},
         {"slices": {"beta": [2, 4], "gamma": [0, 2]}},
         {"slices": {"beta": "2:4", "gamma": "0:2"}},
+        {"slices": {"beta": "2:", "gamma": ":2"}},
+        {"slices": {"beta": str(slice(2, 4)), "gamma": str(slice(2))}},
+        {"slices": {"beta": [2, 4, None], "gamma": [None, 2, None]}},
+        {"slices": {"beta": {"stop": 4, "start": 2}, "gamma": {"stop": 2, "start": 0}}},
+        {"slices": {"2-3": "beta", "0-1": "gamma"}},
+        {"blocks": {name: {"dtype": "float", "shape": [2]} for name in ("gamma", "beta")}},
         {"sizes": {"gamma": 2, "beta": 2}},
         {"names": dict(enumerate(QAOA[::-1]))},
         {"gamma": [1, 2], "beta": [3, 4]},
@@ -178,6 +184,7 @@ def test_remarks_between_bonds(saved):
 
 def test_the_units_and_scales_of_other_things_leave_params_alone(saved):
     record = {"params": [1, 2, 3, 4], "scheduler": {"factor": 0.5}, "time": {"unit": "days"}}
+    record["layout"] = {"gamma": {"start": 2}, "beta": {"start": 0}}
     record["init"] = {"gamma": 0, "beta": 0}
     record |= {"orbitals": {"indices": [2, 1, 3]}, "bounds": {"gamma": [0, 3], "beta": [0, 6]}}
     assert [*formats.read_params(saved(json.dumps(record)), QAOA)] == [1, 2, 3, 4]
@@ -190,6 +197,9 @@ def test_the_units_and_scales_of_other_things_leave_params_alone(saved):
         "determinant,coefficient,importance (%)\n20,0.9,0.1\n02,-0.3,0.2",
         "det magnitude phase\n20 0.9 0.1\n02 0.3 0.2",
         "ket,coefficient,energy in Ha\n20,0.9,0.1\n02,0.3,0.2",
+        "determinant CI coefficient error\n20 0.9 0.1\n02 -0.3 0.2",
+        "index,up,down,x,spread\n0,01,01,0.9,0.1\n1,10,10,-0.3,0.2",
+        "# A copper complex, in imaginary time\ndet amplitude phase [rad]\n20 0.9 0\n02 0.3 0.2",
         "determinant fraction\n20 0.85\n02 0.08",
     ],
 )
@@ -204,6 +214,7 @@ def test_a_column_that_is_no_amplitude(text, saved):
         ("amplitude bitstring\n(0.9+0.1j) 20\n0.3 02", {"20": 0.9 + 0.1j, "02": 0.3}),
         ("# S^2 = 0\ncoefficient\n0.9 20\n0.05 02", {"20": 0.9, "02": 0.05}),
         ("Ground state amplitudes\n0.9 0.1 20\n0.3 0 02", {"20": 0.9 + 0.1j, "02": 0.3}),
+        ("CI vector of the triplet\n0.9 0.1 20\n0.3 0 02", {"20": 0.9 + 0.1j, "02": 0.3}),
         ("state expansion\n0.9999 20\n0.012 02", {"20": 0.9999, "02": 0.012}),
         ({(0, 0, 1, 1): 1}, {0b1100: 1}),
     ],

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from qshard.errors import InputError
 from qshard.formats.table_labels import counted, is_index, plain_cells
-from qshard.formats.tables import Grammar, Table, parse_table
+from qshard.formats.tables import Grammar, Table, Text, parse_table
 from qshard.formats.text import NUMPY_TYPE, located, parse_complex
 from qshard.paths import FilePath
 
@@ -36,7 +36,11 @@ _AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
 _DETERMINANTS = re.compile(r"(?i)\b(?:det|conf|occ|state|string|bit)")
 _PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?|mag\w*|abs|modulus|psi|vector|list|c_\w)\b")
 _COLUMN = re.compile(r"(?i)det(?:erminant)?|coef(?:f(?:icient)?)?|amplitude")
-_IMAGINARY = re.compile(r"(?i)(?<![a-z])im(?:ag|(?![a-z]))|complex")
+_IMAGINARY = re.compile(r"(?i)(?<![a-z])im(?:ag(?!inary.time)|(?![a-z]))")
+_PROSE = re.compile(
+    r"(?i)\b(?:of|the|for|from|with)\b|\b(?:coef|amp|det|conf|state|string)\w*s\W*$"
+)
+"""A word that joins a phrase, or a plural at its end."""
 _NAME = re.compile(r"[^\W\d][^\d.]*")
 
 
@@ -75,7 +79,8 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
             raise located(source, title.line, cause)
     remarks = [*(each.words for each in table.texts), *re.findall("#.*", text)]
     _refuse_weights([row.coefficient for row in rows], remarks, source)
-    if any(row.coefficient.imag for row in rows) and not re.search(r"[\d.][ij]\b", text):
+    has_complex_cells = any(re.search(r"[\d.][ij]\b", row.text) for row in table.rows)
+    if any(row.coefficient.imag for row in rows) and not has_complex_cells:
         _require_imaginary_column(table, source)
     return DeterminantList(rows, **settings)
 
@@ -117,21 +122,28 @@ def _without_numbering(table: Table) -> Table:
 def _require_imaginary_column(table: Table, source: FilePath) -> None:
     """Refuse two columns of numbers if one may be an index, or a header calls it something else."""
     above = [text for text in table.texts if text.line <= table.rows[0].line]
-    if any(_IMAGINARY.search(text.words) for text in above):
-        return
+    width = len(_words(_ORBITALS.sub("0", table.rows[0].text)))
+    for text in sorted(above, key=lambda text: (text.is_comment, -text.line)):
+        if _IMAGINARY.search(text.words):
+            return
+        if _may_be_header(text, width):
+            cause = "a second number is an imaginary part; name its column 'imag', or leave it out"
+            raise located(source, text.line, cause)
     if table.first_column() == ["0"]:
         cause = "the 0 may be an index or a real part; give one number, such as 0.9 or 0.9j"
         raise located(source, table.rows[0].line, cause)
-    for number, line, _ in above:
-        names = re.sub(r" *\(.*?\)", "", line).strip("#,; \t")
-        *first, last = re.split("[,;\t]+" if re.search("[,;\t]", names) else " +", names)
-        has_numbers = any(_AMPLITUDES.search(x) or _PLAIN_NUMBERS.search(x) for x in first)
-        ends_a_title = last.endswith("s") and (
-            _AMPLITUDES.search(last) or _DETERMINANTS.search(last)
-        )
-        if len(first) == 2 and has_numbers and not ends_a_title:
-            cause = "a second number is an imaginary part; name its column 'imag', or leave it out"
-            raise located(source, number, cause)
+
+
+def _may_be_header(text: Text, width: int) -> bool:
+    """Tell whether a line may name a determinant and two numbers, above rows of `width` cells."""
+    line = re.sub(r" *\(.*?\)", "", text.words)
+    words = re.findall(r"[^\s,;]*[^\W\d][^\s,;]*", line)
+    has_cells = len(re.split(r"[,;](?! )|\t+|  +", line.strip(",; \t"))) > 2
+    if len(words) < 3 or (_PROSE.search(line) and not (has_cells or line.count(", ") > 1)):
+        return False
+    names_numbers = _AMPLITUDES.search(line.replace("_", " ")) or _PLAIN_NUMBERS.search(line)
+    names_determinant = _DETERMINANTS.search(line) or not text.is_comment
+    return bool(names_numbers or (names_determinant and (has_cells or len(words) == width)))
 
 
 def _refuse_weights(values: list[complex], lines: list[str], source: FilePath) -> None:
