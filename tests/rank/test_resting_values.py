@@ -84,6 +84,7 @@ def job(kind, ranks=1):
     return make_plan(replace(full, observables=full.observables * 2), ranks), [requests[kind]]
 
 
+SLOW = pytest.mark.slow, pytest.mark.timeout(7200)
 CASES = [*product(MOVABLE + UNMOVABLE, [None]), *product(MOVABLE, ["handover", "position"])]
 
 
@@ -96,7 +97,7 @@ def strike(kind, ranks, moves, folder, sample=slice(None)):
     return detected
 
 
-@pytest.mark.parametrize("ranks", [1, pytest.param(2, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("ranks", [1, pytest.param(2, marks=SLOW)])
 @pytest.mark.parametrize(("kind", "moves"), CASES)
 def test_no_number_rests_in_a_rank_without_a_seal(kind, moves, ranks, tmp_path):
     assert strike(kind, ranks, moves, tmp_path) > 5

@@ -15,7 +15,7 @@ from qshard import codec
 from qshard.errors import AttemptError, CorruptionError
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_point, memory_fault_point
-from qshard.numerics.custody import hash_on_arrival
+from qshard.numerics.custody import ValueSeal, hash_on_arrival
 from qshard.rank.position import RankPosition
 from qshard.rank.requests import PositionReply, Request, without_saves
 from qshard.rank.worker import Worker
@@ -65,8 +65,9 @@ class PositionStore:
         header = codec.encode(
             _Header(position, worker.fingerprint(position.vectors), kept, checksum)
         )
-        vectors = worker.vectors[: position.vectors]
+        vectors, seal = worker.vectors[: position.vectors], ValueSeal("position's values", header)
         own = write_position(self._path_of(self._rank), header, vectors, worker.note_file_progress)
+        seal.check()
         written = self._mesh.all_gather(b"" if own.problem else codec.encode(own.so_far))
         if not all(written):
             return PositionReply(own.problem)
