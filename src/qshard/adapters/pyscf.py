@@ -10,7 +10,7 @@ from pyscf import ao2mo, fci
 from scipy.sparse.csgraph import connected_components
 
 from qshard.adapters.pyscf_target import Wishes, memory_limit, with_target_of
-from qshard.adapters.pyscf_vectors import CiVector, StateWithoutMatrix, state_of
+from qshard.adapters.pyscf_vectors import CiVector, StateWithoutMatrix, for_arrays_only, state_of
 from qshard.api.analysis import analyze
 from qshard.api.choices import Fields, completed
 from qshard.api.ci_matrix import ci_matrix
@@ -250,7 +250,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         assert sector and sector.spin_squared is not None
         return sector.spin_squared, float(np.sqrt(4 * sector.spin_squared + 1))
 
-    def transform_ci_for_orbital_rotation(
+    def states_transform_ci_for_orbital_rotation(
         self, fcivec: Any, norb: int, nelec: Any, u: Floats
     ) -> Any:
         """The same state over rotated orbitals, such as natural ones. PySCF calls this."""
@@ -272,7 +272,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         search = dataclasses.replace(self._search(molecule), starts=state.starts)
         return self._vector(search.analysed(molecule, turned, state.penalty), nelec)
 
-    states_transform_ci_for_orbital_rotation = transform_ci_for_orbital_rotation
+    transform_ci_for_orbital_rotation = for_arrays_only(states_transform_ci_for_orbital_rotation)
+    _has_state_without_matrix = False
 
     def ci_matrix(self, ci: Any, nelec: Any = None) -> Numbers:
         """The state as PySCF's own solvers hold it, even if it is too large for `max_memory`."""
@@ -321,9 +322,11 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
                 f"its {size:,} determinants take {math.ceil(needed_mb):,} MB, and max_memory "
                 f"leaves {int(allowed_mb):,} MB. Raise max_memory, and run the CAS object again"
             )
+            self._has_state_without_matrix = True
             return StateWithoutMatrix(**vars(state), cause=cause)
         if np.iscomplexobj(matrix := self.ci_matrix(state, nelec)):
             cause = "it must be real, and this state is complex. Use the ansatz adapt or uccsd"
+            self._has_state_without_matrix = True
             return StateWithoutMatrix(**vars(state), cause=cause)
         vector = cast(CiVector, matrix.view(CiVector))
         vector.state, vector.flags.writeable = state, False

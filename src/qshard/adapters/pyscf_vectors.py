@@ -1,6 +1,7 @@
 """The two forms in which `FciSolver` hands a state to PySCF."""
 
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NoReturn
 
 import numpy as np
@@ -43,6 +44,28 @@ class StateWithoutMatrix(TrainedState):
         if not name.startswith("_") and hasattr(np.ndarray, name):
             self.__array__()
         raise AttributeError(f"this state has no attribute {name!r}")
+
+
+class _HiddenMethod(partial[Any]):
+    """A method that can be called, but that PySCF's test for an optional one does not see."""
+
+    def __bool__(self) -> bool:
+        return False
+
+
+class _MethodForArrays(partial[Any]):
+    def __get__(self, solver: Any, owner: object = None) -> Any:
+        if solver is None:
+            return self.func
+        return (_HiddenMethod if solver._has_state_without_matrix else partial)(self.func, solver)
+
+
+def for_arrays_only(method: Any) -> Any:
+    """Hide a solver's method from PySCF once the solver has returned a `StateWithoutMatrix`.
+
+    PySCF would pass it only arrays. Without it, PySCF calls the `states_` form for any state.
+    """
+    return _MethodForArrays(method)
 
 
 def state_of(ci: object) -> TrainedState | None:
