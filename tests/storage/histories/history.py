@@ -13,6 +13,7 @@ from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from qshard.storage.containment import RunCopy
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
+from qshard.storage.names import RunName
 from qshard.storage.run_import import RunImport
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
 from tests.storage.histories import judge
@@ -109,11 +110,12 @@ class History:
         eventually(self._is_settled, timeout_s=150)
         with closing(open_ledger(cluster_file(self.members, ledger_s=90))) as ledger:
             held = set().union(*(machine.held for machine in self.listed()))
-            self._ask_for_deleted(held, ledger)
-            judge.assert_kept(held, judge.facts_in(ledger), self.deleted)
-            judge.assert_in_force(ledger)
-            if self.is_exact:
-                self._assert_exact(ledger)
+            withheld = self._later_steps_of_deleted(held, ledger)
+            self._judge(held - withheld, ledger)
+            if withheld:
+                served = judge.facts_in(ledger)
+                self._ask_for_deleted(withheld, ledger)
+                self._judge(held | served, ledger)
             names = sorted(judge.runs_in(ledger))
         self.note_disks()
         say(f"settled with {names}")
@@ -128,19 +130,32 @@ class History:
                 say(f"the operator's word for m{members[index]}")
                 (self.machines[members[index]].folder / SOLE_SURVIVOR_FILE).touch()
 
-    def _ask_for_deleted(self, held, ledger):
-        """Import the runs that were deleted without their later steps. Only a command does that."""
-        gone = {version.submission for version in self.deleted}
+    def _judge(self, held, ledger):
+        judge.assert_kept(held, judge.facts_in(ledger), self.deleted)
+        judge.assert_in_force(ledger)
+        if self.is_exact:
+            self._assert_exact(ledger)
+
+    def _later_steps_of_deleted(self, held, ledger):
+        """All that the cluster may leave out: a user deleted the run, and this ledger shows it."""
+        gone = {version.submission for version in self.deleted if not self.is_exact}
+        names = (name for name in ledger.run_logs() if RunName(ledger.run_log(name)).read().deleted)
+        stems = tuple(name.partition(".")[0] + "#" for name in names)
         lost = judge.lost(held, {*judge.facts_in(ledger), *self.deleted})
-        if self.is_exact or not (wanted := [fact for fact in lost if fact.submission in gone]):
-            return
+        return {one for one in lost if one.submission in gone and one.submission.startswith(stems)}
+
+    def _ask_for_deleted(self, wanted, ledger):
+        """Import these versions from the folders that were kept. They must come back stopped."""
         (scratch := self.folder / f"scratch{next(self.numbers)}").mkdir()
         coordinators, place = (Coordinator("127.0.0.1", 1),), SharedDirectory(str(scratch))
         file = ClusterFile(data_folder="unused", coordinators=coordinators, ledger=place)
         import_folders(file, [old for one in self.listed() for old in one.folder.glob("supers*")])
+        before = judge.runs_in(ledger)
         for name, run in judge.runs_in(found := open_ledger(file)).items():
             if any(fact.begins(judge.Version.of(run)) for fact in wanted):
                 say(RunImport(ledger, "", "undone").add(name, RunCopy(found.run_log(name))))
+        for name, run in judge.runs_in(ledger).items():
+            assert name in before or run.activity.state != "running", f"{name} came back running"
 
     def _is_settled(self):
         time.sleep(0.2)  # Each look costs a TLS handshake with every machine.
