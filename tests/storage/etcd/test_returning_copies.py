@@ -150,9 +150,6 @@ def test_an_import_of_the_present_generation_has_no_later_files_removed(tmp_path
             import_folders(cluster.file, [folder / "superseded"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a returning folder mends after its member serves"
-)
 def test_a_run_is_back_as_soon_as_the_member_that_has_it_serves(lacking_a_run, monkeypatch):
     was_asked = Event()
     monkeypatch.setattr(folder_import.FolderImport, "mend_from", lambda *_: not was_asked.wait(90))

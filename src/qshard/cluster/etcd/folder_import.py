@@ -27,6 +27,7 @@ from qshard.storage.etcd.generation_record import GenerationRecord, member_recor
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
 from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
 from qshard.storage.etcd.voters import Voters
+from qshard.storage.run_import import Deletions
 from qshard.wire.cluster_file import ClusterFile
 
 _CATCH_UP_S = 3.0
@@ -100,6 +101,14 @@ class FolderImport:
         # A member answers a linearizable read only once it holds all that was committed before.
         member_record(self._client, self._index, _CATCH_UP_S)
         return is_whole and report.is_whole
+
+    def add_runs_of(self, folder: Folder, is_covered: bool) -> None:
+        """Do the first part of `mend_from` or of `add`, which needs no member on this node."""
+        with ExitStack() as stack:
+            history = self._open([folder], stack)
+            if history.ledger and history.has_served:
+                deletions: Deletions = "kept by name" if is_covered else "kept"
+                self._announce(import_ledger(self._ledger, history.ledger, deletions=deletions))
 
     def _fill(self, has_word: bool, old: OldLedger) -> ImportReport:
         try:

@@ -6,7 +6,7 @@ A node gives up a sealed folder only when its own member's files hold a ledger t
 import asyncio
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
@@ -22,6 +22,7 @@ from qshard.cluster.etcd.sealed import SealedFolders
 from qshard.cluster.etcd.sources import Folder
 from qshard.storage.etcd.access import peer_urls
 from qshard.storage.etcd.generation_record import GenerationRecord, UnfinishedImportError
+from qshard.storage.ledger import Position
 from qshard.wire.cluster_file import ClusterFile
 
 _POLL_S = 0.1
@@ -51,6 +52,7 @@ class FolderKeeper:
         self.proposal: Proposal | None = None
         self.waiting = self.failure = ""
         self._founding: asyncio.Task[None] | None = None
+        self._returned: set[tuple[str, Position]] = set()
 
     def propose(self, statuses: Statuses) -> None:
         """Found a generation in the background, until it serves or the members no longer follow."""
@@ -63,6 +65,18 @@ class FolderKeeper:
         if self._founding:
             self._founding.cancel()
         self.proposal, self._founding, self.waiting = None, None, ""
+
+    async def return_runs(self, mine: Iterable[Folder], record: GenerationRecord) -> None:
+        """Before the member joins, give the ledger what it lacks of this node's folders.
+
+        Each gets one try, and nothing is recorded. `keep` repeats it, and reports any failure.
+        """
+        for folder in mine:
+            is_covered, files = folder.is_held_by(record), (folder.generation, folder.position)
+            if files not in self._returned and (folder.may_mend(record) or not is_covered):
+                self._returned.add(files)
+                with suppress(Exception), closing(self._attempt(record.generation)) as attempt:
+                    await asyncio.to_thread(attempt.add_runs_of, folder, is_covered)
 
     async def keep(self, disk: MemberDisk, auditor: Auditor) -> NoReturn:
         """While the member runs on `disk`, import its sealed folders, and then give them up."""

@@ -42,7 +42,7 @@ from qshard.faults import fault_point
 from qshard.storage.disk import make_folder
 from qshard.storage.etcd.access import own_client, peer_urls
 from qshard.storage.etcd.gate import name_key
-from qshard.storage.etcd.generation_record import member_record
+from qshard.storage.etcd.generation_record import GenerationRecord, member_record
 from qshard.storage.etcd.voters import VoteQuery, VotingRight, supervisor_label
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.channel import Channel, listen
@@ -291,16 +291,22 @@ class EtcdMember:
         launch.require_free_ports(self._cluster, self._index)
         self._say(action.value)
         if action is MemberAction.REPLACE:
+            record = await asyncio.to_thread(self._record_of, quorum)
+            await self._keeper.return_runs(folders_of({self._index: statuses[self._index]}), record)
             return await asyncio.to_thread(self._replace, quorum)
         self._vote.trust_next_copy(may_copy)
         return {} if await asyncio.to_thread(self._reread_disk) else None
 
+    def _record_of(self, quorum: Quorum) -> GenerationRecord:
+        record = member_record(self._client, quorum.up_to_date[0], _PROBE_S)
+        if record is None or record.generation != quorum.generation.token:
+            raise UnavailableError("the others have just begun another generation")
+        return record
+
     def _replace(self, quorum: Quorum) -> dict[str, str]:
         """Take a new identity, with an empty disk. Returns the flags for that."""
         address, via = self._addresses[self._index], quorum.up_to_date[0]
-        record = member_record(self._client, via, _PROBE_S)
-        if record is None or record.generation != quorum.generation.token:
-            raise UnavailableError("the others have just begun another generation")
+        record = self._record_of(quorum)
         voters = maintenance.replace_member(self._client, via, address)
         is_spare = self._is_newcomer and self._disk.generation == quorum.generation
         if kept := self._keeper.sealed.make_room(self._disk, record, is_spare):
