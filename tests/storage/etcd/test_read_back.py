@@ -5,15 +5,16 @@ import shutil
 import pytest
 
 from qshard.cluster.admin.backups import import_folders
-from qshard.cluster.etcd import importing
+from qshard.cluster.etcd import importing, maintenance
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.etcd import bulk_copy
 from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.etcd.ledger import OWN_PREFIX, keys_under
 from qshard.storage.etcd.old_ledger import StoredKeys
+from tests.storage.etcd.test_damaged_members import await_applied
 from tests.storage.etcd.test_generations import halting_at, restart
 from tests.storage.etcd.test_identity import PATIENT
-from tests.storage.etcd.test_importing import PLAN, STEPS, steps_by_name, train
+from tests.storage.etcd.test_importing import PLAN, STEPS, spoil, steps_by_name, train
 from tests.storage.etcd.test_unread_folders import give_word
 from tests.support.etcd import EtcdCluster, await_news, await_no_old_folders
 from tests.support.runs import delete_run
@@ -103,3 +104,25 @@ def test_an_imported_folder_stays_for_one_generation_and_is_read_only_by_name(al
     assert steps_by_name(alone.ledger) == {"long": STEPS}
     import_folders(alone.file, [backup / kept.name])
     assert steps_by_name(alone.ledger) == RUNS
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("flipped", ["/b.", "/f/", "/c/"])
+def test_an_entry_whose_key_has_a_flipped_name_becomes_no_run(
+    tmp_path, monkeypatch, flipped, is_deleted
+):
+    """One of three members has the flip. Only `c` is a name that a run has had."""
+    monkeypatch.setattr(maintenance.Maintenance, "tidy", lambda _: None)
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        log = train(cluster.ledger, "b", 2).log
+        key = log.locate(max(log.entries()))
+        train(cluster.ledger, "c", 1)
+        for name in "cb"[: 1 + is_deleted]:
+            delete_run(cluster.ledger.run_log(name))
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(0, 1, 2)
+        # The byte after the key tells the entry from the record of its removal.
+        old, new = (f"{each}\x10".encode() for each in (key, key.replace("/b/", flipped)))
+        spoil(MemberDisk(cluster.folders[2]), old, new)
+        restart(cluster)
+        assert steps_by_name(cluster.ledger) == ({} if is_deleted else {"b": 2})

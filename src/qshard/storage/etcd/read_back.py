@@ -24,7 +24,9 @@ def missing_runs(old: OldLedger, ledger: Ledger) -> Iterator[tuple[str, RunCopy]
             except (DamagedError, InputError):
                 continue
             own_name = [name] * (name in listed or not copy.lists(name))
-            logs = *(holder.run_log(name) for holder in copies), ledger.run_log(name)
+            # A damaged key may have put a deleted run's entry under a name that never existed.
+            homes = {name} if copy.lists(name) else {name, *listed}
+            logs = *(holder.run_log(name) for holder in copies), *map(ledger.run_log, homes)
             if not (
                 _is_held(run, ledger, own_name)
                 or any(has_deleted(log, run.spec) for log in logs)
