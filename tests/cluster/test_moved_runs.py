@@ -281,13 +281,7 @@ def work_beside_read_only_runs(folder):
     [
         (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
-        pytest.param(
-            lose_the_leader_after_a_save_that_fills_the_disk,
-            ["--map-root-user", "--mount"],
-            marks=pytest.mark.xfail(
-                strict=True, raises=subprocess.CalledProcessError, reason="a fence takes a write"
-            ),
-        ),
+        (lose_the_leader_after_a_save_that_fills_the_disk, ["--map-root-user", "--mount"]),
         (stop_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
         (clear_beside_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
         (work_beside_forbidden_runs, ["--map-user=1000", "--map-group=1000"]),

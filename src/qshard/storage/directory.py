@@ -8,13 +8,13 @@ import shutil
 import weakref
 from contextlib import suppress
 from pathlib import Path
-from typing import Self
 
 from qshard.faults import fault_point
 from qshard.storage.disk import (
     BAD_DATA,
     disk_access,
     file_stamp,
+    is_full_disk,
     make_folder,
     shown,
     sync_ancestors,
@@ -34,8 +34,10 @@ from qshard.storage.ledger import (
     checked_name,
 )
 from qshard.storage.retention import Retention, collect_garbage
+from qshard.storage.tally import read_tally, write_tally
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
+_ANCHOR = "anchor"
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
 
@@ -49,6 +51,7 @@ class DirectoryLog:
         self._entries, self._objects = self._folder / "log", self._folder / "objects"
         self._has_entries = False
         """From then on a folder that has gone was deleted, and no write makes it again."""
+        self._has_appended = False
 
     def require_room(self) -> None:
         """Anyone can make room on a disk."""
@@ -66,15 +69,16 @@ class DirectoryLog:
         """
         path = self._path(number)
         draft, second_draft = _draft_of(path), _draft_of(path)
+        where = {"number": number, "of_run": int(NESTED in self._folder.name)}
         with disk_access("write", self.locate(number)):
             if number == 0 and not self._has_entries:
                 make_folder(self._entries)
                 sync_ancestors(self._entries)
             try:
-                fault_point("ledger.writing", number=number)
-                write_new_file(draft, data, second_draft)
+                fault_point("ledger.writing", **where)
+                self._write_drafts(data, draft, second_draft)
                 entries, drafts = self._listing()
-                fault_point("ledger.placing", number=number)
+                fault_point("ledger.placing", **where)
                 if max(entries, default=-1) == number - 1:
                     with suppress(FileExistsError, FileNotFoundError):
                         os.link(draft, path)
@@ -86,8 +90,8 @@ class DirectoryLog:
             finally:
                 draft.unlink(missing_ok=True)
                 second_draft.unlink(missing_ok=True)
-            self._has_entries = True
-            fault_point("ledger.written", number=number, of_run=int(NESTED in self._folder.name))
+            self._has_entries = self._has_appended = True
+            fault_point("ledger.written", **where)
             sync_folder(self._entries)
             for name, wanted in drafts.items():
                 if wanted < number:
@@ -168,7 +172,7 @@ class DirectoryLog:
     def discard_objects(self) -> None:
         _remove_folder(self._objects)
 
-    def nested(self, identity: str) -> Self:
+    def nested(self, identity: str) -> "DirectoryLog":
         return type(self)(self._folder / checked_name(NESTED + identity))
 
     def nested_identities(self) -> list[str]:
@@ -192,6 +196,21 @@ class DirectoryLog:
 
     def _path(self, number: int) -> Path:
         return self._entries / f"{number:012d}"
+
+    def _write_drafts(self, data: bytes, draft: Path, second_draft: Path) -> None:
+        """On a full disk, store a writer's first entry once, in the room of older entries' copies.
+
+        Only that entry shuts out the writer before, whose uncommitted files may fill the disk.
+        """
+        try:
+            write_new_file(draft, data, second_draft)
+        except OSError as error:
+            if self._has_appended or not is_full_disk(error):
+                raise
+            draft.unlink(missing_ok=True)
+            second_draft.unlink(missing_ok=True)
+            drop_older_copies(self._entries)
+            write_new_file(draft, data)
 
     def _read_entry(self, number: int, is_newest: bool) -> tuple[bytes | None, str | None]:
         """The newest is not passed over: its disk may recover, and a step would be dropped."""
@@ -275,6 +294,54 @@ class RunFolder(DirectoryLog):
         return Path(f"/proc/self/fd/{descriptor}")
 
 
+class _TalliedLog(DirectoryLog):
+    """A log under `runs` in a `ledger`. A run's own is refused if it holds less than its `tally`.
+
+    A tally holds only beside the same anchor, since a ledger is not copied at one instant.
+    """
+
+    def __init__(self, folder: Path, ledger: Path, tally: Path | None = None) -> None:
+        super().__init__(folder)
+        self._ledger, self._tally = ledger, tally
+
+    def append(self, number: int, data: bytes) -> bool:
+        is_placed = super().append(number, data)
+        if is_placed and self._tally:
+            with suppress(OSError):
+                self._tally.parent.mkdir(exist_ok=True)
+                write_tally(self._tally, number, _stamp_of_anchor(self._ledger / _ANCHOR))
+        return is_placed
+
+    def entries(self) -> dict[int, bytes]:
+        """Read a log that has not gone back. One that has lost entries is `Register`'s affair."""
+        reached = -1
+        if self._tally:
+            with suppress(OSError):
+                reached = read_tally(self._tally, file_stamp(self._ledger / _ANCHOR))
+        newest = max(found := super().entries(), default=reached)
+        if newest < reached and len(found) == min(newest + 1, KEPT_ENTRIES):
+            refusal = UnreadableError(
+                f"{self._folder.parent} has gone back from entry {reached} to entry {newest}, and "
+                "may lack confirmed steps. Put its later files back. To go on without them, "
+                f"remove {self._tally}"
+            )
+            refusal.number = newest
+            raise refusal
+        return found
+
+    def nested(self, identity: str) -> "_TalliedLog":
+        folder = self._folder / checked_name(NESTED + identity)
+        return _TalliedLog(folder, self._ledger, self._tally_of(identity))
+
+    def remove_nested(self, identity: str) -> None:
+        with disk_access("remove", tally := self._tally_of(identity)):
+            tally.unlink(missing_ok=True)
+        super().remove_nested(identity)
+
+    def _tally_of(self, identity: str) -> Path:
+        return self._ledger / "reached" / f"{self._folder.name}.{checked_name(NESTED + identity)}"
+
+
 class DirectoryLedger:
     """A `Ledger` in a folder that only its owner can enter."""
 
@@ -284,7 +351,7 @@ class DirectoryLedger:
             make_folder(self._folder, mode=0o700)
 
     def run_log(self, name: str) -> DirectoryLog:
-        return DirectoryLog(self._folder / "runs" / checked_name(name))
+        return _TalliedLog(self._folder / "runs" / checked_name(name), self._folder)
 
     def cluster_log(self, name: str) -> DirectoryLog:
         return DirectoryLog(self._folder / "cluster" / checked_name(name))
@@ -300,19 +367,29 @@ class DirectoryLedger:
         return NOWHERE
 
     def fingerprint(self) -> str:
-        anchor = self._folder / "anchor"
-        with disk_access("create", anchor):
-            if not anchor.exists():
-                with suppress(FileExistsError):
-                    write_new_file(anchor, b"")
-                sync_folder(self._folder)
-            return file_stamp(anchor)
+        with disk_access("create", anchor := self._folder / _ANCHOR):
+            return _stamp_of_anchor(anchor)
 
     def prefer(self, fingerprint: str) -> None:
         """It has one address."""
 
     def close(self) -> None:
         """Nothing is held open."""
+
+
+def drop_older_copies(entries: Path) -> None:
+    """Make room on a full disk: leave a second copy only to the newest entry in a log's folder."""
+    for copy in sorted(entries.glob("*.copy"))[:-1]:
+        if _read(copy) == _read(copy.with_suffix("")):
+            copy.unlink(missing_ok=True)
+
+
+def _stamp_of_anchor(anchor: Path) -> str:
+    if not anchor.exists():
+        with suppress(FileExistsError):
+            write_new_file(anchor, b"")
+        sync_folder(anchor.parent)
+    return file_stamp(anchor)
 
 
 def _newest_entry(folder: Path) -> int | None:

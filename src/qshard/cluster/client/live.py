@@ -21,8 +21,9 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Notice
 from qshard.cluster.protocol.releases import MixedReleasesError
 from qshard.errors import InputError, RefusedError
-from qshard.storage.directory import RunFolder
-from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.storage.directory import RunFolder, drop_older_copies
+from qshard.storage.disk import is_full_disk
+from qshard.storage.ledger import NESTED, FencedError, UnavailableError
 from qshard.storage.run import Run
 from qshard.wire.cluster_file import ClusterFile, as_toml, read_cluster_file
 
@@ -45,7 +46,7 @@ def claim(run: str, cluster: ClusterFile) -> IO[bytes]:
         raise InputError(f"{run} is a file, and a run is a directory")
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
-        while not (lock := _create(path, cluster)):
+        while not (lock := _create_making_room(path, cluster)):
             if _remove_if_left_over(path):
                 continue
             if (found := _holder(path)) != holder or not deadline:
@@ -167,6 +168,19 @@ def _holder(path: Path) -> ClusterFile | None:
             return None
         return read_cluster_file(path)
     return None
+
+
+def _create_making_room(path: Path, cluster: ClusterFile) -> IO[bytes] | None:
+    """`_create`, also on a full disk, since only a claim can remove a run's uncommitted files."""
+    try:
+        return _create(path, cluster)
+    except OSError as error:
+        if not is_full_disk(error):
+            raise
+    for entries in path.parent.glob(f"{NESTED}{'[0-9a-f]' * 16}/log"):
+        drop_older_copies(entries)
+    _remove_if_left_over(path)
+    return _create(path, cluster)
 
 
 def _create(path: Path, cluster: ClusterFile) -> IO[bytes] | None:
