@@ -82,9 +82,9 @@ def _wake_rank_in_time(scene: Scene) -> bool:
 
 
 def _fail_a_commit(point: str, action: FaultAction, scene: Scene) -> None:
-    """Twice, from a standstill just before a commit: the leader's lease may take one of them."""
+    """Fail two of the run's own writes, from a standstill just before a commit."""
     coordinator = scene.trip("commit.before", "pause")
-    with scene.armed(point, action, 2):
+    with scene.armed(point, action, 2, of_run=1):
         scene.wake(coordinator)
 
 

@@ -107,11 +107,11 @@ class EtcdLog:
         """What the counter was when the log was last read, by the number that was next then."""
 
     def append(self, number: int, data: bytes) -> bool:
-        key = self.locate(number)
+        key, where = self.locate(number), {"number": number, "of_run": int(NESTED in self._name)}
         with disk_access("write", key):
-            fault_point("ledger.writing", number=number)
+            fault_point("ledger.writing", **where)
             head = self._write_parts(key, data)
-            fault_point("ledger.placing", number=number)
+            fault_point("ledger.placing", **where)
             counter = self._counter_before.get(number, b"%d" % number if number else None)
             is_next = is_absent({"key": self._next_key})
             if counter is not None:
@@ -127,7 +127,7 @@ class EtcdLog:
                     {"request_delete_range": _span(self._parts_of(first), self._parts_of(kept))},
                 ]
             is_placed = self._place(key, head, is_next, changes)
-            fault_point("ledger.written", number=number)
+            fault_point("ledger.written", **where)
         self._has_entries |= is_placed
         return is_placed
 
