@@ -62,17 +62,25 @@ def test_a_full_disk_can_still_be_reported_from(folder, at_point):
     assert report(leader) == before != report(leader)
 
 
+def found(folder):
+    """Start a new ledger, whose first leader ends just after it has written its lease."""
+    CountedPositions(ledger := DirectoryLedger(folder)).found()
+    ledger.cluster_log("leader").append(0, b"")
+    return lead(folder)
+
+
 @pytest.mark.parametrize("has_run", [False, True])
-def test_a_ledger_without_positions_is_a_fresh_start_only_if_it_has_no_run(folder, has_run):
+def test_a_ledger_that_was_led_without_positions_is_no_fresh_start(folder, has_run):
     if has_run:
         create_run(DirectoryLedger(folder).run_log("a"))
     seen = report(lead(folder))
     shutil.rmtree(folder / "cluster/position")
     report(leader := lead(folder))
-    assert holds(leader, seen) != has_run
+    assert not holds(leader, seen)
+    shutil.rmtree(folder)
+    assert holds(found(folder), seen)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a fresh start")
 def test_a_snapshot_of_0_4_0_without_runs_does_not_hold_later_steps(folder, tmp_path):
     snapshot = shutil.copytree(folder, tmp_path / "snapshot")
     leader = lead(folder)
@@ -82,8 +90,23 @@ def test_a_snapshot_of_0_4_0_without_runs_does_not_hold_later_steps(folder, tmp_
     assert not holds(lead(snapshot.rename(folder)), seen)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the other's snapshot")
 def test_a_ledger_of_0_4_0_ignores_the_witnesses_of_another_folder(folder, tmp_path):
     spare = shutil.copytree(folder, tmp_path / "spare")
     create_run(DirectoryLedger(folder).run_log("a"))
+    assert holds(lead(folder), report(lead(spare)))
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_a_ledger_of_0_4_0_ignores_the_witnesses_of_a_new_one_with_runs(folder, tmp_path, has_run):
+    spare = found(tmp_path / "spare")
+    for each in [tmp_path / "spare", folder][: 1 + has_run]:
+        create_run(DirectoryLedger(each).run_log("a"))
+    assert holds(lead(folder), report(spare))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the other's snapshot")
+def test_two_ledgers_of_0_4_0_with_runs_ignore_each_others_witnesses(folder, tmp_path):
+    spare = shutil.copytree(folder, tmp_path / "spare")
+    for each in folder, spare:
+        create_run(DirectoryLedger(each).run_log(each.name))
     assert holds(lead(folder), report(lead(spare)))

@@ -216,6 +216,10 @@ class LedgerElection(Election):
         lease = self.lease = replace(self.lease, reach=self._reach(), queue=queue)
         await self._in_thread(lambda: self._store(lease))
 
+    def entry_number(self) -> int:
+        """Give the number of the lease's last entry that is known to be committed."""
+        return self._register.number
+
     def _review_machines(
         self, membership: Membership, health: NodeHealth, absences: Absences
     ) -> None:

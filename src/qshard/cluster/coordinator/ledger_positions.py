@@ -1,7 +1,7 @@
 """How far a ledger has got, in terms by which a witness can later tell that it has gone back.
 
 The cluster's own etcd has its Raft log and its generations for that. Any other ledger gets a log
-to which the leader adds an entry before it reports anything.
+to which the leader adds an entry at each heartbeat, and before it reports anything.
 """
 
 import secrets
@@ -24,6 +24,8 @@ from qshard.storage.register import Register
 
 _KEPT_GENERATIONS = 64
 _LEDGER_DIGITS = 8
+_NEW, _UPGRADED_EMPTY, _UPGRADED_WITH_RUNS = "wxy"
+"""Begin a ledger's identity, in the order in which its snapshots can follow each other."""
 
 
 class LedgerPositions(Protocol):
@@ -65,14 +67,16 @@ class CountedRecord(GenerationRecord, frozen=True):
 
     forgotten: Position = field(name="forgotten", default=NOWHERE)
     """The end of the last generation that has left `imported`."""
-    is_adopted: bool = field(name="is_adopted", default=False)
-    """Whether it had runs before its identity. It may then be a snapshot of any other ledger."""
 
     def covers(self, generation: str, position: Position, own_position: Position = NOWHERE) -> bool:
-        """Tell whether it holds that position. Another ledger is for `SharingProof` to notice."""
+        """Tell whether it holds that position. Another ledger is for `SharingProof` to notice.
+
+        One that was led before it had an identity may be a snapshot of another such ledger.
+        """
         is_foreign = generation[:_LEDGER_DIGITS] != self.generation[:_LEDGER_DIGITS]
+        may_be_its_past = _NEW < self.generation[:1] <= generation[:1]
         is_held = GenerationRecord.covers(self, generation, position, own_position)
-        return is_held or (is_foreign and not self.is_adopted) or position <= self.forgotten
+        return is_held or (is_foreign and not may_be_its_past) or position <= self.forgotten
 
     def succeeded_at(self, end: Position) -> "CountedRecord":
         """Make the record of a generation that follows this one's `end`."""
@@ -81,7 +85,6 @@ class CountedRecord(GenerationRecord, frozen=True):
             self.generation[:_LEDGER_DIGITS] + secrets.token_hex(4),
             dict(ends[-_KEPT_GENERATIONS:]),
             forgotten=max([self.forgotten, *dict(ends[:-_KEPT_GENERATIONS]).values()]),
-            is_adopted=self.is_adopted,
         )
 
 
@@ -89,17 +92,22 @@ class CountedPositions:
     """The `LedgerPositions` of a folder or a site's etcd."""
 
     def __init__(self, ledger: Ledger) -> None:
-        self._ledger, self._was_new = ledger, False
+        self._ledger = ledger
         self._own = self._open()
+
+    def found(self) -> None:
+        """Give a new ledger its identity. Call this before the first lease is written."""
+        if not self._was_led():
+            with suppress(FencedError):
+                self._open().store(_first_record(_NEW))
 
     def read(self) -> tuple[GenerationRecord, Position]:
         while not (record := _intact_record(register := self._open())):
-            if not self._ledger.cluster_log("leader").entries():  # It is new, or is not mounted.
-                self._was_new = True
+            if not self._was_led():  # It is new, or is not mounted.
                 return CountedRecord(""), NOWHERE
-            is_adopted = not self._was_new and bool(self._ledger.run_logs())
+            origin = _UPGRADED_WITH_RUNS if self._ledger.run_logs() else _UPGRADED_EMPTY
             with suppress(FencedError):
-                register.store(CountedRecord(secrets.token_hex(8), is_adopted=is_adopted))
+                register.store(_first_record(origin))
         return record, _position_of(register)
 
     def advance(self) -> None:
@@ -117,8 +125,15 @@ class CountedPositions:
                 self._own = self._open()
                 return
 
+    def _was_led(self) -> bool:
+        return bool(self._ledger.cluster_log("leader").entries())
+
     def _open(self) -> Register[CountedRecord]:
         return Register(self._ledger.cluster_log("position"), CountedRecord)
+
+
+def _first_record(origin: str) -> CountedRecord:
+    return CountedRecord(origin + secrets.token_hex(8)[1:])
 
 
 def _intact_record(register: Register[CountedRecord]) -> CountedRecord | None:

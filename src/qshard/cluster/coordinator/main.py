@@ -17,6 +17,7 @@ from typing import Any, NoReturn
 from qshard import __version__, codec
 from qshard.cluster.coordinator.alarm import Alarm
 from qshard.cluster.coordinator.call_handler import CallHandler
+from qshard.cluster.coordinator.clones import CloneGuard
 from qshard.cluster.coordinator.election import Election, LedgerElection
 from qshard.cluster.coordinator.failure import NotYetError
 from qshard.cluster.coordinator.ledger_positions import CountedPositions, RaftPositions
@@ -99,7 +100,8 @@ class CoordinatorProcess:
         self._witnesses = Witnesses(settings)
         self._supervisors = SupervisorLinks(settings.cluster, self._witnesses)
         self._alarm: Alarm | None = None
-        self._owner = UNSHARED
+        self._owner, shared = UNSHARED, settings.cluster.shard_folder
+        self._clones = CloneGuard(shared, self._timeouts) if shared else None
         self._proof: SharingProof | None = None
         self._leading: tuple[Membership, CallHandler] | None = None
 
@@ -138,10 +140,12 @@ class CoordinatorProcess:
         if isinstance(cluster.ledger, OwnEtcd):
             await self._lead_own_etcd(ledger)
         proof = self._proof = SharingProof(cluster, index, ledger, Path(node.folder))
-        alarm = self._alarm = Alarm(node, ledger, CountedPositions(ledger), self._witnesses)
+        positions = CountedPositions(ledger)
+        alarm = self._alarm = Alarm(node, ledger, positions, self._witnesses)
 
         def require_ledger() -> None:
             proof.require()
+            positions.found()
             alarm.check()
 
         await proof.challenge_others()
@@ -165,6 +169,8 @@ class CoordinatorProcess:
             require_ledger()
             record = self._alarm.record if self._alarm else None
             self._owner = find_owner(self._settings.cluster, ledger, record)
+            if self._clones:
+                self._owner = self._clones.owner_of(ledger, self._owner)
 
         if self._alarm:
             self._alarm.inherit_objection()
@@ -190,6 +196,8 @@ class CoordinatorProcess:
         ]
         if ledger:
             duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
+        if self._clones and isinstance(election, LedgerElection):
+            duties.append(self._clones.keep_noting(self._owner, election.entry_number))
         if self._alarm:
             record = partial(record_on_most, membership, self._timeouts.heartbeat_s)
             duties.append(self._alarm.keep_checking(record))
