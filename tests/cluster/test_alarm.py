@@ -5,12 +5,14 @@ import shutil
 import struct
 import time
 import zlib
+from copy import deepcopy
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator import given_testimony
 from qshard.cluster.coordinator.alarm import Alarm, RolledBackError
 from qshard.cluster.coordinator.ledger_positions import RaftPositions
 from qshard.cluster.coordinator.outbox import Outbox
@@ -267,15 +269,58 @@ def test_a_damaged_count_of_overrides_holds_nothing_up(rig):
     assert not sounds(rig.alarm)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays in its generation")
-def test_a_member_that_went_back_with_its_memory_is_noticed_after_it_has_caught_up(rig):
+def admits(rig, seen):
+    """Whether a leader serves this witness, after any check that it asks for."""
+    rig.alarm.catch_up = AsyncMock(side_effect=lambda: not sounds(rig.alarm))
+    return asyncio.run(rig.alarm.admits("node w", seen))
+
+
+def told_at(rig, position):
+    rig.ledger.position.return_value = position
     rig.alarm.check()
-    absent = rig.alarm.testimony
-    for position in (2, 40), (2, 60):
-        rig.ledger.position.return_value = position
-        rig.alarm.check()
-    rig.witnesses.hear("node w", absent)
-    assert sounds(rig.alarm)
+    return rig.alarm.testimony
+
+
+def go_back_with_memory(rig):
+    """Return what an absent witness was told, once the restored leader has gone further."""
+    told_at(rig, (2, 40))
+    memory = deepcopy((rig.alarm._checked, rig.alarm._given))
+    absent = told_at(rig, (2, 50))
+    rig.alarm._checked, rig.alarm._given = memory
+    told_at(rig, (2, 60))
+    return absent
+
+
+def test_a_member_that_went_back_with_its_memory_is_noticed_after_it_has_caught_up(rig, tmp_path):
+    absent = go_back_with_memory(rig)
+    for number in range(10):
+        rig.witnesses.hear(f"node {number}", rig.alarm.testimony)
+    assert admits(rig, rig.alarm.testimony)
+    assert not admits(rig, absent) and sounds(rig.alarm)
+    obey(rig, tmp_path)
+    assert admits(rig, absent) and not sounds(rig.alarm)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that process could tell")
+def test_a_restore_with_memory_is_noticed_by_the_next_leader(rig):
+    absent = go_back_with_memory(rig)
+    rig.alarm = Alarm(rig.settings, rig.ledger, rig.alarm._positions, Witnesses(rig.settings))
+    told_at(rig, (2, 61))
+    assert not admits(rig, absent)
+
+
+def test_what_was_really_told_is_never_taken_for_forgotten(rig, monkeypatch):
+    """By an earlier process, by a rival that has not yet stepped down, or long ago."""
+    monkeypatch.setattr(given_testimony, "_MOST_STAMPS", 4)
+    told, positions = [told_at(rig, (2, 50))], rig.alarm._positions
+    rival, own = (
+        Alarm(replace(rig.settings, coordinator=index), rig.ledger, positions, rig.witnesses)
+        for index in (1, 0)
+    )
+    for index in range(51, 71):
+        rig.alarm = rival if index % 2 else own
+        told.append(told_at(rig, (2, index)))
+    assert all(admits(rig, seen) for seen in told)
 
 
 def test_a_ledger_that_never_had_a_run_admits_a_node_with_a_position_from_0_4_0(rig, tmp_path):
@@ -287,7 +332,7 @@ def test_a_ledger_that_never_had_a_run_admits_a_node_with_a_position_from_0_4_0(
 def test_the_witness_that_ends_a_leader_stops_the_next_process_too(rig):
     rig.hear((2, 51), "new")
     with pytest.raises(RolledBackError):
-        rig.alarm._check_as_leader(has_news=False)
+        rig.alarm._check_as_leader()
     successor = Alarm(rig.settings, rig.ledger, rig.alarm._positions, Witnesses(rig.settings))
     successor.inherit_objection()
     assert sounds(successor)

@@ -15,9 +15,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.witness import recall
+from qshard.errors import QshardError
+from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.access import own_client
 from tests.support.clusters import QUICK, fingerprint, reference_run, steps_in, train
 from tests.support.etcd import eventually, stored_values
@@ -316,7 +319,10 @@ def test_after_the_operators_word_the_missing_member_returns_and_changes_nothing
     assert copies[A] == copies[B] == copies[C]
 
 
-def test_a_client_whose_run_goes_back_to_an_earlier_end_does_not_report_success(standing, arm):
+@pytest.mark.parametrize("has_tally", [False, True])
+def test_a_client_whose_run_goes_back_to_an_earlier_end_does_not_report_success(
+    standing, arm, has_tally
+):
     """Here every copy is rolled back, so the later steps are lost, but not in silence."""
     cluster = standing(timeouts=replace(QUICK, lease_s=600, silence_s=600))
     cluster.start(0, slots=4)
@@ -330,10 +336,12 @@ def test_a_client_whose_run_goes_back_to_an_earlier_end_does_not_report_success(
         cluster.kill(0)
         shutil.rmtree(run)
         copy.rename(run)
+        if not has_tally:
+            shutil.rmtree(cluster.folder / "ledger/reached")
         cluster.start(0, slots=4)
         output, errors = client.communicate(timeout=300)
     assert client.returncode == 1 and "Done" not in output
-    assert "at step 35, short of the 40" in errors
+    assert ("has gone back" if has_tally else "at step 35, short of the 40") in errors
 
 
 @pytest.mark.parametrize("ledger", ["etcd", "directory"])
@@ -382,7 +390,6 @@ def test_a_node_is_a_witness_before_its_first_heartbeat(standing):
     eventually(lambda: recall(cluster.folder / f"nodes/n{A}/ledger.position").generation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger's position stays")
 def test_one_runs_folder_that_goes_back_alone_is_not_served(standing):
     cluster = standing()
     cluster.start(A, slots=4)
@@ -396,4 +403,28 @@ def test_one_runs_folder_that_goes_back_alone_is_not_served(standing):
     shutil.rmtree(run)
     snapshot.rename(run)
     cluster.start(A, slots=4)
-    assert len(commit_times(cluster)) == 2
+    with pytest.raises(QshardError, match="has gone back") as refusal:
+        commit_times(cluster)
+    list(train(cluster.client, "other", 1))
+    Path(re.search(r"without them, remove (\S+\w)", str(refusal.value))[1]).unlink()
+    assert len(commit_times(cluster)) == 1
+    train_to(cluster, 3)
+    assert fingerprint(cluster.client, "a") == reference_run(3)
+
+
+def test_a_node_learns_of_entries_that_no_client_has_asked_about(standing, capfd):
+    cluster = standing()
+    ledger, snapshot = cluster.folder / "ledger", cluster.folder / "snapshot"
+    record = cluster.folder / "nodes/n0/ledger.position"
+    cluster.start(A, slots=4)
+    train_to(cluster, 1)
+    cluster.kill(A)
+    shutil.copytree(ledger, snapshot)
+    _, at_snapshot = CountedPositions(DirectoryLedger(snapshot)).read()
+    cluster.start(A, slots=4)
+    eventually(lambda: recall(record).position > at_snapshot)
+    cluster.kill(A)
+    shutil.rmtree(ledger)
+    snapshot.rename(ledger)
+    cluster.start(A, slots=4)
+    eventually(lambda: "known to node n0" in capfd.readouterr().err)

@@ -16,8 +16,8 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-from msgspec.structs import replace
 
+from qshard.cluster.coordinator.given_testimony import GivenTestimony
 from qshard.cluster.coordinator.ledger_positions import LedgerPositions
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
@@ -65,6 +65,7 @@ class Alarm:
         self._objection_file = Path(settings.folder, _OBJECTION_FILE)
         self._checks, self._has_had_run = count(), False
         self._is_wanted, self._next_check = asyncio.Event(), asyncio.Event()
+        self._given = GivenTestimony(settings.coordinator or 0)
         self._has_news = False
         self._recorded: deque[object] = deque(maxlen=_REMEMBERED_FACTS)
 
@@ -112,12 +113,12 @@ class Alarm:
         shown, last = position if self._has_had_run else NOWHERE, self.testimony
         seen = Testimony(shown, record.generation, last.stamp, cluster)
         if seen != last or last.stamp < override:
-            seen = replace(seen, stamp=max(override, _stamp_now()))
+            seen = self._given.stamped(seen, max(override, _stamp_now()))
         self._checked = record, seen, position
 
     async def admits(self, witness: str, seen: Testimony) -> bool:
         """Whether the leader may serve this witness. If its ledger falls short, its term ends."""
-        self._witnesses.hear(witness, seen)
+        self._witnesses.hear(witness, seen := self._given.examined(seen))
         if not self._holds(seen):
             await self.catch_up()
         return self._holds(seen)
@@ -151,7 +152,7 @@ class Alarm:
             this_check, self._next_check = self._next_check, asyncio.Event()
             while not this_check.is_set():
                 try:
-                    await loop.run_in_executor(thread, self._check_as_leader, has_news)
+                    await loop.run_in_executor(thread, self._check_as_leader)
                     if has_news:
                         await record(self.testimony)
                     this_check.set()
@@ -165,9 +166,8 @@ class Alarm:
                 await asyncio.to_thread(self._obey)
             await asyncio.sleep(self._timeouts.heartbeat_s)
 
-    def _check_as_leader(self, has_news: bool) -> None:
-        if has_news:
-            self._positions.advance()
+    def _check_as_leader(self) -> None:
+        self._positions.advance()
         try:
             self.check()
         except RolledBackError:
