@@ -44,6 +44,10 @@ _SHUTDOWN_TRIES = 3
 _Outcomes: TypeAlias = dict[Coordinator, OSError | None]
 
 
+class LedgerWaitsError(QshardError):
+    """The nodes have started, and wait for an import or an operator."""
+
+
 def init_cluster(
     path: Path,
     hosts: Sequence[str] = (LOOPBACK,),
@@ -118,6 +122,8 @@ def cluster_up(path: Path, nodes: int = 3, slots: int = 1) -> ClusterStatus:
     }
     try:
         return _await_nodes(cluster, {f"node{index}" for index in range(nodes)}, started)
+    except LedgerWaitsError:
+        raise
     except BaseException:
         for process in started.values():
             process.terminate()
@@ -257,6 +263,11 @@ def _await_nodes(
                 if not (missing := names - {node.name for node in status.nodes}):
                     return status
             time.sleep(0.05)
+    if leader.trouble:
+        raise LedgerWaitsError(
+            f"the nodes run, but the ledger is not in use yet: {leader.trouble}. They go on once "
+            "it is, and qshard cluster down ends them"
+        )
     name = min(missing)
     raise QshardError(f"{name} did not join. Its log is {_log_path(cluster, name)}")
 

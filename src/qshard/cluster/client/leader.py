@@ -92,6 +92,11 @@ class Leader:
         self._channels: WeakSet[BlockingChannel[calls.FromLeader]] = WeakSet()
         reset_after_fork(self)
 
+    @property
+    def trouble(self) -> str:
+        """What a coordinator has lately said is wrong with the ledger, if anything."""
+        return self._trouble.current
+
     def after_fork(self) -> None:
         """The child dials for itself, also in the middle of a call."""
         self._idle.clear()

@@ -17,6 +17,16 @@ OBEYED_FILE = "sole-survivor.obeyed"
 
 def way_out(action: MemberAction, cluster: ClusterFile, statuses: Statuses, folder: Path) -> str:
     """What follows the text of one of `DEADLOCKS`."""
+    if action is MemberAction.AWAIT_FOLDER:
+        places = "".join(
+            f". Member {member} kept them in {status.former_folder}"
+            for member, status in sorted(statuses.items())
+            if status.former_folder
+        )
+        return (
+            f"{places}. Check each coordinator's mounts, --name and --data-folder, and start it "
+            f"again. To begin an empty ledger, {_give_word(folder)}"
+        )
     if action is MemberAction.AWAIT_ONE_LEDGER:
         held = ", ".join(
             f"member {member} has {ledger or 'one of an earlier release'}"

@@ -18,6 +18,7 @@ from qshard.cluster.etcd import advice, launch, maintenance, rejoin
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.disk_status import status_of
+from qshard.cluster.etcd.former_folder import FormerFolder
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.keeper import FolderKeeper
 from qshard.cluster.etcd.labels import Seat
@@ -80,13 +81,14 @@ class EtcdMember:
         index: int,
         folder: Path,
         announce: Callable[[str], object] = _logger.info,
+        former: FormerFolder | None = None,
     ) -> None:
         self._cluster, self._index, self._announce = cluster, index, announce
         self._size = len(cluster.coordinators)
         self._others = [member for member in range(self._size) if member != index]
         self._addresses = peer_urls(cluster)
         self._program = find_member_etcd()
-        self._disk = MemberDisk(folder)
+        self._disk, self._former = MemberDisk(folder), former
         self._client = own_client(cluster)
         self._dialer = PatientDialer()
         self._process: EtcdProcess | None = None
@@ -429,6 +431,8 @@ class EtcdMember:
             (self._disk.folder / SOLE_SURVIVOR_FILE).replace(self._disk.folder / OBEYED_FILE)
             self._vote.trust_next_copy(True)
         await asyncio.to_thread(self._vote.note_serving, self._disk)
+        if self._former:
+            await asyncio.to_thread(self._former.note_serving, self._client)
 
     async def _hangs(self, quorum: Quorum | None) -> bool:
         """False for a member that answers for itself, and only lacks a quorum."""
@@ -485,6 +489,7 @@ class EtcdMember:
             proposal=keeper.proposal,
             failure=". ".join(filter(None, troubles)),
             waiting=self._waiting or keeper.waiting,
+            former_folder=self._former.elsewhere if self._former else "",
         )
 
     async def _quorum(self, statuses: Statuses) -> Quorum | None:

@@ -80,6 +80,8 @@ class MemberStatus(Struct, frozen=True):
     """It has lately shown that it holds all committed entries."""
     is_known: bool = True
     """False if its supervisor could not look. It then counts as missing, and says only why."""
+    former_folder: str = ""
+    """For people: where it last served runs, if that is not where it is now."""
 
     @property
     def state(self) -> str:

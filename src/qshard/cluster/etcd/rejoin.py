@@ -35,9 +35,10 @@ class MemberAction(Enum):
     AWAIT_QUORUM = "waits for the other members to form an up-to-date quorum"
     AWAIT_MISSING = "waits: a missing member may hold later steps, and no node can rule that out"
     AWAIT_ONE_LEDGER = "waits: the members hold different ledgers"
+    AWAIT_FOLDER = "waits: all members are empty, but the cluster has had runs"
 
 
-DEADLOCKS = MemberAction.AWAIT_MISSING, MemberAction.AWAIT_ONE_LEDGER
+DEADLOCKS = MemberAction.AWAIT_MISSING, MemberAction.AWAIT_ONE_LEDGER, MemberAction.AWAIT_FOLDER
 """These end only with another machine, or with an operator's word."""
 
 
@@ -63,6 +64,8 @@ def obstacle_to_founding(statuses: Statuses, size: int) -> MemberAction | None:
     """Why these members may not go on by themselves, as one of `DEADLOCKS`."""
     if has_word(statuses) and len(statuses) >= majority(size):
         return None
+    if not folders_of(statuses) and any(status.former_folder for status in statuses.values()):
+        return MemberAction.AWAIT_FOLDER
     if len(ledgers_in(folders_of(statuses))) > 1:
         return MemberAction.AWAIT_ONE_LEDGER
     return MemberAction.AWAIT_MISSING if len(statuses) < size else None

@@ -82,9 +82,11 @@ def run_node(
             for number in _STOP_SIGNALS:
                 signal.signal(number, _interrupt_once)
             if index is not None and isinstance(cluster.ledger, OwnEtcd):
+                from qshard.cluster.etcd.former_folder import FormerFolder
                 from qshard.cluster.etcd.member import EtcdMember
 
-                member = EtcdMember(cluster, index, settings.etcd_folder, log.warning)
+                former = FormerFolder(path, cluster, index, settings.etcd_folder)
+                member = EtcdMember(cluster, index, settings.etcd_folder, log.warning, former)
                 member.start()
                 stack.callback(member.stop)
             supervisor = Supervisor(settings)

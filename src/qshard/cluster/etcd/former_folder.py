@@ -1,0 +1,59 @@
+"""Where a member last served runs, noted beside the cluster file, which every start must find.
+
+So a wrong `--name` or `--data-folder`, or a disk that is not mounted, passes for no first start.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import Struct, field
+
+from qshard.cluster.etcd.labels import read_label, write_label
+from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.etcd.ledger import OWN_PREFIX, keys_under
+from qshard.storage.ledger import UnavailableError
+from qshard.wire.cluster_file import ClusterFile
+from qshard.wire.keys import derive
+
+_ANY_RUN = {**keys_under(f"{OWN_PREFIX}/next/runs"), "keys_only": True, "limit": 1}
+_PROBE_S = 1.0
+
+
+class _Place(Struct, frozen=True):
+    folder: str = field(name="folder")
+    mount: str = field(name="mount")
+
+
+class FormerFolder:
+    """The note of coordinator `index`, whose member now has `folder`."""
+
+    def __init__(self, cluster_path: Path, cluster: ClusterFile, index: int, folder: Path) -> None:
+        name = f"{derive(cluster.key, 'former folder').hex()[:8]}-{index}"
+        self._path, self._index = Path(f"{cluster_path.absolute()}.folders", name), index
+        self._folder, noted = folder, read_label(self._path, _Place)
+        self._is_noted = noted == _place_of(folder)
+        self.elsewhere = ""
+        """The noted place, for people. Empty if it is the present one, or there is none."""
+        if noted and not self._is_noted:
+            self.elsewhere = f"{noted.folder}, on a disk mounted at {noted.mount}"
+
+    def note_serving(self, client: EtcdClient) -> None:
+        """Note the present place once the ledger has a run, if the cluster file's folder allows."""
+        with suppress(UnavailableError, OSError):
+            if not self._is_noted and self._has_run(client):
+                self._is_noted, self.elsewhere = True, ""
+                write_label(self._path, _place_of(self._folder))
+
+    def _has_run(self, client: EtcdClient) -> bool:
+        return "kvs" in client.call_member(self._index, "kv/range", _ANY_RUN, _PROBE_S)
+
+
+def _place_of(folder: Path) -> _Place:
+    folder = folder.resolve()
+    mount = next((each for each in (folder, *folder.parents) if each.is_mount()), Path("/"))
+    return _Place(_printable(folder), _printable(mount))
+
+
+def _printable(path: Path) -> str:
+    return os.fsencode(path).decode(errors="backslashreplace")

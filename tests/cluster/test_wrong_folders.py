@@ -1,0 +1,90 @@
+"""Starts on empty or restored folders, which wait for an operator."""
+
+import math
+import re
+import shutil
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from qshard.cluster.admin import standing as admin
+from qshard.cluster.client import Client
+from qshard.cluster.client.trouble import LedgerTrouble
+from qshard.cluster.etcd.former_folder import FormerFolder
+from qshard.errors import QshardError
+from tests.support.clusters import train
+from tests.support.etcd import eventually, free_ports
+
+
+@pytest.fixture
+def stopped(standing):
+    """A cluster of one etcd member that has had a run."""
+    cluster = standing(1, "etcd")
+    cluster.start(0, slots=4)
+    list(train(cluster.client, "a", 1))
+    eventually(lambda: any(cluster.folder.glob("cluster.toml.folders/*.copy")))
+    cluster.kill(0)
+    return cluster
+
+
+def runs_of(cluster):
+    with Client(cluster.path) as stranger:
+        return stranger.cluster_status().runs
+
+
+@pytest.mark.parametrize("is_meant", [False, True])
+def test_a_start_on_the_wrong_empty_folder_founds_no_ledger(stopped, tmp_path, capfd, is_meant):
+    stopped.start(0, data_folder=str(tmp_path / "wrong"))
+    advice = r"kept them in \S+/nodes/n0/etcd.*To begin an empty ledger, create (\S+)"
+    word = eventually(lambda: re.search(advice, capfd.readouterr().err))
+    assert not (tmp_path / "wrong/n0/etcd/data").exists()
+    if is_meant:
+        Path(word[1]).touch()
+        assert not runs_of(stopped)
+    else:
+        stopped.kill(0)
+        stopped.start(0)
+        assert stopped.client.status("a").step == 1
+
+
+def test_removing_every_nodes_folder_starts_afresh(stopped, tmp_path):
+    shutil.rmtree(tmp_path / "nodes")
+    stopped.start(0)
+    assert not runs_of(stopped)
+
+
+def test_the_same_path_on_another_mount_is_another_folder(stopped, tmp_path, monkeypatch):
+    arguments = stopped.path, stopped.file, 0, tmp_path / "nodes/n0/etcd"
+    assert not FormerFolder(*arguments).elsewhere
+    monkeypatch.setattr(Path, "is_mount", lambda path: path.name == "nodes")
+    assert FormerFolder(*arguments).elsewhere
+
+
+def test_cluster_up_leaves_the_nodes_running_while_they_wait_for_an_operator(tmp_path, monkeypatch):
+    """Its time runs out as soon as it has heard what they wait for."""
+
+    def hear_and_run_out_of_time(self, trouble, **options):
+        hear(self, trouble, **options)
+        if "sole-survivor" in trouble:
+            patch.setattr(admin, "time", Mock(monotonic=lambda: math.inf))
+
+    path, hear = tmp_path / "cluster.toml", LedgerTrouble.hear
+    ledger = Path(admin.init_cluster(path, port=free_ports(1)[0]).ledger.path)
+    try:
+        for steps in 1, 2:
+            admin.cluster_up(path, nodes=1)
+            with Client(path) as client:
+                list(train(client, "a", steps, ranks=1))
+            admin.cluster_down(path)
+            shutil.copytree(ledger, tmp_path / f"backup{steps}")
+        shutil.rmtree(ledger)
+        (tmp_path / "backup1").rename(ledger)
+        with monkeypatch.context() as patch, pytest.raises(QshardError) as waiting:
+            patch.setattr(LedgerTrouble, "hear", hear_and_run_out_of_time)
+            admin.cluster_up(path, nodes=1)
+        Path(re.search(r"create (\S+)", str(waiting.value))[1]).touch()
+        with Client(path) as client:
+            assert client.status("a").step == 1
+    finally:
+        admin.cluster_down(path)
