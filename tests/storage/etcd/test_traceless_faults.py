@@ -39,14 +39,14 @@ def test_a_lone_member_that_was_rolled_back_serves_no_old_step(alone):
     assert not serves_without_a_word(alone) or saved_steps(alone) == 2
 
 
-@known_issue("that looks like a first start")
-def test_a_start_on_the_wrong_empty_folder_founds_no_ledger(alone, tmp_path):
+@known_issue("with no note of another place, that is how a cluster is started afresh")
+def test_a_start_on_an_empty_folder_with_no_note_founds_no_ledger(alone, tmp_path):
     alone.folders[0] = tmp_path / "unmounted"
     assert not serves_without_a_word(alone)
 
 
-@known_issue("a clone has all that its original has")
-def test_a_clone_does_not_own_the_shard_files_of_its_original(alone):
+@known_issue("it has all that its original would have after a restart")
+def test_a_clone_does_not_own_the_shard_files_of_an_original_that_has_not_run_since(alone):
     owner = read_record(alone.client).owner
     alone.folders[0] = clone_of(alone)
     alone.start(0)
