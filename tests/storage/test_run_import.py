@@ -191,6 +191,16 @@ def test_a_deleted_fork_returns_only_on_command(fork):
     assert [fork.add(deletions="kept")[0], fork.add(deletions="undone")[0]] == ["deleted", "forked"]
 
 
+def test_a_deleted_fork_stays_deleted_once_its_own_name_is_free(fork, tmp_path):
+    begun_run((other := DirectoryLedger(tmp_path / "other")).run_log(fork.name))
+    fork.go_on(other, 1)
+    for name in fork.add(other)[1], fork.name:
+        delete_run(fork.live.run_log(name))
+    assert fork.add(other, deletions="kept")[0] == "deleted"
+    assert fork.add(other, deletions="undone")[0] == "copied"
+    assert fork.view().activity.state == "stopped"
+
+
 def test_a_deletion_bars_no_other_run_from_the_name(fork, tmp_path):
     delete_run(fork.live.run_log(fork.name))
     begun_run((other := DirectoryLedger(tmp_path / "other")).run_log(fork.name))

@@ -106,11 +106,11 @@ class RunImport:
                 outcome = self._create(name, old, free_name, vacant, was_deleted)
 
     def _was_deleted(self, name: str, old: RunCopy, is_fork: bool) -> bool:
-        """Tell whether the ledger has deleted this run or, if it `is_fork`, a fork made of it."""
+        """Tell whether the ledger has deleted this run, or a fork that was made of it."""
         if has_deleted(self._ledger.run_log(name), old.spec):
             return True
         mark = "" if self._deletions == "kept by name" else _origin_mark(old)
-        for candidate in self._names[_stem(name)] if is_fork else [name]:
+        for candidate in self._names[_stem(name)] if is_fork or mark else [name]:
             with suppress(DamagedError, InputError):
                 deleted = RunName(self._ledger.run_log(candidate)).read().deleted
                 if any(identity.startswith(mark) for identity in deleted):
