@@ -89,6 +89,20 @@ def test_what_a_deposed_leader_created_or_deleted_is_found(tmp_path, monkeypatch
     asyncio.run(check())
 
 
+def test_an_imported_run_is_found_though_the_last_listing_was_slow(tmp_path, monkeypatch):
+    monkeypatch.setattr("qshard.cluster.coordinator.run_list._QUICK_LISTING_S", 0)
+    monkeypatch.setattr("qshard.cluster.coordinator.run_list._LONGEST_LISTING_S", 600)
+
+    async def check():
+        runs = RunList(ledger := DirectoryLedger(tmp_path))
+        assert await steps_of(runs) == {}
+        begun_run(ledger.run_log("a"))
+        await runs.list_afresh()
+        assert await steps_of(runs) == {"a": 0}
+
+    asyncio.run(check())
+
+
 def test_a_run_that_could_not_be_read_is_read_again(tmp_path):
     async def check():
         runs = RunList(ledger := WatchedLedger(tmp_path))

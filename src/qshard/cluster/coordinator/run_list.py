@@ -15,6 +15,7 @@ from qshard.wire import clock
 _QUICK_LISTING_S = 0.05
 """A listing that takes longer goes on in the background, and is not repeated for a while."""
 _SLOW_LISTING_SERVES_S = 30
+_LONGEST_LISTING_S = 5
 _MOST_AWAITED_READS = 16
 """A caller that can do without some runs waits for no more reads than these."""
 
@@ -62,6 +63,15 @@ class RunList:
                 await (self.current() if self.listing_s is None else self._read_changed())
             await self._has_changed.wait()
             self._has_changed.clear()
+
+    async def list_afresh(self) -> None:
+        """Have `current` show all that was imported until now, unless the ledger is very slow."""
+        if earlier := self._listing:
+            await asyncio.wait([earlier], timeout=_LONGEST_LISTING_S)
+        if self._listing is None or self._listing.done():
+            self._listing = asyncio.create_task(self._list())
+        if self._listing is not earlier:
+            await asyncio.wait([self._listing], timeout=_LONGEST_LISTING_S)
 
     async def current(self, every_run: bool = True) -> list[JobStatus]:
         """List the runs by name, each in the state that it has without a job.

@@ -114,6 +114,8 @@ class Surveyor:
         is_folder = isinstance(place, SharedDirectory)
         health = LedgerStatus("directory" if is_folder else "etcd", None, members, None, trouble)
         try:
+            if every_run:
+                await self.runs.list_afresh()
             runs, unread = await self.runs.current(every_run), self.runs.left_out
             health = replace(health, read_s=self.runs.listing_s)
             if with_runs and isinstance(place, SharedDirectory):
