@@ -7,7 +7,7 @@ import time
 import zlib
 from copy import deepcopy
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -287,7 +287,8 @@ def go_back_with_memory(rig):
     memory = deepcopy((rig.alarm._checked, rig.alarm._given))
     absent = told_at(rig, (2, 50))
     rig.alarm._checked, rig.alarm._given = memory
-    told_at(rig, (2, 60))
+    with patch("time.time_ns", return_value=1000 * absent.stamp + 10**6):
+        told_at(rig, (2, 60))
     return absent
 
 

@@ -142,7 +142,8 @@ def test_a_deletion_that_its_leader_left_half_done_is_completed(standing, arm):
 
 
 def left_in(folder):
-    return [*folder.glob("**/shards/*")]
+    """All but the leader's own note, which belongs to no run."""
+    return [path for path in folder.glob("**/shards/*") if not path.match(".lease-????????")]
 
 
 def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, monkeypatch):
