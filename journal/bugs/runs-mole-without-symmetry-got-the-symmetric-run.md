@@ -9,6 +9,5 @@ State: fixed
 **Cause.** A repeated command copied the stored run's irreps.
 
 **Fix.** It is refused if a new run would decide otherwise about the point group.
-The trial that made the two differ was [then undone](targets-orbitals-left-symmetry-by-chance.md), so both keep the group again.
 
-**Test.** `test_orbitals_keep_the_point_group_whether_or_not_it_is_given` in `tests/api/test_sameness.py`
+**Test.** `test_orbitals_that_may_change_their_irreps_make_another_problem` in `tests/api/test_sameness.py`

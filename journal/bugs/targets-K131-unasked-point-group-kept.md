@@ -1,14 +1,18 @@
 # Optimised orbitals kept a point group that the mean field did not have
 
-State: open
+State: partly fixed
 
 **Found by** a review of the manual's limits, by a model.
 
 **How it showed.** Water (4, 4) in 6-31G ended 37 mHa above PySCF's CASSCF, and H2S 28 mHa.
 
-**Cause.** The group was [read from the integrals](orbitals-left-the-circuit-s-symmetry.md).
+**Cause.** The group was [read from the integrals](orbitals-left-the-circuit-s-symmetry.md). It fixed how many active orbitals have each irrep, and both solutions were saddles, with a curvature of -0.07 and -0.06.
 
-**Fix.** None; two were tried. Dropping the group always brought both within 0.03 mHa, but left N2 (6, 6) with `adapt` 36 mHa too high.
-Dropping it only where a classical CASSCF gained by a nudge out of it [let rounding choose the minimum](targets-orbitals-left-symmetry-by-chance.md), and was undone.
+**Fix.** A classical CASSCF tests the symmetric solution by its Hessian. At a saddle, orbitals of different irreps change places until a minimum is reached, and the run starts in that order. Both now end within 0.03 mHa.
+The run stores the order, so no other machine decides again. For 22 small cases this took 0.3 to 7 s of one core before a new run.
+Above 5,000 determinants nothing is tested, since that would cost more than the run. A minimum that itself breaks the symmetry, such as that of water (2, 2), is not taken: its dipole would be one of two mirror images.
 
-**Test.** The expected failure `tests/api/test_optimized_orbitals.py::test_orbitals_leave_an_unasked_point_group_for_a_lower_minimum`
+Four other ways failed. Dropping the group always left N2 (6, 6) with `adapt` 36 mHa too high. Dropping it where a nudged CASSCF gained [let rounding choose the minimum](targets-orbitals-left-symmetry-by-chance.md).
+Following the Hessian's softest direction left H2S in a minimum 12 mHa too high. Treating a weakly broken group alike left water in a field with `adapt` 7 mHa too high, where it falls by itself.
+
+**Test.** `tests/api/test_optimized_orbitals.py::test_an_unasked_point_group_does_not_hold_orbitals_at_a_saddle` and the three after it, and the expected failure `tests/api/test_optimized_orbitals.py::test_an_unasked_point_group_does_not_hold_a_large_space_either`

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** A nudged classical CASSCF chose whether to [drop an unasked group](targets-K131-unasked-point-group-kept.md), and it escaped only now and then.
 
-**Fix.** That trial is undone, so the group is always kept.
+**Fix.** That trial is undone. The Hessian decides now, and the run stores the decision.
 
-**Test.** `tests/api/test_sameness.py::test_orbitals_keep_the_point_group_whether_or_not_it_is_given`
+**Test.** `tests/api/test_optimized_orbitals.py::test_orbitals_do_not_choose_between_two_mirror_images`, `tests/api/test_optimized_orbitals.py::test_a_run_whose_orbitals_changed_places_goes_on_with_them`

@@ -11,6 +11,7 @@ from pyscf.tools import fcidump
 
 import qshard
 from qshard.api import relaxation
+from qshard.chemistry import active_irreps
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 
 LIH = "Li 0.1 0.2 0; H 1.0 1.2 1.1"
@@ -74,8 +75,11 @@ def test_energy_dipole_and_gradient_are_those_of_casscf(system, space, ansatz, t
 
 @pytest.mark.parametrize("ansatz", ["uccsd", "adapt"])
 @pytest.mark.parametrize("is_adapted", [True, False])
-def test_a_circuit_and_its_orbitals_keep_the_same_symmetry(ansatz, is_adapted, tmp_path, cluster):
+def test_a_circuit_and_its_orbitals_keep_the_same_symmetry(
+    ansatz, is_adapted, tmp_path, cluster, monkeypatch
+):
     """Water's orbitals gain 37 mHa if they fall out of C2v, which rounding is enough to start."""
+    monkeypatch.setattr(active_irreps, "MOST_DETERMINANTS", 0)
     field = mean_field(WATER)
     if not is_adapted:  # No active integral shows this mixture of empty orbitals.
         turn = np.linalg.qr(np.random.default_rng(0).normal(size=(6, 6)))[0]
@@ -94,8 +98,54 @@ def test_orbitals_keep_an_unasked_point_group_where_leaving_it_gains_nothing(tmp
     assert found.energy == pytest.approx(casscf(field, (6, 6)).e_tot, abs=5e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the integrals' group is kept")
-def test_orbitals_leave_an_unasked_point_group_for_a_lower_minimum(tmp_path, cluster):
+@pytest.mark.parametrize(
+    ("atoms", "ansatz"),
+    [(WATER, "uccsd"), ("S 0 0 0.103; H 0 0.9616 -0.8239; H 0 -0.9616 -0.8239", "adapt")],
+)
+def test_an_unasked_point_group_does_not_hold_orbitals_at_a_saddle(
+    atoms, ansatz, tmp_path, cluster
+):
+    cas = mcscf.CASSCF(mean_field(atoms, symmetry=True), 4, 4)
+    core = {"A1": 2, "B1": 1} if atoms == WATER else {"A1": 4, "B1": 2, "B2": 1}
+    cas.run(cas.sort_mo_by_irrep({"A1": 2, "B2": 2}, core), conv_tol=1e-11)
+    found = solve(mean_field(atoms), (4, 4), tmp_path, cluster, ansatz=ansatz)
+    assert found.converged and found.energy == pytest.approx(cas.e_tot, abs=1e-4, rel=0)
+    dipole = cas._scf.dip_moment(dm=cas.make_rdm1(), unit="AU", verbose=0)
+    assert_allclose(found.dipole_au, dipole, rtol=0, atol=1e-3)
+    assert_allclose(found.nuclear_gradient, cas.nuc_grad_method().kernel(), rtol=0, atol=1e-4)
+
+
+def test_a_run_whose_orbitals_changed_places_goes_on_with_them(tmp_path, cluster, monkeypatch):
+    field, path = mean_field(WATER, "sto-3g"), tmp_path / "FCIDUMP"
+    fcidump.from_scf(field, str(path))
+    whole = solve(path, (4, 4), tmp_path / "whole", cluster)
+    assert whole.energy < casscf(mean_field(WATER, "sto-3g", symmetry=True), (4, 4)).e_tot - 0.03
+    solve(path, (4, 4), tmp_path / "parts", cluster, steps=2)
+    monkeypatch.delattr(relaxation, "stable_order")
+    assert solve(path, (4, 4), tmp_path / "parts", cluster, steps=200).energy == whole.energy
+
+
+def test_a_run_of_an_earlier_release_keeps_its_orbitals_in_their_places(
+    tmp_path, cluster, monkeypatch
+):
+    field = mean_field(WATER, "sto-3g")
+    with monkeypatch.context() as earlier:
+        earlier.setattr(relaxation, "_ORDER", "unknown")
+        earlier.setattr(active_irreps, "MOST_DETERMINANTS", 0)
+        before = solve(field, (4, 4), tmp_path, cluster).energy
+    assert solve(field, (4, 4), tmp_path, cluster).energy == before
+
+
+def test_orbitals_do_not_choose_between_two_mirror_images(tmp_path, cluster):
+    """Two electrons of water would be 21 mHa lower in either bond."""
+    found = solve(mean_field(WATER), (2, 2), tmp_path, cluster)
+    symmetric = casscf(mean_field(WATER, symmetry=True), (2, 2))
+    assert found.energy == pytest.approx(symmetric.e_tot, abs=1e-5, rel=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only small spaces are tested")
+def test_an_unasked_point_group_does_not_hold_a_large_space_either(tmp_path, cluster, monkeypatch):
+    monkeypatch.setattr(active_irreps, "MOST_DETERMINANTS", 0)
     found = solve(mean_field(WATER), (4, 4), tmp_path, cluster)
     assert found.energy < casscf(mean_field(WATER, symmetry=True), (4, 4)).e_tot - 0.03
 

@@ -343,15 +343,15 @@ def test_a_caller_that_holds_other_avas_orbitals_gets_no_result_in_the_stored_on
 
 
 @pytest.mark.parametrize("symmetry", [True, False])
-def test_orbitals_keep_the_point_group_whether_or_not_it_is_given(cluster, tmp_path, symmetry):
+def test_orbitals_that_may_change_their_irreps_make_another_problem(cluster, tmp_path, symmetry):
     systems = (
         gto.M(atom=WATER, basis="6-31g", symmetry=x, verbose=0) for x in (symmetry, not symmetry)
     )
     first, second = (qshard.load_molecule(system, active_space=(4, 4)) for system in systems)
     same = {"run": tmp_path / "run", "steps": 1, "optimize_orbitals": True, "cluster": cluster}
-    found, again = (qshard.solve(first, **same | {"steps": 50}).energy for _ in range(2))
-    other = qshard.solve(second, **same | {"steps": 50, "run": tmp_path / "other"}).energy
-    assert found == again == pytest.approx(other, abs=1e-5, rel=0)
+    assert qshard.solve(first, **same).energy == qshard.solve(first, **same).energy
+    with pytest.raises(qshard.InputError, match="another Hamiltonian"):
+        qshard.solve(second, **same)
 
 
 def test_a_search_is_refused_for_another_warm_start(cluster, tmp_path):

@@ -28,7 +28,7 @@ from qshard.api.orbitals import dipole_operators, orbitals_of, with_orbitals
 from qshard.api.pools import with_pool
 from qshard.api.relaxation import (
     RELAXING_TOLERANCES,
-    all_orbitals_of,
+    first_orbitals,
     with_common_symmetry,
     with_relaxation,
 )
@@ -222,8 +222,10 @@ def solve(
         if earlier and warm_start and stored.warm_start_source:
             require_same_source(connection, run, stored.warm_start_source, warm_start)
         question = resolve(system, count, has_run=bool(entry))
+        all_orbitals, places = None, dict[str, str]()
+        if relaxes:
+            question, all_orbitals, places = first_orbitals(question, earlier)
         system = question.system
-        all_orbitals = all_orbitals_of(system) if relaxes else None
         others = relaxation_differences(earlier, all_orbitals) if earlier else []
         if earlier:
             require_same_component(system, orbitals_of(earlier))
@@ -316,16 +318,16 @@ def solve(
             problem = replace(problem, notes=notes.stored())
             if all_orbitals:  # Their integrals are large, so they are let go.
                 problem, all_orbitals = with_relaxation(problem, loaded, all_orbitals), None
+            bare, problem = problem, with_target(with_orbitals(problem, basis), system)
+            problem = replace(problem, notes=problem.notes | places)
             if entry and damage:
-                candidates = _as_releases_made_it(problem, system, basis, recipes)
+                candidates = [problem, *_as_releases_made_it(bare, basis, recipes)]
                 problem = _with_stored_bytes(run, entry.spec.problem, candidates, damage)
                 notes = ChemistryNotes.of(problem)
                 start, total = (
                     entry.spec.initial_params,
                     steps or entry.activity.total_steps or total,
                 )
-            else:
-                problem = with_target(with_orbitals(problem, basis), system)
             if damage:
                 notes = notes.with_remarks(client.surviving_history(ref).events)
             events = client.train(ref, problem, start, optimizer, total, save_state, options)
@@ -359,10 +361,9 @@ def solve(
 
 
 def _as_releases_made_it(
-    problem: Problem, system: Molecule | SpinLattice, basis: OrbitalBasis | None, recipes: list[str]
+    problem: Problem, basis: OrbitalBasis | None, recipes: list[str]
 ) -> Iterator[Problem]:
-    """Yield the problem with today's notes, and then with older ones, which have fewer fields."""
-    yield with_target(with_orbitals(problem, basis), system)
+    """Yield the problem with the notes of earlier releases, which have fewer fields."""
     yield with_orbitals(problem, basis)
     yield problem
     notes = ChemistryNotes.of(problem)

@@ -24,7 +24,6 @@ from qshard.chemistry.surroundings import AllOrbitals
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.model.relaxation import OrbitalPairs
 from qshard.model.starts import without_starts
 from qshard.numerics.gf2 import Basis
 from qshard.optimizers.scale import tolerance_scale
@@ -127,10 +126,7 @@ def relaxation_differences(stored: Problem, found: AllOrbitals | None) -> list[s
         kept = np.where(is_forbidden & (abs(found.one_body) <= LARGEST_ROUNDING), 0, found.one_body)
         is_alike = _is_close(turn @ kept @ turn.T, integrals.one_body, _DROPPED)
     if is_alike and not own.mole:  # Nothing else tells what the repulsion is.
-        by_pairs, numbers = found.pair_integrals(), OrbitalPairs((0,) * len(found.irreps)).numbers
-        pairs = OrbitalPairs(integrals.irreps)
-        two_body = pairs.packed(lambda p, q: by_pairs[np.ix_(*[numbers[p, q]] * 2)])
-        is_alike = _is_close(two_body, integrals.two_body, _ACCURACY)
+        is_alike = _is_close(found.packed(integrals.irreps), integrals.two_body, _ACCURACY)
     return [] if is_alike else ["another field, or other orbitals outside the active space"]
 
 

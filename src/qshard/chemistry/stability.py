@@ -97,9 +97,13 @@ def _softest_rotation(mean_field: Any) -> tuple[float, Any]:
 
     PySCF's own analysis starts from the gradient, and so can miss a rotation of other symmetry.
     """
+    return softest_direction(*_hessian(mean_field))
+
+
+def softest_direction(product: Any, diagonal: Any) -> tuple[float, Any]:
+    """Find a Hessian's lowest eigenpair from random starts, leaving out zeros of its diagonal."""
     from pyscf.lib import davidson
 
-    product, diagonal = _hessian(mean_field)
     if not (allowed := diagonal != 0).any():
         return np.inf, diagonal
     weights = allowed / (diagonal - diagonal.min() + 0.1) ** 2

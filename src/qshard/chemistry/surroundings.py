@@ -2,13 +2,15 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cache
 from typing import Any, NamedTuple, Self
 
 import numpy as np
 
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.errors import InputError
+from qshard.model.relaxation import OrbitalPairs
 
 
 class AllOrbitals(NamedTuple):
@@ -28,21 +30,31 @@ class AllOrbitals(NamedTuple):
     has_hidden_terms: bool = False
     """Whether those terms show only if the atoms move."""
 
+    @property
+    def pair_numbers(self) -> Ints:
+        """The row of `pair_integrals` for each [p, q]."""
+        return OrbitalPairs((0,) * len(self.irreps)).numbers
+
+    def packed(self, irreps: tuple[int, ...]) -> Floats:
+        """List the two-electron integrals that these irreps allow, as a run stores them."""
+        by_pairs, numbers = self.pair_integrals(), self.pair_numbers
+        return OrbitalPairs(irreps).packed(lambda p, q: by_pairs[np.ix_(*[numbers[p, q]] * 2)])
+
     def reordered(self, active: list[int], frozen: int) -> "AllOrbitals":
         """Put the active orbitals in this order, and add the first `frozen` to the core."""
         order = np.arange(len(self.irreps))
         order[self.core :][: len(active)] = np.add(active, self.core)
-        low, high = np.sort(order[np.array(np.tril_indices(len(order)))], axis=0)
-        pairs, by_spin = high * (high + 1) // 2 + low, np.stack([order] * 2)
-        return AllOrbitals(
-            self.basis.narrowed(by_spin[:, :0], by_spin),
-            self.core + frozen,
-            tuple(self.irreps[orbital] for orbital in order),
-            self.constant,
-            self.one_body[np.ix_(order, order)],
-            lambda: self.pair_integrals()[np.ix_(pairs, pairs)],
-            self.has_own_terms,
-            self.has_hidden_terms,
+        return self.permuted(order.tolist())._replace(core=self.core + frozen)
+
+    def permuted(self, order: list[int]) -> "AllOrbitals":
+        """Put all the orbitals in this order."""
+        pairs = self.pair_numbers[np.ix_(order, order)][np.tril_indices(len(order))]
+        by_spin = np.stack([order] * 2)
+        return self._replace(
+            basis=self.basis.narrowed(by_spin[:, :0], by_spin),
+            irreps=tuple(self.irreps[orbital] for orbital in order),
+            one_body=self.one_body[np.ix_(order, order)],
+            pair_integrals=cache(lambda: self.pair_integrals()[np.ix_(pairs, pairs)]),
         )
 
 
