@@ -23,9 +23,9 @@ import qshard
 from benchmarks.shard_time import LoneRank, Timed, planned, problem_in, summary
 from benchmarks.workloads.conserving import write_conserving
 from benchmarks.workloads.folders import write_workload
-from qshard.api.probing import speed_problem
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import make_plan
+from qshard.forecast.speed_problem import speed_problem
 from qshard.placement import rates
 from qshard.placement.planned_rates import PLANNED_RATES
 

@@ -7,8 +7,8 @@ value is right. Paths are under `src/qshard`.
 
 | Where | Warning | Why the value is right |
 | --- | --- | --- |
-| `api/circuit_fit.py` | The circuit seems to have the other spin order | The user stated the order |
-| `api/circuit_fit.py` | It has more qubits than the molecule, or other electrons | It is the given circuit's mean. Ancillas and ions are legal |
+| `compiler/circuit_fit.py` | The circuit seems to have the other spin order | The user stated the order |
+| `compiler/circuit_fit.py` | It has more qubits than the molecule, or other electrons | It is the given circuit's mean. Ancillas and ions are legal |
 | `api/analysis.py`, `api/ci_matrix.py` | Weight lies outside the sector | The figures are measured on the given state, and the weight is reported |
 | `api/training.py` | An old run stored no spin order | Its operator is on qubits, so training needs none. A later `analyze` takes the default unless one is stated |
 | `formats/qasm/statements.py` | Unknown pragmas are skipped | OpenQASM lets a reader ignore them. Those known to change a state are applied or refused |

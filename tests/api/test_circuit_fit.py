@@ -2,8 +2,8 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
-from qshard.api.circuit_fit import check_circuit_fits
 from qshard.chemistry import reference_energy
+from qshard.compiler.circuit_fit import check_circuit_fits
 from qshard.model.circuit import Circuit, Gate
 
 LIH, WATER = qshard.bundled_molecule("lih"), qshard.bundled_molecule("h2o")

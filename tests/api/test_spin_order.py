@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 import qshard
 from qshard import chemistry
-from qshard.api.circuit_fit import check_circuit_fits
 from qshard.api.starts import start_for
 from qshard.chemistry.point_groups import Target
+from qshard.compiler.circuit_fit import check_circuit_fits
 from qshard.formats import parse_qasm, write_qasm
 
 LIH = qshard.load_molecule("lih", active_space=(2, 3))

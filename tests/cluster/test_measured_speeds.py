@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
-from qshard.api.probing import speed_problem
 from qshard.cluster.coordinator.election import Lease
 from qshard.cluster.protocol.options import Options
 from qshard.forecast.measured import speeds_at
+from qshard.forecast.speed_problem import speed_problem
 from qshard.storage.backends import open_ledger
 from qshard.storage.register import Register
 from tests.support.clusters import ADAM, fingerprint, said, steps_in

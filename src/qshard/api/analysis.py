@@ -237,7 +237,7 @@ def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
     """Whether both spins have the same orbitals. A field may still act differently on them."""
     if operator is None or (notes.restricted and notes.electrons):
         return True
-    from qshard.api.repulsion import is_spin_free, is_unrestricted_molecule  # They need Numba.
+    from qshard.compiler.repulsion import is_spin_free, is_unrestricted_molecule  # They need Numba.
 
     if notes.restricted:  # Only by default, since no molecule has said so.
         return not is_unrestricted_molecule(operator, notes.orbitals, notes.spin_order)

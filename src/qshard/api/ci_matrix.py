@@ -10,14 +10,13 @@ from qshard.api.connection import Connection, Resources, RunLike, log, started
 from qshard.api.inputs import CircuitLike, OperatorLike, ParamsLike
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource
-from qshard.arrays import Ints, Numbers
-from qshard.chemistry import SpinOrder, qubit_map
-from qshard.chemistry.fci import strings_of
+from qshard.arrays import Numbers
+from qshard.chemistry import SpinOrder
+from qshard.chemistry.fci import ci_strings
 from qshard.chemistry.molecule import check_size, electron_counts
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.problem import Problem
-from qshard.numerics.bit_tables import deposit_bits
 from qshard.rank.queries import MAX_STATES, AmplitudeBlock, NonZeros
 
 _TOLERATED_LEAK = 1e-8
@@ -89,16 +88,3 @@ def matrix_of(
             "warning: a weight of %.3g lies outside %d+%d electrons%s.", missing, *counts, extra
         )
     return matrix
-
-
-def ci_strings(orbitals: int, counts: tuple[int, int], order: SpinOrder) -> tuple[Ints, Ints, Ints]:
-    """The qubits of each row and each column, and for each column those of rows that negate it.
-
-    PySCF puts alpha operators first, so each changes places with the beta ones below it.
-    """
-    alpha, beta = (strings_of(orbitals, count) for count in counts)
-    up, down = qubit_map(orbitals, order).tolist()
-    passed = np.zeros_like(beta)
-    for shift in range(1, orbitals if order == "interleaved" else 0):
-        passed ^= beta << shift
-    return deposit_bits(alpha, up), deposit_bits(beta, down), deposit_bits(passed, up)

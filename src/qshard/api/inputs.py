@@ -92,7 +92,7 @@ def load_problem(
             notes=ChemistryNotes(spin_sites=True, on_sites=True).stored() if is_spins else {},
         )
     if checks_fit:
-        from qshard.api.circuit_fit import check_circuit_fits  # It needs Numba.
+        from qshard.compiler.circuit_fit import check_circuit_fits  # It needs Numba.
 
         check_circuit_fits(loaded, content, stated_order, params)
     if penalties:

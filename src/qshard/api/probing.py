@@ -5,20 +5,17 @@ from pathlib import Path
 from statistics import median
 
 import msgspec
-import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard import codec
 from qshard.api.connection import Connection
-from qshard.chemistry import Molecule, jordan_wigner
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.planner import make_plan
 from qshard.errors import InputError, RefusedError
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.measured import RankProbe, Speeds
-from qshard.model.builder import CircuitBuilder
-from qshard.model.circuit import Circuit
+from qshard.forecast.speed_problem import layers, speed_problem
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
@@ -30,7 +27,6 @@ _DOUBLES_A_CORE = 1 << 23
 _BYTES_A_DOUBLE = 64
 """Of a machine's memory: two vectors, up to twice as long on some ranks, and as much to spare."""
 _FEWEST_QUBITS, _MOST_QUBITS = 12, 28
-_LAYERS = 24
 _LONGEST_S = 3600
 
 
@@ -68,7 +64,7 @@ def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
         qubits = min(max(_FEWEST_QUBITS, (doubles.bit_length() - 1) // 2 * 2), _MOST_QUBITS)
         # The job's own problem is never run. It gives each rank vectors of that size.
         wide = Problem(
-            _layers(qubits + (ranks - 1).bit_length(), 1), PauliSum.from_terms([(1, "Z0")])
+            layers(qubits + (ranks - 1).bit_length(), 1), PauliSum.from_terms([(1, "Z0")])
         )
         session = connection.session(wide, Options(ranks=ranks, min_ranks=ranks, storage="full"))
         request = Probe(codec.encode(make_plan(speed_problem(qubits), 1)), seconds)
@@ -102,23 +98,3 @@ def read_probe(cluster: FilePath) -> SiteProbe:
         raise InputError(f"there is no {path}. {remedy}") from None
     except (msgspec.DecodeError, InputError) as error:
         raise InputError(f"{path} cannot be read: {error}. {remedy}") from None
-
-
-def speed_problem(qubits: int) -> Problem:
-    """Layers of gates, and a molecule with made-up integrals. The rates are fitted to it too."""
-    orbitals = qubits // 2
-    factors = np.random.default_rng(0).normal(size=(orbitals,) * 3) / orbitals
-    factors = factors + factors.transpose(0, 2, 1)
-    two_body = np.einsum("kpq,krs->pqrs", factors, factors)
-    molecule = Molecule.from_integrals(0, factors[0], two_body, (orbitals // 2, orbitals // 2))
-    return Problem(_layers(qubits, _LAYERS), jordan_wigner(molecule))
-
-
-def _layers(qubits: int, count: int) -> Circuit:
-    builder = CircuitBuilder(qubits)
-    for layer in range(count):
-        for qubit in range(qubits):
-            builder.ry(builder.parameter(), qubit)
-        for qubit in range(layer % 2, qubits - 1, 2):
-            builder.cz(qubit, qubit + 1)
-    return builder.build()

@@ -10,14 +10,6 @@ from msgspec.structs import replace
 from qshard.api.inputs import load_operator, load_problem
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import with_orbitals
-from qshard.api.search_space import (
-    Span,
-    leaving_weight,
-    require_conserved,
-    space_holding,
-    vector_count,
-    within_counts,
-)
 from qshard.api.wanted import Question, resolve
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
 from qshard.chemistry.axial import axial_momentum
@@ -32,6 +24,14 @@ from qshard.chemistry.selected_ci import Couplings
 from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, joint_energies, lowest_guesses
 from qshard.chemistry.states.rivals import clearing_shifts
 from qshard.chemistry.symmetry import symmetry_labels, target_labels
+from qshard.compiler.search_space import (
+    Span,
+    leaving_weight,
+    require_conserved,
+    space_holding,
+    vector_count,
+    within_counts,
+)
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from qshard.api.connection import Connection
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource, state_of
-from qshard.api.search_space import leaving_weight, space_holding, span_of, within_counts
 from qshard.chemistry.axial import MomentumMeter
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
+from qshard.compiler.search_space import leaving_weight, space_holding, span_of, within_counts
 from qshard.errors import RefusedError
 from qshard.model.problem import Problem
 from qshard.model.search import LANCZOS_VECTORS

@@ -4,10 +4,10 @@ from msgspec.structs import replace
 
 from qshard.api.connection import Connection
 from qshard.api.run_states import StateSource, finer_shape
-from qshard.api.search_space import space_holding, span_of
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.search_space import space_holding, span_of
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import Basis

@@ -87,7 +87,7 @@ def inherited_order(
     `circuit_in` gives it with its start. A start of determinants fills the same qubits whatever the
     gates' order is, and so may a reference, so other gates must not keep the other order's spins.
     """
-    from qshard.api.circuit_fit import may_have_other_order  # It needs Numba.
+    from qshard.compiler.circuit_fit import may_have_other_order  # It needs Numba.
 
     run, earlier, _ = warm
     if (order := ChemistryNotes.order_of(earlier)) is None:

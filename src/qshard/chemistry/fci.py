@@ -28,13 +28,14 @@ from qshard.chemistry.axial import (
 from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.constant_isym import require_one_reading
 from qshard.chemistry.energy_unit import common_level
-from qshard.chemistry.molecule import Molecule, diagonal_energies
+from qshard.chemistry.molecule import Molecule, SpinOrder, diagonal_energies, qubit_map
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.projection import Projector
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.spinors import with_one_spin
 from qshard.chemistry.state_counts import target_state_count
 from qshard.errors import InputError, QshardError
+from qshard.numerics.bit_tables import deposit_bits
 
 MAX_DETERMINANTS = 250_000
 """Without PySCF."""
@@ -337,6 +338,19 @@ def strings_of(orbitals: int, electrons: int) -> Ints:
     """Every filling of one spin's orbitals as a bit mask, in rising order."""
     fillings = combinations(range(orbitals), electrons)
     return np.sort([sum(1 << orbital for orbital in filled) for filled in fillings])
+
+
+def ci_strings(orbitals: int, counts: tuple[int, int], order: SpinOrder) -> tuple[Ints, Ints, Ints]:
+    """The qubits of each row and each column, and for each column those of rows that negate it.
+
+    PySCF puts alpha operators first, so each changes places with the beta ones below it.
+    """
+    alpha, beta = (strings_of(orbitals, count) for count in counts)
+    up, down = qubit_map(orbitals, order).tolist()
+    passed = np.zeros_like(beta)
+    for shift in range(1, orbitals if order == "interleaved" else 0):
+        passed ^= beta << shift
+    return deposit_bits(alpha, up), deposit_bits(beta, down), deposit_bits(passed, up)
 
 
 def density_matrices(

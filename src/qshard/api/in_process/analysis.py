@@ -7,13 +7,12 @@ from functools import lru_cache
 import numpy as np
 
 from qshard.api.analysis import Analysis
-from qshard.api.ci_matrix import ci_strings
 from qshard.api.in_process.sector import SmallSector, mean_of
 from qshard.api.notes import ChemistryNotes
 from qshard.api.sector import sector_from, sector_operators
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinOrder
-from qshard.chemistry.fci import density_matrices
+from qshard.chemistry.fci import ci_strings, density_matrices
 from qshard.model.pauli import PauliSum
 from qshard.numerics.bit_tables import parities
 

@@ -1,5 +1,6 @@
 """Chooses the storage of eigenvectors, and how many vectors a search keeps."""
 
+import logging
 import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -7,7 +8,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.api.connection import log
 from qshard.arithmetic.operations import LoweredCircuit, Rotation
 from qshard.arithmetic.terms import is_real, terms_of
 from qshard.compiler.lowering.lower import lower
@@ -23,6 +23,8 @@ from qshard.model.symmetry import kept_labels, label_of
 from qshard.numerics.gf2 import null_space, units
 from qshard.state.layout import MIN_SHARD_QUBITS, Shape
 from qshard.state.sector import Sector, Storage
+
+log = logging.getLogger("qshard.api")
 
 _FEWEST_PAIRS, _USUAL_PAIRS = 3, 12
 """Of Davidson's basis vectors and their images."""

@@ -1,11 +1,11 @@
 """Notices a circuit that was evidently not written for the molecule that it is given."""
 
+import logging
 from itertools import chain
 from typing import get_args
 
 import numpy as np
 
-from qshard.api.connection import log
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinOrder, qubit_map, reference_qubits
@@ -18,6 +18,8 @@ from qshard.compiler.lowering.starts.product_state import NEGLIGIBLE
 from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
+
+log = logging.getLogger("qshard.api")
 
 _NEARLY_ALL = 0.9
 _FOLLOWED_STATES, _MOST_WORK = 1 << 12, 1 << 22
