@@ -14,7 +14,7 @@ from qshard.api.inputs import read_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
 from qshard.api.run_states import RunState, state_of
-from qshard.api.runs import OnStep, detach_from, follow
+from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.same_target import has_target
 from qshard.api.sameness import in_orbitals_of, require_same
 from qshard.api.search_problem import System, Wanted, require_whole_search, search_problem
@@ -29,7 +29,6 @@ from qshard.chemistry.molecule import electron_counts
 from qshard.chemistry.states.momenta import require_same_component
 from qshard.chemistry.states.survey import state_name
 from qshard.cluster.client.client import RunSnapshot
-from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
 from qshard.errors import InputError
@@ -41,7 +40,6 @@ from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.procedures.exact import KIND
 from qshard.rank.eigen.progress import Eigenvalue
-from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry
 
 _MOST_STATES, _MOST_VECTORS = 100, 400
@@ -146,7 +144,7 @@ def exact(  # type: ignore[misc]
                 f"the run {run} is no search for eigenstates. Choose another --run, and start from "
                 f"this one with --warm-start {shlex.quote(os.fspath(run))}"
             )
-        earlier = _intact_problem(connection, ref) if entry else None
+        earlier = intact_problem(connection, ref) if entry else None
         if not isinstance(loaded, PauliSum):
             count = earlier.search.count if earlier and earlier.search else states or 1
             loaded = in_orbitals_of(earlier, loaded)
@@ -155,13 +153,11 @@ def exact(  # type: ignore[misc]
         if warm_start is not None and not isinstance(warm_start, RunState):
             warm_start = RunState(warm_start)
         if entry and earlier:
-            _require_alike(
-                run,
-                earlier,
-                question or loaded,
-                electrons,
-                (states, spin_order, vectors, tolerance),
-            )
+            settings = states, spin_order, vectors, tolerance
+            others = _other_choices(earlier, loaded, electrons, *settings)
+            may_round = isinstance(loaded, Molecule) and loaded.is_from_geometry
+            again = _with_settings_of(earlier, question or loaded, electrons)
+            require_same(run, earlier, again, others, may_round)
             if question:
                 require_same_component(question.system, orbitals_of(earlier))
                 require_whole_search(os.fspath(run), earlier, question)
@@ -226,31 +222,23 @@ def load_searched(source: Any, **options: Any) -> System:
     return load_system(source, **options)
 
 
-def _intact_problem(connection: Connection, run: RunRef) -> Problem | None:
-    """Fetch the run's problem. One that is damaged is made and stored again."""
-    try:
-        return connection.client.problem(run)
-    except DamagedError:
-        return None
+def _with_settings_of(
+    earlier: Problem, asked: Question | System, electrons: tuple[int, int] | None
+) -> Problem:
+    """Describe the search for these states, with the settings of a stored one."""
+    search, order = earlier.search, ChemistryNotes.of(earlier).spin_order
+    assert search
+    wanted = Wanted(search.count, order, electrons, tolerance=min(search.tolerances))
+    has_width = search.is_warm and isinstance(asked, PauliSum)
+    return search_problem(asked, wanted, earlier.circuit if has_width else None)
 
 
-def _require_alike(
-    run: FilePath,
-    earlier: Problem,
-    asked: Question | System,
-    electrons: tuple[int, int] | None,
-    given: tuple[int | None, SpinOrder | None, int | None, float | None],
-) -> None:
-    """Refuse another system or setting. One that is not given stays as the run has it."""
+def _other_choices(
+    earlier: Problem, system: System, electrons: tuple[int, int] | None, *given: object
+) -> list[str]:
+    """Name the choices that are not a stored search's. One that is not given stays as it is."""
     assert earlier.search and earlier.space
-    states, order, vectors, tolerance = given
-    own_order, count = ChemistryNotes.of(earlier).spin_order, earlier.search.count
-    problem = search_problem(
-        asked,
-        Wanted(count, own_order, electrons, tolerance=min(earlier.search.tolerances)),
-        earlier.circuit if earlier.search.is_warm and isinstance(asked, PauliSum) else None,
-    )
-    system = asked.system if isinstance(asked, Question) else asked
+    (states, order, vectors, tolerance), count = given, earlier.search.count
     differs = {
         "filling, spin or symmetry": earlier.notes[KIND] != recipe_of(system, electrons)
         or not (isinstance(system, PauliSum) or has_target(earlier, system)),
@@ -261,8 +249,7 @@ def _require_alike(
         and earlier.search.tolerances != (tolerance, tolerance),
     }
     names = " and ".join(name for name in differs if differs[name])
-    may_round = isinstance(system, Molecule) and system.is_from_geometry
-    require_same(run, earlier, problem, [f"another {names}"] if names else [], may_round)
+    return [f"another {names}"] if names else []
 
 
 def _began_at(

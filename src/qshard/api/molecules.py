@@ -6,12 +6,10 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Unpack, overload
 
-import numpy as np
 from msgspec import Struct, to_builtins
 from msgspec.structs import asdict, replace
 
 from qshard import chemistry, codec
-from qshard.api.analysis import Analysis, analyze
 from qshard.api.choices import (
     Fields,
     OptimizerChoice,
@@ -24,7 +22,7 @@ from qshard.api.connection import Resources, log, run_name, started
 from qshard.api.exact_yardstick import ExactYardstick
 from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
-from qshard.api.orbitals import dipole_operators, orbitals_of, with_orbitals
+from qshard.api.orbitals import orbitals_of, with_orbitals
 from qshard.api.pools import with_pool
 from qshard.api.relaxation import (
     RELAXING_TOLERANCES,
@@ -64,7 +62,6 @@ from qshard.chemistry.axial import wanted_momentum, with_any_momentum
 from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.pools import PoolName, build_pool
 from qshard.chemistry.states.momenta import require_same_component
-from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
 from qshard.errors import InputError
@@ -337,26 +334,26 @@ def solve(
         if relaxes or count > 1:  # The yardstick needs the final orbitals.
             outcome = follow(connection, events, on_step)
             question = in_final_orbitals(question, client.result(client.snapshot(events.run))[0])
-        basis, resources["cluster"] = None if relaxes else basis, connection
+        if relaxes or not earlier or codec.encode(basis) == codec.encode(orbitals_of(earlier)):
+            basis = None  # The run's own orbitals serve.
+        resources["cluster"] = connection
         resources["storage"] = resources["layout"] = None  # A resuming call may leave them out.
         if count > 1:
             found = solution_of_several(
                 connection, client.snapshot(events.run), question, basis, exact, resources
             )
-            return with_nuclear_gradient(found, events.run, resources) if relaxes else found
+            return with_nuclear_gradient(found, resources) if relaxes else found
         on_ranks = ExactYardstick(connection, options, exact)
         with closing(
             PendingYardstick(client, events.run, notes, question, exact, on_ranks)
         ) as pending:
             outcome = outcome or follow(connection, events, on_step)
-            (analysis,) = analyses_of(events.run, question, notes, resources)
-            if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):
-                analysis = _in_orbitals(basis, analysis, events.run, notes, resources)
+            (analysis,) = analyses_of(events.run, question, notes, resources, basis)
             notes = pending.result(end := client.snapshot(events.run), analysis.variance)
         energies = None if notes.exact_energy is None else [notes.exact_energy]
         solution = solution_from(question, notes, outcome, [analysis], energies)
         solution = replace(solution, run=end.name, snapshot=end)
-        solution = with_nuclear_gradient(solution, events.run, resources) if relaxes else solution
+        solution = with_nuclear_gradient(solution, resources) if relaxes else solution
         return as_one_of_several(solution) if states else solution
 
 
@@ -432,23 +429,6 @@ def _reference_of(
         name = several_of(state.name, len(state.starts.amplitudes)) if state.starts else state.name
         log.info("Target: the lowest %s%s", name, held)
     return chemistry.reference_energy(system)
-
-
-def _in_orbitals(
-    basis: OrbitalBasis,
-    analysis: Analysis,
-    run: RunRef,
-    notes: ChemistryNotes,
-    resources: Resources,
-) -> Analysis:
-    """Measure the dipole in the caller's orbitals, which give the run's Hamiltonian too.
-
-    The run may have stored none, or those of the same molecule in another position.
-    """
-    dipole = None
-    if operators := dipole_operators(basis, notes):
-        dipole = np.array(analyze(run=run, observables=operators, **resources).observables)
-    return replace(analysis, dipole_au=dipole, orbital_basis=basis)
 
 
 def _recipes(choice: AnsatzSettings, optimizer: OptimizerSettings, *rest: object) -> list[str]:

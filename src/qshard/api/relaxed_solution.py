@@ -10,11 +10,8 @@ from qshard.api.wanted import Question
 from qshard.chemistry import Molecule
 from qshard.chemistry.molecule import SYMMETRY_TOLERANCE
 from qshard.chemistry.symmetry import asymmetry
-from qshard.cluster.client.client import RunSnapshot
-from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import InputError, RefusedError
 from qshard.model.problem import Problem
-from qshard.model.relaxation import RelaxedOrbitals
 
 
 def in_final_orbitals(question: Question, problem: Problem) -> Question:
@@ -38,9 +35,11 @@ def in_final_orbitals(question: Question, problem: Problem) -> Question:
     return question._replace(system=molecule)
 
 
-def with_nuclear_gradient(solution: Solution, run: RunRef, resources: Resources) -> Solution:
+def with_nuclear_gradient(solution: Solution, resources: Resources) -> Solution:
     """Doubt a solution whose orbitals are not stationary. Give any other its gradient."""
-    orbitals, basis = _orbitals_at(run), solution.orbital_basis
+    run, basis = solution.snapshot, solution.orbital_basis
+    assert run
+    orbitals = run.entry.manifest and run.entry.manifest.orbitals
     if orbitals and solution.status.converged and orbitals.gradient_norm >= STATIONARY_ORBITALS:
         doubt = f"the gradient by its orbitals is still {orbitals.gradient_norm:.1e}"
         log.warning("warning: the run has not converged: %s.", doubt)
@@ -52,9 +51,3 @@ def with_nuclear_gradient(solution: Solution, run: RunRef, resources: Resources)
     except (InputError, RefusedError) as error:
         log.warning("warning: the nuclear gradient is left out: %s.", error)
         return solution
-
-
-def _orbitals_at(run: RunRef) -> RelaxedOrbitals | None:
-    assert isinstance(run, RunSnapshot)
-    entry = run.found.entry
-    return entry.manifest.orbitals if entry and entry.manifest else None

@@ -1,7 +1,7 @@
 """Looking at a run. It is a directory, or with `cluster` a name in that cluster's ledger."""
 
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import TypeAlias
 
 from qshard.api.connection import (
@@ -15,11 +15,13 @@ from qshard.api.connection import (
     run_ref,
 )
 from qshard.cluster.client import RunEvents
+from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed, Event, RunStatus, Verdict
 from qshard.errors import InputError, QshardError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
+from qshard.storage.ledger import DamagedError
 
 OnStep: TypeAlias = Callable[[Committed], object]
 
@@ -28,6 +30,13 @@ def status(run: RunLike, *, cluster: Cluster = None) -> RunStatus:
     """Where a run stands: its state, last committed step, energy and parameters."""
     with connected(cluster) as connection:
         return connection.client.status(run_ref(run))
+
+
+def intact_problem(connection: Connection, run: RunRef) -> Problem | None:
+    """Fetch a run's problem, unless it is damaged. Its command can then make and store it again."""
+    with suppress(DamagedError):
+        return connection.client.problem(run)
+    return None
 
 
 def circuit_of(result: Problem) -> Circuit:

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -9,6 +10,7 @@ from qshard.api.analysis import Analysis, analyze
 from qshard.api.connection import Resources, log
 from qshard.api.inputs import load_operator
 from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import dipole_operators
 from qshard.api.run_states import RunState
 from qshard.api.verdict import doubts, momentum_operators, require_momenta, spin_doubts, spin_excess
 from qshard.api.wanted import Question
@@ -84,16 +86,27 @@ class Solution(Struct, frozen=True, eq=False):
 
 
 def analyses_of(
-    run: RunRef, question: Question, notes: ChemistryNotes, resources: Resources
+    run: RunRef,
+    question: Question,
+    notes: ChemistryNotes,
+    resources: Resources,
+    basis: OrbitalBasis | None = None,
 ) -> list[Analysis]:
-    """Measure a run's states for a verdict. The variance needs two vectors, which may not fit."""
-    operators = momentum_operators(question, notes.spin_order)
+    """Measure a run's states for a verdict. The variance needs two vectors, which may not fit.
+
+    A `basis` that gives the run's Hamiltonian too takes the place of any orbitals that it stored.
+    """
+    dipole = dipole_operators(basis, notes)
+    operators = dipole + momentum_operators(question, notes.spin_order)
     measure = partial(analyze, run=run, observables=operators, **resources)
     try:
-        return [measure(state=state, variance=True) for state in range(question.states)]
+        found = [measure(state=state, variance=True) for state in range(question.states)]
     except RefusedError as error:
         log.warning("warning: the variance is left out: %s", error)
-        return [measure(state=state) for state in range(question.states)]
+        found = [measure(state=state) for state in range(question.states)]
+    if dipole:
+        found = [replace(each, dipole_au=np.array(each.observables[:3])) for each in found]
+    return [replace(each, orbital_basis=basis or each.orbital_basis) for each in found]
 
 
 def solution_from(

@@ -1,7 +1,6 @@
 """Training runs. Each step is committed to the run's ledger before it is reported."""
 
 import os
-from contextlib import suppress
 from functools import partial
 from typing import Unpack
 
@@ -11,7 +10,6 @@ from msgspec.structs import asdict, replace
 from qshard import codec
 from qshard.api.choices import Fields, OptimizerChoice, completed, optimizer_for
 from qshard.api.connection import (
-    Connection,
     Resources,
     RunLike,
     log,
@@ -31,7 +29,7 @@ from qshard.api.inputs import (
 )
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
-from qshard.api.runs import OnStep, detach_from, follow
+from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.starts import start_for
 from qshard.api.warm_start import (
     EarlierResult,
@@ -41,10 +39,9 @@ from qshard.api.warm_start import (
     warm_starts,
 )
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
-from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
-from qshard.errors import InputError, QshardError
+from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.adaptation import AdaptLimits
 from qshard.model.problem import Problem
@@ -91,7 +88,7 @@ def train(
         default: Method = "adam" if pool is None else "lbfgs"
         settings = optimizer_for(optimizer, entry.spec.optimizer if entry else None, default)
         content = read_operator(hamiltonian)
-        earlier = _stored(connection, ref) if entry else None
+        earlier = intact_problem(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         stated = spin_order or stored_order
         warm, source = None, "" if warm_start is None else os.path.normpath(warm_start)
@@ -182,10 +179,3 @@ def _with_spin_order(
             order,
         )
     return problem
-
-
-def _stored(connection: Connection, run: RunRef) -> Problem | None:
-    """If the stored problem is damaged, `train` can still bring it again."""
-    with suppress(QshardError):
-        return connection.client.problem(run)
-    return None
