@@ -151,3 +151,21 @@ def test_the_search_for_a_yardstick_leaves_no_run_on_a_cluster(standing, monkeyp
     solved = qshard.solve("hubbard 2 u=3", run="a", steps=1, exact=True, cluster=cluster.path)
     assert solved.exact_energy == pytest.approx(-1, abs=1e-10, rel=0)
     assert [job.run for job in cluster.client.cluster_status(with_runs=True).jobs] == ["a"]
+
+
+def test_the_search_of_an_interrupted_solve_ends_with_its_training(standing, arm, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr("qshard.api.exact_yardstick.follow", interrupt)
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, slots=1)
+    arm("rank.request", "pause", step=3)
+    with qshard.Connection(cluster.path) as connection:
+        with pytest.raises(KeyboardInterrupt):
+            qshard.solve(qshard.hubbard(4), run="a", states=2, steps=1, cluster=connection)
+        (search,) = connection.client.cluster_status().queue
+        qshard.stop("a", cluster=connection)
+        assert qshard.status(search, cluster=connection).state == "stopped"
+        qshard.delete("a", cluster=connection)
+        assert connection.client.look_up(search)[1] is None

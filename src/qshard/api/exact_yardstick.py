@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from qshard.api.connection import Connection, log
-from qshard.api.runs import follow
+from qshard.api.runs import follow, search_name
 from qshard.api.wanted import Question, other_momentum, resolve
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.axial import (
@@ -74,7 +74,7 @@ class ExactYardstick:
     def _search(self, run: RunSnapshot, question: Question) -> list[float]:
         """Begin or join the search, and again if another command has ended and deleted it."""
         client = self._connection.client
-        name = f"exact-{run.identity}-{run.entry.steps.length}"  # Orbitals may change in each step.
+        name = search_name(run)
         name = name if self._connection.cluster_file else str(Path(run.name, name))
         while True:
             self._awaited = (ref := client.look_up(name)[0]).identity

@@ -3,7 +3,7 @@
 import secrets
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
@@ -19,7 +19,7 @@ from qshard.api.in_process.sector import SmallSector, mean_of
 from qshard.api.in_process.training import trained as trained_here
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.pools import with_pool
-from qshard.api.runs import follow
+from qshard.api.runs import discard, follow
 from qshard.api.verdict import doubts
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
@@ -44,7 +44,6 @@ from qshard.chemistry.states.survey import (
     settled,
 )
 from qshard.chemistry.yardsticks import yardstick
-from qshard.errors import QshardError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
@@ -322,9 +321,7 @@ class StateSearch:
             try:
                 yield name
             finally:
-                with suppress(QshardError):  # It may not exist, or the cluster may be gone.
-                    client.stop(name)
-                    client.delete(name)
+                discard(self.connection, name)
             return
         with tempfile.TemporaryDirectory(prefix="qshard-") as folder:
             try:

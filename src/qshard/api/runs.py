@@ -15,6 +15,7 @@ from qshard.api.connection import (
     run_ref,
 )
 from qshard.cluster.client import RunEvents
+from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed, Event, RunStatus, Verdict
 from qshard.errors import InputError, QshardError
@@ -68,12 +69,37 @@ def stop(run: RunLike, *, cluster: Cluster = None) -> None:
     """Stop at the last committed step. `resume` goes on from there."""
     with connected(cluster) as connection:
         connection.client.stop(run_ref(run))
+        if search := _search_of(connection, run):
+            with suppress(QshardError):  # Its `solve` may have ended it meanwhile.
+                connection.client.stop(search)
 
 
 def delete(run: FilePath, *, cluster: Cluster) -> None:
     """Remove a stopped or finished run from a standing cluster, with its history and amplitudes."""
     with connected(cluster) as connection:
+        search = _search_of(connection, run)
         connection.client.delete(run_name(run))
+        if search:
+            discard(connection, search)
+
+
+def discard(connection: Connection, name: str) -> None:
+    """End and remove a run that qshard began for itself, unless it or the cluster is gone."""
+    with suppress(QshardError):
+        connection.client.stop(name)
+        connection.client.delete(name)
+
+
+def search_name(run: RunSnapshot) -> str:
+    """Name the run that finds a training's exact energy. Orbitals may change in each step."""
+    return f"exact-{run.identity}-{run.entry.steps.length}"
+
+
+def _search_of(connection: Connection, run: RunLike) -> str | None:
+    if connection.cluster_file:
+        with suppress(DamagedError, InputError):  # A run that cannot be read can still be deleted.
+            return search_name(connection.client.snapshot(run_ref(run)))
+    return None
 
 
 def watch(

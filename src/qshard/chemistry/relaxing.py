@@ -44,8 +44,9 @@ def in_order(
 
 def require_own_integrals(molecule: Molecule, found: AllOrbitals) -> None:
     """Refuse a molecule whose integrals do not follow from those over all its orbitals."""
-    own = molecule.constant, molecule.one_body[0], molecule.two_body[0]
-    differences = [*map(np.subtract, _active_integrals(found, molecule.orbitals), own)]
+    constant, one, two = _active_integrals(found, molecule.orbitals)
+    one, two = one - molecule.one_body[0], two - molecule.two_body[0]
+    differences = constant - molecule.constant, one, two
     if not (largest := np.abs(np.concatenate(differences, None)).max()) < _INTEGRAL_NOISE:
         raise FixedOrbitalsError(
             f"the molecule's integrals differ by {largest:.1e} from those of its source. It has a "

@@ -1,0 +1,13 @@
+# The search of an interrupted `solve` outlived `stop` and `delete`
+
+State: fixed
+
+**Found by** independent testing of a standing cluster, by a model.
+
+**How it showed.** After Ctrl-C of `solve --exact`, the advised `stop` left its run `exact-...` on the ranks, and `delete` left it in the ledger.
+
+**Cause.** Only the interrupted command knew of that run.
+
+**Fix.** `stop` and `delete` also act on the search of the run's last step, whose name follows from it.
+
+**Test.** `tests/cluster/test_exact_runs.py::test_the_search_of_an_interrupted_solve_ends_with_its_training`
