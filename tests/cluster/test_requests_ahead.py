@@ -1,6 +1,7 @@
 """A request that was sent ahead answers only the very ask that was expected."""
 
 import asyncio
+from pathlib import Path
 
 import pytest
 
@@ -10,6 +11,8 @@ from qshard.cluster.protocol.options import DEFAULTS
 from qshard.procedures.procedure import Ask
 from qshard.rank.requests import Operate
 from qshard.storage.directory import DirectoryLedger
+from tests.support.clusters import descendant, train
+from tests.support.etcd import eventually
 from tests.support.runs import begun_run
 
 
@@ -30,3 +33,15 @@ def test_an_ask_that_saves_other_vectors_is_sent_again(tmp_path, expected, asked
     job._begin(ranks, Ask(request, expected))
     answered = asyncio.run(job._ask(ranks, Ask(request, asked)))
     assert tuple(answered.save_as) == asked
+
+
+@pytest.mark.parametrize(("every", "most_states"), [(1, 4), (3, 2)])
+def test_the_disk_holds_no_more_states_than_the_manual_says(client, run, arm, every, most_states):
+    """The leader is held when step 12 has saved its state, and is not yet committed."""
+    committing = arm("commit.before", "pause", step=12)
+    early = arm("rank.request", "damage", step=12 + every)  # It only counts.
+    train(client, run, 60, save_state=every, ranks=1)
+    leader = descendant(eventually(lambda: committing.firings)[0].pid)
+    eventually(lambda: len([*Path(run).glob("shards/*/")]) == most_states, 20)
+    assert not early.firings
+    leader.resume()

@@ -31,6 +31,8 @@ _LONG_STEP_S = 10.0
 """Such a step is committed before the next one loads the network that the ledger needs."""
 _WORK_PER_SAVE = 2.0
 """A save can be afforded once this many times the last one's time has gone into computing."""
+_PRUNING_S = 1.0
+"""A save waits so long for the removal of old files, which a hung disk may never confirm."""
 _WORK_PER_REHEARSAL = 100
 """Ranks rehearse for the sake of their spares only if that takes under 1% of the run."""
 
@@ -145,6 +147,8 @@ class DurableJob(RunJob):
                     rehearses = is_training and not reason and self._should_rehearse(group, reports)
                     ahead = 0 if reason or rehearses else _requests_ahead(group, reports)
                     for ask in islice(action.following, len(self._begun), ahead):
+                        if ask.saves and self.entry.attempts:
+                            break  # The commits before it make room on the disk.
                         self._begin(group, ask)  # It changes nothing that lasts.
                     await self._commit(group, reports, action)
                     if action.advance.plan:
@@ -179,6 +183,8 @@ class DurableJob(RunJob):
             if (sent.request, sent.saves) != (ask.request, ask.saves):
                 await self._drain(group)
         if not self._begun:
+            if ask.saves and self.pruning:
+                await self.pruning.wait(_PRUNING_S)
             if held is not None:
                 restored = await self.positions.restore(group, ask, held)
             self._begin(group, ask, restored)
@@ -234,7 +240,7 @@ class DurableJob(RunJob):
         if record:
             self.last_commit_at, self.has_committed, self.has_new_plan = now, True, False
         has_saved = self.entry.attempts != replace(before, saved_position=None).attempts
-        if has_saved or before.saved_position:
+        if has_saved or before.saved_position or await self.has_released_files():
             await self.prune_files()
         if has_saved:
             self.procedure.files_are_damaged = False

@@ -62,6 +62,8 @@ class RunJob(Job):
         self.context, self._run, self.identity = context, run, run.identity
         self.key, self.inode = f"{name} {run.identity}", run.inode
         self._writer = ThreadPoolExecutor(1)
+        self.pruning: Round | None = None
+        self._superseded: set[str] = set()
         self._writing = asyncio.Lock()
         self._unrecorded: dict[float, history.StoredEvent] = {}
         self._epoch_is_fresh = self._holds_run = False
@@ -319,7 +321,17 @@ class RunJob(Job):
 
     async def prune_files(self) -> Round:
         retention, store = await self.read(Run.retention), self.context.store
-        return store.prune(self.run, retention, self._file_holders, self.inode, self.entry.saved)
+        self._superseded = {*retention.named} - self.entry.attempts
+        self.pruning = store.prune(
+            self.run, retention, self._file_holders, self.inode, self.entry.saved
+        )
+        return self.pruning
+
+    async def has_released_files(self) -> bool:
+        """Tell whether files that the last pruning had to spare are now named by no entry."""
+        if not self._superseded:
+            return False
+        return not self._superseded.issubset((await self.read(Run.retention)).named)
 
     async def conclude(self, state: JobState, message: str) -> None:
         """Record the end, and remove the files that only older entries name.

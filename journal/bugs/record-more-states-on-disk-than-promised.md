@@ -1,0 +1,14 @@
+# A run held more states on disk than the manual says
+
+State: fixed
+
+**Found by** an independent record of clients' requests, by a model. Release 0.4.0 has it too.
+
+**How it showed.** Up to six states with `--save-state 1`, where four are promised, and three for two with `--save-state 3`.
+
+**Cause.** Old files were removed only after a save, when the last three entries still name the previous state. So that stayed until the next save had been written.
+Steps that save were also sent ahead of the commits that free their room.
+
+**Fix.** The leader also removes files at the commit after which no entry names them. Once a run has a state, a request that saves is not sent ahead, and waits up to a second for the last removal.
+
+**Test.** `tests/cluster/test_requests_ahead.py::test_the_disk_holds_no_more_states_than_the_manual_says`
