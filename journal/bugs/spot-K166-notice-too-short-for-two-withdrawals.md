@@ -1,13 +1,14 @@
 # The notice that `plan` asks for was too short for two withdrawals in one step (K166)
 
-State: open
+State: fixed
 
 **Found by** [a run of 38 qubits](../large-runs-0.4.0.md), by a model.
 
 **How it showed.** They needed 155 s, where `plan` had asked for 92.
 
-**Cause.** Not traced. The links were a third slower than the forecast assumed.
+**Cause.** The forecast allowed for one pause, whatever `--burst` was. A machine whose spare misses that pause waits for its end, and for the next pause point.
+That this happened in the run is inferred from its times. Its links were also a third slower than the forecast assumed.
 
-**Fix.** None was tried. It costs the work of one step at most.
+**Fix.** With `--burst` of 2 or more, the notice allows for two pauses, which is 179 s in that case. The run was not repeated.
 
-**Test.** None. It has shown only on 32 machines.
+**Test.** `tests/forecast/test_churn.py::test_the_notice_covers_the_second_of_two_withdrawals`

@@ -76,3 +76,12 @@ def test_the_command_gives_the_advice(tmp_path, capsys, given, said):
     (circuit := tmp_path / "c.qasm").write_text('OPENQASM 2.0;include "qelib1.inc";qreg q[12];h q;')
     plan(circuit, ranks=4, steps=10, hardware=HardwareOptions(ranks_per_machine=2, **given))
     assert said in capsys.readouterr().out
+
+
+def test_the_notice_covers_the_second_of_two_withdrawals():
+    """At 38 qubits it had left after 155 s, where 92 s were forecast for a single machine."""
+    one, two = (
+        forecast_churn(600, 29 * 1.5e6, 2, replace(NAMESPACES, burst=burst)).notice_needed_s
+        for burst in (1, 2)
+    )
+    assert one == pytest.approx(92, abs=1, rel=0) and 155 <= two < 200

@@ -43,7 +43,8 @@ def forecast_churn(step_s: float, vector_bytes: float, vectors: int, hardware: H
         leaving_s, pause_s = step_s, _LAUNCH_S + _PROOF_STEPS * step_s
     else:
         remap_s = min(vector_bytes / link_bytes_per_s, step_s)
-        leaving_s = _SPARE_START_S + remap_s + transfer_s
+        # A spare that is ready too late for a burst's first pause must wait for the next.
+        leaving_s = _SPARE_START_S + min(hardware.burst, 2) * (remap_s + transfer_s)
         pause_s = _FIXED_PAUSE_S + _LIVE_SHARE * transfer_s
     notice_needed_s = leaving_s + _NODE_END_S
 
