@@ -15,6 +15,7 @@ from qshard.forecast.step_time import step_time
 from qshard.placement.moves import PassRange, Remap
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.traffic import Traffic
+from qshard.units import COMPILING_BYTES
 
 _SPARE_START_STEPS = 1.0
 """A spare builds its tables, touches its memory and proves itself by repeating a step."""
@@ -46,6 +47,7 @@ class Forecast(Struct, frozen=True):
     memory_per_rank_bytes: int
     """For the fullest rank alone on a machine, with all that the machine needs beside it."""
     memory_per_machine_bytes: int
+    """At least what a node needs while it compiles its kernels."""
     fits: bool | None
     disk_per_save_bytes: int
     compute_seconds: float
@@ -116,7 +118,7 @@ def forecast(
 
     together = min(hardware.ranks_per_machine, ownership.ranks)
     needs = Memory(plan, ownership, hardware.cores_per_rank)
-    memory = needs.fullest_machine(together)
+    memory = max(needs.fullest_machine(together), COMPILING_BYTES)
     seconds = step_time(plan, placement, hardware)
     step_s = sum(seconds)
     churn = forecast_churn(step_s, together * rank_bytes, plan.vectors, hardware)
