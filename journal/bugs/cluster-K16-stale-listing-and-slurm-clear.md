@@ -16,3 +16,5 @@ queue, which is never stale.
 
 **Test.** `tests/cluster/test_run_list.py`,
 `tests/examples/test_slurm.py::test_a_job_after_a_cancelled_one_ends_with_its_commands_exit_code`
+
+The late listing (K169) has an expected failure in `tests/cluster/test_stated_limits.py`. To end it, every `cluster status` would have to wait for a listing of thousands of runs.

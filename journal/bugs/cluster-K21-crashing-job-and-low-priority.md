@@ -14,3 +14,5 @@ strict.
 says that a low priority waits. A related hold-up was a bug, and is [fixed](record-failing-run-holds-idle-cluster.md).
 
 **Test.** `tests/cluster/test_sharing.py::test_a_job_that_crashes_everywhere_leaves_no_machine_in_quarantine`
+
+The quarantine (K169) has an expected failure in `tests/cluster/test_stated_limits.py`. Letting a low priority pass would break the order that users gave.

@@ -9,7 +9,8 @@ State: partly fixed
 **Cause.** A notice waits for the run's next write, and a node reports a failure once. Writing before announcing would not help if the leader never hears the report.
 
 **Fix.** An agent keeps each job's last failure with its epoch, and tells the next leader. If the ledger is still in that epoch, the cause is added to the notice of the change of leader.
-The two count as one failed attempt. A whole machine that is lost with the leader is still not named, unless a neighbour has reported the broken link by then.
+The two count as one failed attempt. A whole machine that is lost with the leader is still not named, unless a neighbour has reported the broken link by then (K162).
+The ledger does not hold an epoch's machines, so the next leader cannot tell which are gone. That would take a new stored field, and was not tried.
 
 **Cost.** One new field in a message. Nothing stored has changed.
 

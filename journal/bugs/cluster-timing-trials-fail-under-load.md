@@ -18,7 +18,7 @@ State: partly fixed
 **The outage.** The manual gives a silent machine up after `silence_s`, which is 8 s, unless the step has run for longer. The rule is that of
 4f6ec22. The trial is meant for long steps, but a sector's took 3 s. It now has 24 qubits, with the same limits. The short steps get the same six
 blows in a test of their own, where the outage may end the attempt, but not before `silence_s` less two heartbeats. The manual's remedy for short steps, a higher `silence_s`,
-[did not work](silence-s-did-not-apply-to-links.md), and does now if `stall_s` is raised too.
+[did not work](silence-s-did-not-apply-to-links.md), and does now.
 
 Independent testing, by a model, read the replacement and found it as strict on all that is promised. It would pass a machine that is given up 2 s early.
 

@@ -16,3 +16,4 @@ The repetition saves nothing before its end, so a failure starts it again.
 
 **Test.** `tests/cluster/test_unread_states.py`, and `test_a_request_gets_the_machine_that_holds_its_state_if_that_is_soon_back` in `tests/cluster/test_exact_runs.py`.
 That the search is repeated although its files are intact (K148) is open: `test_intact_files_on_a_drained_machine_are_read_without_a_new_search` is expected to fail.
+No fix was tried. Ranks on a drained machine would break the drain, so it would take a new path for files between agents.

@@ -19,3 +19,6 @@ Another model tried cold starts with every handshake 3, 6 and 11 s late. The las
 **A longer `connect_s` did not help at first.** The limit was a fixed 12 s, and it decays before it is used, so no handshake over 10.8 s ever counted. The members said only that the others were missing.
 The limit now follows `connect_s`, and the message names that. With handshakes of 9 s a cold start served after 53 s, and with 11 s and `connect_s = 30` after 63 s.
 The test is `test_a_member_is_reached_if_its_handshakes_fit_in_connect_s`.
+
+**Beyond `connect_s` (K140)** a cold start still waits, which has an expected failure in `tests/cluster/test_stated_limits.py`. [At a load of 200](cluster-K138-audit-on-starved-cores.md) five members
+founded nothing in four minutes, and served 3 s after the load had ended. A longer limit would gain nothing there, since members that were running already did not serve either.

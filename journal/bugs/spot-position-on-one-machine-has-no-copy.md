@@ -8,6 +8,7 @@ State: open
 
 **Cause.** A rank sends its copy to a rank on another machine, and such a run has none.
 
-**Fix.** None was tried. A spare runs no rank that could take the copy. A shard folder avoids it.
+**Fix.** None was tried. Files travel only between the ranks of one launch, and a spare runs none. It would take a new path for files between agents.
+It costs at most one step's work, and a shard folder avoids it.
 
 **Test.** `tests/cluster/test_saved_positions.py::test_a_position_outlives_the_only_machine_of_its_run`, which is expected to fail

@@ -12,3 +12,6 @@ In `test_three_of_five_vouch_for_a_copy`, a member that had been paused did not 
 **What was tried.** Beside six busy loops a core, both passed their one run, in 78 and 152 s.
 
 **Fix.** None. The tests are unchanged.
+
+[At a load of 200](cluster-K138-audit-on-starved-cores.md) members did not serve, and did so within seconds once the load had ended (K139). So nothing stays stuck, and the ledger waits for as long as it gets too little processor time.
+No limit on that time can be promised, so there is no expected failure for it.

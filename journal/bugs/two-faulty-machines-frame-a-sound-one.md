@@ -17,6 +17,7 @@ well without it. The two counts are now 0 and 1. A fault that shows at random ca
 to 0. The quarantine comes one failed attempt and at least nine steps later, during which the machine is left out already.
 
 No search can be sure to end in time if the job can spare very few machines: two faulty ones among eight, with two to spare,
-leave 28 pairs to try in 21 attempts. The run then ends as `failed`, no machine is blamed, and `resume` goes on with the search.
+leave 28 pairs to try in 21 attempts. The run then ends as `failed`, no machine is blamed, and `resume` goes on with the search (K143).
+More attempts would break promise 10, and the pairs grow with the square of the machines.
 
 **Test.** `tests/cluster/test_fault_search.py`. The last test there is expected to fail.

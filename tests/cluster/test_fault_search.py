@@ -112,6 +112,6 @@ def test_a_job_with_spares_does_not_keep_failing_on_a_suspect():
         assert failures <= MAX_RETRIES and health.quarantined(0).keys() <= faulty
 
 
-@pytest.mark.xfail(strict=True, reason="28 pairs to leave out, and only 21 attempts")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="28 pairs to try in 21 attempts")
 def test_two_faulty_machines_are_found_if_the_job_can_spare_only_two():
     assert_only_faulty_ones_are_set_aside(2, fewest=6)

@@ -1,0 +1,13 @@
+# The client's own memory is in no forecast
+
+State: open
+
+**Found by** independent testing under limits of memory, by a model.
+
+**How it showed.** Planning a search of 27 orbitals without symmetry takes more memory in the client than `plan` gives a machine.
+
+**Cause.** The forecast is worked out from the finished plan, so the client has spent that memory before it has any figure.
+
+**Fix.** None. It would take a second model, of the planner itself. Nodes of a standing cluster are not affected.
+
+**Test.** A slow expected failure in `tests/cluster/test_stated_limits.py`
