@@ -1,11 +1,18 @@
 import json
 import shutil
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 import qshard
+from qshard import faults, formats
+from qshard.cluster.client import Client
+from tests.cluster.test_saved_positions import went_on
+from tests.support.clusters import ENDLESS, are_gone, fingerprint, said, small_problem
 from tests.support.commands import SmallProblem, qshard_json
 from tests.support.slurm import Slurm, wait_until
 
@@ -114,3 +121,53 @@ def test_a_job_after_a_cancelled_one_ends_with_its_commands_exit_code(slurm, tmp
         wait_until(lambda job=job: not slurm.run("squeue", "-hj", job))
         assert (slurm.job(job)["JobState"], slurm.job(job)["ExitCode"]) == outcome
     assert [each["step"] for each in printed_steps(tmp_path / "out")] == [1, 2, 3, 4, 5]
+
+
+def long_problem(folder):
+    problem, params = small_problem(gates=2000)
+    (circuit := folder / "circuit.qasm").write_text(formats.write_qasm(problem.circuit))
+    (operator := folder / "operator.txt").write_text(formats.write_operator(problem.hamiltonian))
+    (start := folder / "params.txt").write_text(formats.write_params(params))
+    return SimpleNamespace(arguments=(circuit, operator, "--params", start))
+
+
+@pytest.mark.parametrize("slots", [1, 2])
+def test_a_step_is_kept_through_a_notice_and_a_requeue(slurm, tmp_path, slots):
+    """Rank 0 stops at each pause point until the next poll, which makes the second step long."""
+    problem, log = long_problem(tmp_path), tmp_path / "err"
+    arm = partial(faults.arm, tmp_path / "faults")
+    slurm.environment |= {faults.FOLDER_VARIABLE: f"{tmp_path}/faults", "QSHARD_SLOTS": str(slots)}
+    for name in "stragglers.ignored", "position.outlasts_notice":
+        arm(name, "damage", times=ENDLESS)
+    first = arm("rank.pause_point", "pause", times=8, rank=0, step=1)
+    second = arm("rank.pause_point", "pause", times=2000, rank=0, step=2, epoch=1)
+
+    def creep_until(condition):
+        def is_met():
+            for firing in [*first.firings, *second.firings][-1:]:
+                with suppress(psutil.NoSuchProcess):
+                    psutil.Process(firing.pid).resume()
+            return condition()
+
+        wait_until(is_met)
+
+    job = submit(slurm, problem, tmp_path, 3)
+    # The next allocation waits for its ranks only as long as this has taken.
+    creep_until(lambda: len(second.firings) > 240)
+    with Client(tmp_path / "qshard-runs" / "cluster.toml") as client:
+        agents = {node.name: node.pid for node in client.cluster_status().nodes}
+        node = psutil.Process(agents[client.status("run").ranks[-1].host]).parent()
+    node.terminate()
+    creep_until(lambda: are_gone([node]))
+    slurm.run("scancel", "--batch", "--signal=USR1", job)
+    creep_until(lambda: slurm.job(job)["Restarts"] == "1")
+    wait_until(lambda: not slurm.run("squeue", "-hj", job))
+    assert slurm.job(job)["ExitCode"] == "0:0", log.read_text()
+
+    run, twin = tmp_path / "qshard-runs" / "ledger" / "runs" / "run", tmp_path / "twin"
+    qshard_json("train", *problem.arguments, "--run", twin, "--steps=3", "--ranks", 2 * slots)
+    with Client() as client:
+        assert went_on(client, str(run)) == [True]
+        history = client.history(str(run))
+        assert (len(said(history, "started")), len(said(history, "handed_over"))) == (2, 1)
+        assert fingerprint(client, run) == fingerprint(client, twin)

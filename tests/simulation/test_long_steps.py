@@ -1,10 +1,12 @@
 """What machines that leave or vanish cost a run with long steps, on the virtual clock."""
 
+import asyncio
 from contextlib import contextmanager
 
 import numpy as np
 import pytest
 
+from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.requests import Evaluate
@@ -34,8 +36,13 @@ class Scene:
         user = User(self.cluster, NO_FAULTS, None, [], 0)
         user._process.spawn(lambda: act(user.client))
 
-    def train(self, run, problem, **options):
-        settings = OptimizerSettings(), 10**6, "never", Options(ranks=2, min_ranks=2, **options)
+    def train(self, run, problem, min_ranks=2, **options):
+        settings = (
+            OptimizerSettings(),
+            10**6,
+            "never",
+            Options(ranks=2, min_ranks=min_ranks, **options),
+        )
         self.as_user(lambda client: client.train(run, _problem(problem), np.zeros(1), *settings))
         self.until(f"{run}: 2 ranks started")
 
@@ -144,6 +151,28 @@ def test_idle_coordinators_stay_until_the_ranks_of_an_ending_allocation_have_sav
         for node in scene.nodes:
             node.boot()
         scene.until("goes on from a saved position", within_s=30)
+
+
+def test_a_machine_that_joins_while_the_run_is_placed_saves_its_position(tmp_path, monkeypatch):
+    async def ask_slowly(sizer, job, machines, order):
+        if order.ranks == 1:
+            scene.world.note("placing")
+            while all(each.name != "n2" for each in sizer.usable()):
+                await asyncio.sleep(0.1)
+        return await ask(sizer, job, machines, order)
+
+    ask = Sizer._ask
+    with training(tmp_path, min_ranks=1) as scene:
+        scene.nodes[2].restart_agent()
+        scene.until("s of a step, in")
+        let_pass(scene.world, 1)
+        monkeypatch.setattr(Sizer, "_ask", ask_slowly)
+        for node in scene.nodes[2], *scene.nodes[4:]:
+            node.halt()
+        scene.until("placing")
+        scene.nodes[2].boot()
+        scene.until("saved position")
+        assert said(scene.world, "goes on from a saved position")
 
 
 def test_a_run_with_a_position_is_placed_by_the_speeds_that_it_had(tmp_path, monkeypatch):

@@ -92,7 +92,7 @@ class Sizer:
         while True:
             await self._await_machines(job, asked_at)
             try:
-                return await self._choose(job)
+                before, sizing = {*self.usable()}, await self._choose(job)
             except RefusedError as refusal:
                 if limits := [*filter(None, map(job.limit_on, self.usable()))]:
                     raise RefusedError(f"{refusal}. Left out: {limits[0]}") from None
@@ -101,6 +101,11 @@ class Sizer:
                         raise RefusedError(f"{refusal}. On {stuck}, {orders.STUCK}") from None
                     raise
                 await self._membership.await_change(self._timeouts.heartbeat_s)
+            else:
+                # A machine that came meanwhile may be the one that its position needs.
+                is_short = sizing.demand.ranks < sum(job.seating.counts)
+                if not is_short or before.issuperset(self.usable()):
+                    return sizing
 
     def lacks_ranks_of_position(self, job: Job, taken: Counter[str]) -> bool:
         """Tell whether the job could start beside the `taken` slots, but not from its position."""

@@ -11,10 +11,10 @@ from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.storage.directory import require_same_run
 from qshard.storage.disk import held_open
+from qshard.units import COMPILING_BYTES
 from qshard.wire.cluster_file import ClusterFile
 
 _PORTS_PER_SLOT = 4
-_COMPILER_BYTES = 512 << 20
 
 
 class NodeSettings(Struct, frozen=True, kw_only=True):
@@ -51,7 +51,7 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     def most_compilers(self) -> int:
         """Count the processes that may compile at once, within the node's cores and memory."""
         free_bytes = available_memory_bytes()
-        by_memory = min(self.memory_bytes or free_bytes, free_bytes) // _COMPILER_BYTES
+        by_memory = min(self.memory_bytes or free_bytes, free_bytes) // COMPILING_BYTES
         return max(1, min(self.cores or by_memory, usable_cores(), by_memory))
 
     def shard_folder(self, run: str) -> Path:
