@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -142,10 +143,13 @@ def test_signals_act_as_usual_under_a_limit_on_addresses(send, times, code):
     command = sys.executable, "-c", SHORT_OF_ADDRESSES.format(before=WAITING, work="wait()")
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
     with subprocess.Popen(command, text=True, process_group=0, **pipes) as process:
+        status = Path(f"/proc/{process.pid}/status")
         for number in range(2):
             assert process.stdout.readline()
             if number < times:
                 send(process.pid, signal.SIGTERM)
+                # Linux merges a signal with one that is still pending.
+                eventually(lambda: process.poll() or f"ShdPnd:\t{0:016x}" in status.read_text())
         if times == 2:
             process.wait(60)
         _, said = process.communicate("\n", 60)
