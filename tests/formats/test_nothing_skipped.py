@@ -200,12 +200,48 @@ def test_the_units_and_scales_of_other_things_leave_params_alone(saved):
         "determinant CI coefficient error\n20 0.9 0.1\n02 -0.3 0.2",
         "index,up,down,x,spread\n0,01,01,0.9,0.1\n1,10,10,-0.3,0.2",
         "# A copper complex, in imaginary time\ndet amplitude phase [rad]\n20 0.9 0\n02 0.3 0.2",
+        "# det coeff error (imaginary parts are zero)\n20 0.9 0.1\n02 -0.3 0.2",
+        "# det coeff err\n# imag parts dropped\n20 0.9 0.1\n02 -0.3 0.2",
+        "det coefficient error of coefficient\n20 0.9 0.1\n02 -0.3 0.2",
+        "# from real and imag parts\ndet amplitude phase\n20 0.9 0.1\n02 0.3 0.2",
         "determinant fraction\n20 0.85\n02 0.08",
     ],
 )
 def test_a_column_that_is_no_amplitude(text, saved):
     with pytest.raises(InputError, match=r"imaginary part|may hold weights"):
         load_determinants(saved(text), 4, "blocked")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "det,im,re\n20,0.1,0.9\n02,0.3,0.0",
+        "det,cIm,cRe\n20,0.1,0.9\n02,0.3,0.0",
+        "imag value det\n0.1 0.9 20\n0.3 0.0 02",
+        "# det  c (imag)  c (real)\n20 0.1 0.9\n02 0.3 0.0",
+        '{"20": {"imag": 0.1, "real": 0.9}, "02": {"imag": 0.3, "real": 0.0}}',
+        *(
+            f"{above}\n20 0.9 0.1\n02 0.0 0.3"
+            for above in (
+                "H2 ground state\n# det real imag",
+                "# det re im\n# CI vector, root 0",
+                "# CASCI ground state",
+                "# Complex CI vector",
+                "# determinant, complex coefficient",
+                "det cRe cIm",
+                "det coefficient imag",
+            )
+        ),
+    ],
+)
+def test_a_header_tells_the_real_part_from_the_imaginary(text, saved):
+    wanted = load_determinants({"20": 0.9 + 0.1j, "02": 0.3j}, 4, "blocked")
+    assert load_determinants(saved(text), 4, "blocked") == wanted
+
+
+def test_imaginary_parts_come_first_also_if_the_real_ones_are_zero(saved):
+    wanted = load_determinants({"20": 0.8j, "02": -0.6j}, 4, "blocked")
+    assert load_determinants(saved("det,im,re\n20,0.8,0.0\n02,-0.6,0.0"), 4, "blocked") == wanted
 
 
 @pytest.mark.parametrize(

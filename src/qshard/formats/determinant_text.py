@@ -12,6 +12,8 @@ from qshard.paths import FilePath
 
 Spelling = tuple[str | list[int], ...]
 """One string for all orbitals or qubits, or a string or a list of filled orbitals for each spin."""
+_Parts = tuple[complex, complex]
+"""The factors of a coefficient's two numbers."""
 
 _SETTINGS = {
     "orbital 0 first": "is_reversed",
@@ -36,9 +38,12 @@ _AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
 _DETERMINANTS = re.compile(r"(?i)\b(?:det|conf|occ|state|string|bit)")
 _PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?|mag\w*|abs|modulus|psi|vector|list|c_\w)\b")
 _COLUMN = re.compile(r"(?i)det(?:erminant)?|coef(?:f(?:icient)?)?|amplitude")
-_IMAGINARY = re.compile(r"(?i)(?<![a-z])im(?:ag(?!inary.time)|(?![a-z]))")
+_IMAGINARY = re.compile(r"(?i:(?<![a-z])im(?:ag(?!inary.time)|(?![a-z])))|[a-z]Im(?:ag|\b)")
+_REAL = re.compile(r"(?i:(?<![a-z])re(?:al)?(?![a-z]))|[a-z]Re(?:al)?\b")
+_SAYS_COMPLEX = re.compile(r"(?i)\bcomplex (?:coef|amp|ci\b|vec)")
+_NO_PART = re.compile(r"(?i)\b(?:err(?:or)?|phase|std|sigma)\b")
 _PROSE = re.compile(
-    r"(?i)\b(?:of|the|for|from|with)\b|\b(?:coef|amp|det|conf|state|string)\w*s\W*$"
+    r"(?i)\b(?:of|the|for|from|with|ground|excited)\b|\b(?:coef|amp|det|conf|state|string)\w*s\W*$"
 )
 """A word that joins a phrase, or a plural at its end."""
 _NAME = re.compile(r"[^\W\d][^\d.]*")
@@ -65,10 +70,10 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     plain, settings = _without_settings(text, source)
     table = _without_numbering(parse_table(plain, source, Grammar(_is_mostly_data, _TUPLE_ENDS)))
     titles = [each for each in table.texts if not each.is_comment]
-    rows = list[GivenDeterminant]()
+    rows, parts = list[GivenDeterminant](), _named_parts(table)
     for row in table.rows:
         try:
-            rows += _determinant_in(row.text, f"{source}, line {row.line}")
+            rows += _determinant_in(row.text, f"{source}, line {row.line}", parts or (1, 1j))
         except InputError as error:
             raise located(source, row.line, error) from None
     if not rows:
@@ -80,7 +85,7 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     remarks = [*(each.words for each in table.texts), *re.findall("#.*", text)]
     _refuse_weights([row.coefficient for row in rows], remarks, source)
     has_complex_cells = any(re.search(r"[\d.][ij]\b", row.text) for row in table.rows)
-    if any(row.coefficient.imag for row in rows) and not has_complex_cells:
+    if any(row.coefficient.imag for row in rows) and not (has_complex_cells or parts):
         _require_imaginary_column(table, source)
     return DeterminantList(rows, **settings)
 
@@ -119,14 +124,35 @@ def _without_numbering(table: Table) -> Table:
     return table.labelled() if is_index(index) and (is_spare or "2" in index) else table
 
 
+def _texts_above(table: Table) -> Iterator[tuple[Text, bool]]:
+    """Yield the lines above the rows, the nearest first, each with whether it may be a header."""
+    for row in table.rows[:1]:
+        width = len(_words(_ORBITALS.sub("0", row.text)))
+        for text in reversed(table.texts):
+            if text.line <= row.line:
+                yield text, _may_be_header(text, width)
+
+
+def _named_parts(table: Table) -> _Parts | None:
+    """Find the order of real and imaginary parts, if a line states it above no other header."""
+    for text, is_header in _texts_above(table):
+        line = re.sub(r"\((?:[^() ]+ ){2}[^()]*\)", "", text.words)  # A remark names no column.
+        real = _REAL.search(line)
+        if (imaginary := _IMAGINARY.search(line)) and (real or is_header):
+            real = real or _AMPLITUDES.search(line) or _PLAIN_NUMBERS.search(line)
+            is_swapped = real and real.start() > imaginary.start() and not _PROSE.search(line)
+            return (1j, 1) if is_swapped else (1, 1j)
+        if _SAYS_COMPLEX.search(line) and not _NO_PART.search(line):
+            return 1, 1j
+        if is_header and (_DETERMINANTS.search(line) or not text.is_comment):
+            break
+    return None
+
+
 def _require_imaginary_column(table: Table, source: FilePath) -> None:
     """Refuse two columns of numbers if one may be an index, or a header calls it something else."""
-    above = [text for text in table.texts if text.line <= table.rows[0].line]
-    width = len(_words(_ORBITALS.sub("0", table.rows[0].text)))
-    for text in sorted(above, key=lambda text: (text.is_comment, -text.line)):
-        if _IMAGINARY.search(text.words):
-            return
-        if _may_be_header(text, width):
+    for text, is_header in _texts_above(table):
+        if is_header:
             cause = "a second number is an imaginary part; name its column 'imag', or leave it out"
             raise located(source, text.line, cause)
     if table.first_column() == ["0"]:
@@ -139,7 +165,8 @@ def _may_be_header(text: Text, width: int) -> bool:
     line = re.sub(r" *\(.*?\)", "", text.words)
     words = re.findall(r"[^\s,;]*[^\W\d][^\s,;]*", line)
     has_cells = len(re.split(r"[,;](?! )|\t+|  +", line.strip(",; \t"))) > 2
-    if len(words) < 3 or (_PROSE.search(line) and not (has_cells or line.count(", ") > 1)):
+    has_columns = has_cells or line.count(", ") > 1 or _NO_PART.search(line)
+    if len(words) < 3 or (_PROSE.search(line) and not has_columns):
         return False
     names_numbers = _AMPLITUDES.search(line.replace("_", " ")) or _PLAIN_NUMBERS.search(line)
     names_determinant = _DETERMINANTS.search(line) or not text.is_comment
@@ -167,7 +194,7 @@ def _refuse_weights(values: list[complex], lines: list[str], source: FilePath) -
         )
 
 
-def _determinant_in(row: str, place: str) -> Iterator[GivenDeterminant]:
+def _determinant_in(row: str, place: str, parts: _Parts) -> Iterator[GivenDeterminant]:
     """Yield a row's determinant, unless the row has nothing but brackets."""
     if found := _BRACKETED.search(row):
         raise InputError(f"{found[0]} may be a negative number; write it without brackets")
@@ -193,7 +220,8 @@ def _determinant_in(row: str, place: str) -> Iterator[GivenDeterminant]:
     is_complex = real.imag or any(imaginary)
     if (has_outer_sign and is_complex) or (imaginary and (real.imag or imaginary[0].imag)):
         raise InputError("write a coefficient as (0.1-0.2j), or as two real numbers")
-    yield GivenDeterminant(place, determinant, real + 1j * sum(imaginary))
+    value = parts[0] * real + parts[1] * imaginary[0] if imaginary else real
+    yield GivenDeterminant(place, determinant, value + 0j)
 
 
 def _words(line: str) -> list[str]:

@@ -1,0 +1,13 @@
+# Real and imaginary parts of determinants were swapped if `imag` came first
+
+State: fixed
+
+**Found by** independent testing of the table reader, by a model.
+
+**How it showed.** pandas' JSON and `det,im,re` gave an energy of -0.96 for 0.96. The same test found that a title such as `# CASCI ground state` barred complex coefficients.
+
+**Cause.** The two numbers were taken by their places, and any "im" above the rows allowed the second. The first line that looked like a header decided, even above the real one.
+
+**Fix.** The nearest line that names the parts gives their order. A remark in brackets names no column.
+
+**Test.** `test_a_header_tells_the_real_part_from_the_imaginary` in `tests/formats/test_nothing_skipped.py`
