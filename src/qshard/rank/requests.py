@@ -3,7 +3,7 @@
 import math
 from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
@@ -37,8 +37,9 @@ class Step(Struct, frozen=True, tag=True):
     """At step 1, ranks make `start` from these parameters and the `curvatures`."""
     orbitals: OrbitalStart | None = None
     """Beside `start` or `initial`, if the orbitals relax."""
-    first_gradient: Floats | None = None
-    """Beside `initial`, if it is known. It gives the measured gradient its last digits."""
+    first_gradient: Floats | UnsetType | None = UNSET
+    """Beside `initial`, if it is known. It gives the measured gradient its last digits.
+    Unset, it leaves the hash alone by which a stored position names its step."""
 
 
 class Evaluate(Struct, frozen=True, tag=True):

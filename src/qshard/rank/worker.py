@@ -354,7 +354,7 @@ class Worker:
         else:
             gradient, weight = found.gradient, self._state.program.checks.weight
             slopes = 1.0 if gradient is None else own_slopes(self._state, point)
-            if gradient is not None and request.first_gradient is not None:
+            if gradient is not None and isinstance(request.first_gradient, np.ndarray):
                 finer = request.first_gradient[self._first_parameter : self._stop_parameter]
                 gradient, slopes = self._state.keep(
                     "derivatives", refined(gradient, finer, weight, slopes)

@@ -88,7 +88,7 @@ class Operators:
         trip = self._run(phase, staged, self._sizes[phase])
         mean = trip.dot(trip.read(PSI), trip.read(LAM))
         trip.run()
-        return mean()
+        return self.state.keep("results", mean())
 
     def _run(self, phase: str, staged: Staged, bound: float) -> VectorTrip:
         state, plan, work = self.state, self.state.program.plan, self.state.work
