@@ -10,15 +10,21 @@ State: fixed
 
 **Fix.** `numerics/custody.py` seals a value by its whole encoding, so no field can be left out. The request has the leader's hash, and the report the rank's. The test does not list the values either: it finds them in the worker and in the variables of the calls under way. It showed three more that we had overlooked: the scales of a sector's density matrices, Davidson's eigenvalues and the factors of Lanczos's second trip. Its first version missed the last of these, since it counted a wrong report as caught if the next request failed.
 
-**Cost.** Seconds a step on 32 quiet vCPUs of an EPYC, each the median of steps 2 to 4, in three alternating runs.
+It later showed one more as soon as that was written: the mean of an operator, while `exact` measures its spread.
+
+**Cost.** Seconds a step on 32 quiet vCPUs of an EPYC: the median and the range of three rounds, in which the commits took turns. Each row adds to the one above.
 
 | Code | `ladder-28` | `uccsd-32` | `uccsd-32@16` |
 | --- | --- | --- | --- |
-| 0.4.0 | 7.61, 8.26, 8.29 | 3.38, 3.40, 3.48 | 5.89, 5.82, 5.67 |
-| With [the check of the adjoint's copies](ranks-adjoint-copy-unchecked.md) | 8.43, 7.66, 8.13 | 3.65, 3.31, 3.45 | 5.80, 5.46, 5.61 |
-| 0.4.0, in a second series | 9.33, 8.17, 8.40 | 4.75, 3.58, 3.46 | 6.24, 6.15, 5.66 |
-| Also with the seals, the limit on noise and [the check of rotated bases](ranks-swap-in-rotated-basis-unseen.md) | 8.60, 8.53, 7.66 | 4.05, 3.84, 3.33 | 6.21, 6.22, 6.09 |
+| 0.4.0 | 7.92 (7.53-8.61) | 3.53 (3.50-3.70) | 5.97 (5.92-6.24) |
+| [The check of the adjoint's copies](ranks-adjoint-copy-unchecked.md) | 7.77 (7.70-8.45) | 3.66 (3.60-3.70) | 6.17 (6.17-6.39) |
+| These seals, and [the limit on noise](ranks-adam-magnifies-noise.md) | 8.35 (8.22-8.83) | 3.60 (3.54-3.93) | 6.03 (5.95-6.11) |
+| The fixes of positions, of Pauli rounds and of the variance | 8.12 (7.99-8.13) | 3.60 (3.56-3.68) | 5.89 (5.84-6.11) |
+| [The check of rotated bases](ranks-swap-in-rotated-basis-unseen.md) | 8.14 (8.13-8.75) | 3.79 (3.62-3.95) | 6.09 (6.09-6.27) |
+| Later changes to the limit on noise and to the tables' seals | 8.31 (8.03-8.46) | 3.53 (3.48-3.71) | 6.21 (6.14-6.33) |
+| In a second series, before the next row | 8.93 (8.34-9.23) | 3.95 (3.80-4.08) | 6.17 (6.10-6.26) |
+| [The gradient's weighted sum](ranks-defect-in-h-psi-passes-rehearsal.md), and tables that are built twice | 8.49 (8.38-8.79) | 3.82 (3.67-3.92) | 6.21 (5.99-6.23) |
 
-The last medians are 2%, 7% and 1% higher, and all within the old range, since the host was noisy. Those three fixes were not timed one by one.
+The first series ends 5%, 0% and 4% above 0.4.0, within its ranges. Only the check of rotated bases stands out from the noise. H psi was slower with it in all nine pairs: its medians rose from 1.97, 1.49 and 1.84 s to 2.08, 1.62 and 1.95 s.
 
 **Test.** `tests/rank/test_resting_values.py`
