@@ -8,7 +8,7 @@ from tests.compiler.pinned import excitations, molecule
 
 
 def test_a_parity_that_a_circuit_keeps_by_chance_is_used_only_for_want_of_memory(
-    monkeypatch, cluster
+    monkeypatch, cluster, caplog
 ):
     leaving = []
 
@@ -22,5 +22,5 @@ def test_a_parity_that_a_circuit_keeps_by_chance_is_used_only_for_want_of_memory
     monkeypatch.setattr(sizing, "plan_for_job", planned)
     given = excitations(12, 6, 40, irreps=2).circuit, molecule(12), [0.1] * 40
     narrow, wide = (qshard.analyze(*given, variance=True, ranks=1, cluster=cluster) for _ in "12")
-    assert leaving == [False, True, False]
+    assert leaving == [False, True, False] and caplog.text.count("last digits may differ") == 1
     assert wide.variance == pytest.approx(narrow.variance, rel=1e-12, abs=0)

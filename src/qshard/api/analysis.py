@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Iterable
-from contextlib import suppress
 from typing import Unpack
 
 import numpy as np
@@ -161,8 +160,13 @@ def analyze(
         session, moments = connection.session(problem, options, source.shape), None
         if variance and _leaves_its_irrep(problem, options):
             wider = connection.session(problem, replace(options, storage="sector"), source.shape)
-            with suppress(RefusedError):  # The irrep may still fit.
+            try:
                 session, moments = wider, wider.request(Evaluate(values, variance=True))
+            except RefusedError:
+                log.warning(
+                    "warning: the whole sector does not fit, so the variance is measured in the "
+                    "circuit's irrep. That can take long, and the last digits may differ."
+                )
         if variance and not moments:
             moments = session.request(Evaluate(values, variance=True))
         result = session.request(source.request(*queries))
