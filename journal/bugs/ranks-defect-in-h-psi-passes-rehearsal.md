@@ -12,10 +12,10 @@ State: partly fixed
 
 The proof allows 1e-10. Had it demanded the same bits, one flipped bit too small for any check would have made every later machine look faulty, and ended the run.
 
-Our first rehearsal made up the values of H psi as well. They stayed in a sector's padding, which no sweep clears, and the next real step was called damaged.
+Our first rehearsal made up the values of H psi as well. They stayed in a sector's padding, which no sweep clears, and the next real step was called damaged. It also ended before the chain rule, and independent testing had a successor with a defect there commit wrong steps.
 
 **Cost.** A proof takes a whole step, where it took a quarter, and it has no saved positions. A rehearsal grows alike, so a handover needs a longer notice to avoid the proof. Ready spares still rehearse while they are idle. `plan` forecasts the new cost. Each step has one more sum over the ranks.
 
-**What remains.** A defect that begins after the test, or that a run's first machines have, needs all work done twice. Until a simulation has ended its third stage, its proof is shorter, and tests little on a rank whose shards are still empty. Neither test measures density matrices or a pool.
+**What remains.** A defect that begins after the test, or that a run's first machines have, needs all work done twice. Until a simulation has ended its third stage, its proof is shorter, and tests little on a rank whose shards are still empty. Neither test measures density matrices or a pool, or runs the optimizer, and a rehearsal adds nothing up over ranks.
 
 **Test.** `tests/rank/test_rehearsal.py` and `tests/cluster/test_defective_machines.py`, which has an expected failure for what remains.

@@ -76,6 +76,18 @@ def test_the_time_left_of_a_proof_is_known_up_to_its_adjoint(tmp_path):
     assert progress.phase == "backward" and progress.share > 0
 
 
+def test_a_wrong_chain_rule_fails_the_rehearsal(tmp_path):
+    program = damage.case("full", "gradient")[0]
+
+    def rehearse_twice(mesh):
+        worker, derivatives = Worker(program, mesh, 1, tmp_path), program.tape.derivatives
+        sound = worker.rehearse(damage.PARAMS)
+        program.tape.derivatives = lambda params: -derivatives(params)
+        return sound == worker.rehearse(damage.PARAMS)
+
+    assert run_on_mesh(rehearse_twice, [1]) == [False]
+
+
 def with_wrong_digests(patch):
     patch.setattr(state, "KEY_MULTIPLIER", state.KEY_MULTIPLIER + 2)
 

@@ -30,7 +30,10 @@ OPTIMIZERS = {
     "classical lbfgs": OptimizerSettings("lbfgs", history=3),
 }
 SEARCHES = {"lanczos": {"vectors": 2}, "conjugate": {"vectors": 4}, "davidson": {"states": 2}}
-MOVABLE = *OPTIMIZERS, *SEARCHES, "orbitals", "half", "starts", "growth", "series", "analysis"
+MOVABLE = (
+    *(*OPTIMIZERS, *SEARCHES, "orbitals", "half", "starts", "growth", "series", "analysis"),
+    *("first gradient", "stages"),
+)
 UNMOVABLE = "reading", "transition", "transition's matrices", "sector's transition"
 
 

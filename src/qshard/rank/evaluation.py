@@ -213,6 +213,18 @@ def own_slopes(state: LocalState, params: Floats) -> Floats:
     return state.keep("angles' slopes", sizes[first:stop].astype(float))
 
 
+def chain_rule_terms(
+    state: LocalState, params: Floats, own: slice, reduce: Callable[[Ints], Ints]
+) -> Floats:
+    """Multiply the tape's `own` entries by their angles' sums, which `reduce` adds over ranks."""
+    state.program.combinations.pass_back(state.work.angle_sums)
+    rows = state.work.angle_sums[state.program.tape.angle_of_entry]
+    carry(rows)
+    terms = to_floats(reduce(rows)) * state.program.tape.derivatives(params)[own]
+    memory_fault_point("defect.derivative", terms)
+    return terms
+
+
 def _own_gradient(state: LocalState, params: Floats) -> Floats:
     """Send each angle's sum to the owners of the parameters in it, who apply the chain rule."""
     fault_context(phase="reduction")
@@ -221,12 +233,8 @@ def _own_gradient(state: LocalState, params: Floats) -> Floats:
     bounds = np.searchsorted(tape.parameter_of_entry, owners).tolist()
     if not are_in_range(state.work.angle_sums):
         raise CorruptionError("the state is damaged: a derivative is not finite")
-    state.program.combinations.pass_back(state.work.angle_sums)
-    rows = state.work.angle_sums[tape.angle_of_entry]
-    carry(rows)
     own = slice(bounds[mesh.rank], bounds[mesh.rank + 1])
-    terms = to_floats(mesh.reduce_scatter(rows, bounds)) * tape.derivatives(params)[own]
-    memory_fault_point("defect.derivative", terms)
+    terms = chain_rule_terms(state, params, own, lambda rows: mesh.reduce_scatter(rows, bounds))
     if not np.isfinite(terms).all():
         raise CorruptionError("the state is damaged: a derivative is not finite")
     first, stop = owners[mesh.rank : mesh.rank + 2]

@@ -16,9 +16,11 @@ from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.state.sums import clear
 from qshard.numerics.exact import to_floats
 from qshard.numerics.seals import hash_of
+from qshard.optimizers.method import alone
 from qshard.placement.moves import PassRange
 from qshard.rank.eigen.starts import rest
 from qshard.rank.eigen.trips import LAM, PSI, VectorTrip
+from qshard.rank.evaluation import chain_rule_terms
 from qshard.rank.state import AnyInstruction, LocalState
 
 _SIMULATED_STAGES = 2
@@ -53,6 +55,8 @@ def rehearse(state: LocalState, params: Floats) -> int:
         for lam in vectors[1:]:  # No sweep clears its padding.
             state.scan(clear, lam)
     sums = to_floats(np.vstack([work.energy_sum, work.angle_sums]))
+    if "backward" in plan.phases and not plan.search:
+        sums = np.append(sums, chain_rule_terms(state, params, slice(None), alone))
     found = [np.array(hashes, np.uint64), work.psi, work.angles, sums, *start, peers.heard, digests]
     return hash_of([*found, np.array([_flushes_subnormals()])])
 
