@@ -37,9 +37,15 @@ def test_a_defect_that_begins_after_a_machine_s_test_is_found(standing, arm):
     spot.finish()
 
 
-def test_a_simulation_tests_a_machine_that_joins_it(standing, arm):
+ONLY_ZEROS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the first stage leaves its shard empty"
+)
+
+
+@pytest.mark.parametrize("stages", [3, pytest.param(1, marks=ONLY_ZEROS)])
+def test_a_simulation_tests_a_machine_that_joins_it(stages, standing, arm):
     def simulate(run):
-        (problem, params), heard = small_problem(gates=400), []
+        (problem, params), heard = small_problem(gates=400 if stages > 1 else 60), []
         request = Prepare(params, queries=(Amplitudes(np.arange(1024)),))
         options = Options(ranks=2, min_ranks=2, threads=1)
         result = spot.client.simulate(run, Problem(problem.circuit), request, options, heard.append)
@@ -50,7 +56,7 @@ def test_a_simulation_tests_a_machine_that_joins_it(standing, arm):
     held = arm("rank.report", "pause", rank=1)
     with ThreadPoolExecutor(1) as pool:
         simulating = pool.submit(simulate, "hit")
-        for _ in range(3):
+        for _ in range(stages):
             rank = descendant(eventually(lambda stage=held: stage.firings)[0].pid)
             held = arm("rank.report", "pause", rank=1)
             rank.resume()

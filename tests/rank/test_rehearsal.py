@@ -15,6 +15,7 @@ from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Prepare
 from qshard.rank.worker import Worker
+from tests.compiler.pinned import PROBLEMS
 from tests.rank.test_take_over import planned, steps
 from tests.support import damage
 from tests.support.clusters import small_problem
@@ -47,19 +48,35 @@ def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(
     assert fresh == used and len(set(fresh)) == 3
 
 
-def test_a_simulation_rehearses_only_its_first_stages(tmp_path):
+def test_a_simulation_rehearses_only_the_passes_beside_one_remap(tmp_path):
     problem, params = small_problem(gates=400)
     plan, stops = make_plan(Problem(problem.circuit), 2), []
     program = Program(plan, place(plan, 2))
 
     def rehearse(mesh):
         pytest.MonkeyPatch().setattr(
-            state.LocalState, "_run_passes", lambda *run: stops.append(run[3])
+            state.LocalState, "_run_passes", lambda *run: stops.extend(range(*run[2:4]))
         )
         Worker(program, mesh, 1, tmp_path).rehearse(params)
-        return max(stops)
+        return stops
 
-    assert run_on_mesh(rehearse, [1, 1]) == [plan.phases["forward"].stops[1]] * 2
+    stop = plan.phases["forward"].stops[0]
+    assert run_on_mesh(rehearse, [1, 1]) == [[stop - 1, stop]] * 2
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+@pytest.mark.parametrize("name", ["complex ladder", "irrep", "complex sector"])
+def test_a_simulation_s_rehearsal_is_alike_before_and_after_its_work(name, ranks, tmp_path):
+    make, _, storage = PROBLEMS[name]
+    plan = make_plan(Problem(make().circuit), ranks, storage=storage)
+    program, params = Program(plan, place(plan, ranks)), np.ones(plan.parameter_count)
+
+    def rehearse(mesh):
+        worker = Worker(program, mesh, 1, tmp_path)
+        first, _ = worker.rehearse(params), worker.handle(Prepare(params))
+        return first == worker.rehearse(params)
+
+    assert all(run_on_mesh(rehearse, [1] * ranks))
 
 
 def test_the_time_left_of_a_proof_is_known_up_to_its_adjoint(tmp_path):

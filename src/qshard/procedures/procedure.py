@@ -122,8 +122,6 @@ class Procedure:
     files_are_damaged: bool = False
     can_afford_a_save: bool = True
     """Whether enough has been computed since the last save to be worth another."""
-    forward_s: float = 0.0
-    """How long the last request spent on gates."""
     restored_ask: Ask | None = None
     """That of `later_asks` whose position the new ranks have loaded. It must come first."""
 

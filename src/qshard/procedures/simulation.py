@@ -36,7 +36,7 @@ class StagedSimulation(Procedure):
 
     @property
     def own_rehearsal(self) -> tuple[Floats, float] | None:
-        return self.entry.spec.initial_params, 2 * self.forward_s
+        return self.entry.spec.initial_params, 0.0  # It has only two passes.
 
     def proof(self, plan: bytes) -> Ask | None:
         early = codec.decode(self.entry.data, EarlyState) if self.entry.data else None

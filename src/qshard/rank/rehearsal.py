@@ -1,7 +1,7 @@
 """A test of one machine that needs no other machine.
 
 Its ranks run their part of a step's sweeps on made-up amplitudes, with the remaps and the digest.
-A search for eigenstates only applies H, and a simulation runs its first stages.
+A search for eigenstates only applies H, and a simulation runs one remap and two passes.
 Two machines that hold the same ranks in turn must get the same bits.
 """
 
@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from qshard.arithmetic.plan import Phase
 from qshard.arrays import Floats, Ints
 from qshard.exchange.made_up_peers import make_up
 from qshard.faults import fault_context, memory_fault_point
@@ -17,14 +18,12 @@ from qshard.kernels.state.sums import clear
 from qshard.numerics.exact import to_floats
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.method import alone
-from qshard.placement.moves import PassRange
+from qshard.placement.moves import Action, PassRange
+from qshard.placement.passes.row import single_passes
 from qshard.rank.eigen.starts import rest
 from qshard.rank.eigen.trips import LAM, PSI, VectorTrip
 from qshard.rank.evaluation import chain_rule_terms
 from qshard.rank.state import AnyInstruction, LocalState
-
-_SIMULATED_STAGES = 2
-"""A remap lies between them."""
 
 
 def rehearse(state: LocalState, params: Floats) -> int:
@@ -68,10 +67,7 @@ def _sweeps(state: LocalState) -> Iterator[tuple[str, Sequence[AnyInstruction]]]
         yield "hamiltonian", state.instructions("hamiltonian", None, None)
         return
     if "hamiltonian" not in plan.phases:
-        stops = plan.phases["forward"].stops[_SIMULATED_STAGES - 1 :]
-        actions = enumerate(placed["forward"].actions, 1)
-        ends = (end for end, run in actions if isinstance(run, PassRange) and run.stop in stops)
-        yield "forward", state.instructions("forward", None, next(ends, None))
+        yield "forward", _around_first_stop(plan.phases["forward"], placed["forward"].actions)
         return
     for phase in "forward", "basis":
         yield phase, state.instructions(phase, None, None)
@@ -81,6 +77,19 @@ def _sweeps(state: LocalState) -> Iterator[tuple[str, Sequence[AnyInstruction]]]
         yield "backward", state.instructions("backward", None, None)
     else:
         yield "hamiltonian", state.instructions("hamiltonian", None, None)
+
+
+def _around_first_stop(phase: Phase, actions: Sequence[Action]) -> list[Action]:
+    """List the first stage's last pass, and all up to the next. A stage may outlast a notice."""
+    stop, chosen = next(iter(phase.stops), len(phase.passes)), list[Action]()
+    for action in actions:
+        if chosen and isinstance(action, PassRange):
+            return [*chosen, next(iter(single_passes(action, phase)))]
+        if chosen:
+            chosen.append(action)
+        elif isinstance(action, PassRange) and action.stop == stop:
+            chosen.append([*single_passes(action, phase)][-1])
+    return chosen
 
 
 def _rehearse_trip(state: LocalState) -> Ints:

@@ -136,7 +136,6 @@ class DurableJob(RunJob):
                     if isinstance(action.request, Operate | Prepare):
                         held = {name: state.digest for name, state in reply.vectors.items()}
                     is_training = isinstance(action.request, Step)
-                    self.procedure.forward_s = reports.phase_seconds.get("forward", 0.0)
                     await self._prove_newcomers(group)
                     if self.has_client:
                         self.add_to_result(reports, clock.now() - started)
