@@ -47,3 +47,21 @@ def test_a_derivative_from_outside_a_compiled_function():
 def test_a_unitary_that_jumps_on_both_sides_is_refused(start, slope, interface):
     with pytest.raises(DeviceError, match="leave zero"):
         derivative(overlap_with(start, slope)[0], 0.0, interface)
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+@pytest.mark.parametrize("size", [6e-17, 1e-11, 1e-4])
+def test_nearly_zero_amplitudes_have_the_right_slope_or_none(size, interface):
+    start = np.kron([size, (1 - size**2) ** 0.5], [0.8, 0.6]).tolist()
+    ours, theirs = overlap_with(start, [-0.6, 0.8, 0, 0])
+    if size > 1e-6:
+        close(derivative(ours, 0.0, interface), theirs(np.pi / 4) - theirs(-np.pi / 4))
+    else:
+        with pytest.raises(DeviceError, match="leave zero"):
+            derivative(ours, 0.0, interface)
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_nearly_zero_amplitudes_that_keep_their_ratio_have_a_slope(interface):
+    ours, theirs = overlap_with([8e-17, 6e-17, 0.8, 0.6], [0.8, 0.6, 0, 0])
+    close(derivative(ours, 0.0, interface), theirs(np.pi / 4) - theirs(-np.pi / 4))

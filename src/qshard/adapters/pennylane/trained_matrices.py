@@ -20,14 +20,18 @@ from scipy.stats import unitary_group
 from qshard.adapters.pennylane.autodiff import is_differentiated, is_known
 from qshard.adapters.pennylane.constants import with_constants_on_wires
 from qshard.adapters.pennylane.unitarity import if_constant, if_stays_unitary, if_unitary
+from qshard.adapters.synthesis import ROUNDING_TOLERANCE
 
 MAX_TRAINED_WIRES = 5
 
 _JUMP = (
     "a state that is prepared on used wires, or inverted, is a unitary that jumps as these "
-    "amplitudes leave zero, so it has no derivative here. Start from amplitudes that are not zero, "
+    "amplitudes leave zero, so it has no derivative here. Start from amplitudes above 1e-6, "
     "or build it from gates"
 )
+_NEARLY_ZERO = 1e-6
+_STEEP = ROUNDING_TOLERANCE * _NEARLY_ZERO
+"""Makes an angle a jump if it turns so fast that it would magnify rounding beyond 1e-10."""
 _LEAST_SQUARE, _ROOT_STEPS = 1e-6, 25
 """So many steps give the root of an eigenvalue down to that size."""
 _SQUARINGS, _TAYLOR_TERMS = 20, 7
@@ -55,17 +59,18 @@ def trained_preparation(state: Any, wires: Sequence[Any]) -> list[Any]:
     """
     vector = qml.math.cast(state + 0j, complex)
     is_zero = vector == 0
-    may_jump = not is_known(is_zero) or qml.math.any(is_zero)
+    is_small = qml.math.abs(qml.math.detach(vector)) < _NEARLY_ZERO
+    may_jump = not is_known(is_small) or qml.math.any(is_small)
     signed = qml.math.angle(qml.math.detach(state))  # That of -0.0 is half a turn.
     phases = _phase(vector + is_zero) * ~is_zero + signed * is_zero
     sizes = qml.math.real(vector * qml.math.exp(-1j * phases))
-    jumps, rotations = [qml.math.imag(vector) * is_zero], []
+    jumps, rotations = [qml.math.imag(vector) * is_zero, phases * is_small * _STEEP], []
     for place in reversed(range(len(wires))):
         first, second, is_zero = sizes[::2], sizes[1::2], is_zero[::2] & is_zero[1::2]
         angles = 2 * qml.math.arctan2(second, first + is_zero)
         sizes = qml.math.sqrt(first * first + second * second + is_zero)
         sizes = sizes * ~is_zero + first * is_zero
-        jumps.append(second * is_zero)
+        jumps += [second * is_zero, angles * (sizes < _NEARLY_ZERO) * _STEEP]
         rotations += [
             _where(qml.RY(angles[index], wires[place]), wires[:place], index)
             for index in range(1 << place)
