@@ -11,5 +11,6 @@ State: fixed
 **Fix.** Every entry is checked as a text file's comments are. We first refused a list of some frozen inputs too, which states no order.
 We also missed objects of slices or sizes, and inputs whose own keys contradict `params`.
 Our first rule knew a layout only as whole numbers or `0:2`. Independent testing showed that open slices, printed ones and objects with a `start` were passed over. All now give their first place.
+A further test found places that count from the end unread, and an optimizer's settings taken for a layout.
 
 **Test.** `tests/formats/test_nothing_skipped.py::test_an_entry_that_puts_params_in_doubt`, `tests/formats/test_written_tables.py::test_parameters`

@@ -7,6 +7,7 @@ import pytest
 import qshard
 from qshard import InputError, formats
 from qshard.chemistry.geometry import parse_geometry
+from qshard.chemistry.xyz_columns import net_quantities
 from qshard.formats.determinants import load_determinants
 
 RING = "0 1 1.0\n1 2 0.5\n2 3 1.0\n3 0 0.5\n"
@@ -112,6 +113,7 @@ def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
         {"slices": {"beta": {"stop": 4, "start": 2}, "gamma": {"stop": 2, "start": 0}}},
         {"slices": {"2-3": "beta", "0-1": "gamma"}},
         {"blocks": {name: {"dtype": "float", "shape": [2]} for name in ("gamma", "beta")}},
+        {"slices": {"beta": "-2:", "gamma": "-4:-2"}},
         {"sizes": {"gamma": 2, "beta": 2}},
         {"names": dict(enumerate(QAOA[::-1]))},
         {"gamma": [1, 2], "beta": [3, 4]},
@@ -185,6 +187,7 @@ def test_remarks_between_bonds(saved):
 def test_the_units_and_scales_of_other_things_leave_params_alone(saved):
     record = {"params": [1, 2, 3, 4], "scheduler": {"factor": 0.5}, "time": {"unit": "days"}}
     record["layout"] = {"gamma": {"start": 2}, "beta": {"start": 0}}
+    record["optimizer"] = {name: {"lr": 0.1, "steps": 100} for name in ("gamma", "beta")}
     record["init"] = {"gamma": 0, "beta": 0}
     record |= {"orbitals": {"indices": [2, 1, 3]}, "bounds": {"gamma": [0, 3], "beta": [0, 6]}}
     assert [*formats.read_params(saved(json.dumps(record)), QAOA)] == [1, 2, 3, 4]
@@ -258,3 +261,12 @@ def test_imaginary_parts_come_first_also_if_the_real_ones_are_zero(saved):
 def test_determinants_with_one_reading(source, plain, saved):
     source = saved(source) if isinstance(source, str) else source
     assert load_determinants(source, 4, "blocked") == load_determinants(plain, 4, "blocked")
+
+
+@pytest.mark.parametrize(
+    ("name", "cell"), [("radius", 1.5), ("mulliken_population", 8.0), ("hirshfeld_c6", 14)]
+)
+def test_other_quantities_of_atoms_are_no_charges(name, cell):
+    rows = [[str(cell)]] * 2
+    assert not [*net_quantities(f"{COLUMNS}:{name}:R:1", rows)]
+    assert [*net_quantities(f"{COLUMNS}:mulliken:R:1", rows)] == ["charge"]

@@ -13,7 +13,7 @@ _NAMES = {
     "charge": r"charge|chr?g|oxidation|mulliken|l(?:o|oe|ö)wdin|hirshfeld|bader|chelp|ddec|mbis"
     r"|gasteiger|(?<![a-z])(?:q|npa|nbo|cm5|r?esp|apt|eeq|qeq)(?![a-z])",
 }
-_OTHER_QUANTITY = re.compile("pol|vol|ratio|width|energ|force|shield")
+_OTHER_QUANTITY = re.compile("pol|vol|ratio|width|energ|force|shield|popul|radi|c6")
 """As in `hirshfeld_volumes` or `dipole_moment`."""
 _ROUNDED_SUM = 0.1
 _WHOLE_CHARGE, _LARGEST_CHARGE = 2e-3, 4

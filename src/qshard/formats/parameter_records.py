@@ -21,6 +21,9 @@ _KEY_OF_DESCRIPTION = re.compile(rf"{_OF_VALUES}(?:|_?meta(?:data)?|info|header|
 """Its object speaks of `params`. That of any other key, such as `scheduler`, has its own units."""
 _KEY_OF_BOUNDS = re.compile(r"(?i)bound|limit|domain")
 _KEY_OF_START = re.compile(r"(?i)start|begin|first|from|offset|lo|ind|idx|pos|slice|range")
+_KEY_OF_EXTENT = re.compile(
+    _KEY_OF_START.pattern + "|stop|end|size|shape|len|count|n(?:um|_|$)|dim"
+)
 _PLACES = re.compile(r"(?:slice|range|params)?(?:[][()\d\s,:-]|\.\.|None|to|end)+")
 """Such as `0:2`, `:2`, `0-1` or `slice(0, 2, None)`."""
 _RADIANS = re.compile(r"(?i)rad|radians?|as-is")
@@ -113,15 +116,15 @@ def _laid_out(layout: Mapping[str, Any]) -> list[str]:
     firsts = [*starts.values()]
     if firsts.count(0) > 1:  # Neither places nor sizes.
         return []
-    return (
-        sorted(starts, key=starts.__getitem__) if 0 in firsts or _are_places(firsts) else [*starts]
-    )
+    if min(firsts, default=0) > 0 and not _are_places(firsts):
+        return [*starts]
+    return sorted(starts, key=lambda key: (starts[key] < 0, starts[key]))
 
 
 def _may_be_places(value: Any) -> bool:
     """Tell whether a value is whole numbers or a slice, or an object that holds some."""
     if isinstance(value, Mapping):
-        return any(map(_may_be_places, value.values()))
+        return any(_KEY_OF_EXTENT.match(key) and _may_be_places(x) for key, x in value.items())
     if isinstance(value, list):
         return bool(value) and all(each is None or _may_be_places(each) for each in value)
     return type(value) is int or bool(isinstance(value, str) and _PLACES.fullmatch(value))
@@ -132,8 +135,8 @@ def _first_place(value: Any) -> int:
     if isinstance(value, Mapping):
         starts = [each for key, each in value.items() if _KEY_OF_START.match(key)]
         value = (starts or [*filter(_may_be_places, value.values())])[0]
-    found = re.search(r"\d{1,9}|:|None|$", str(value))
-    return int(found[0]) if found and found[0].isdigit() else 0
+    found = re.search(r"-?\d{1,9}|:|None|$", str(value))
+    return int(found[0]) if found and found[0][-1:].isdigit() else 0
 
 
 def _is_elsewhere(key: str, value: Any, values: list[Any], names: ParameterNames) -> bool:
