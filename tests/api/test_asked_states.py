@@ -320,6 +320,10 @@ def test_a_search_whose_start_nearly_lacks_the_lowest_state_finds_it(where):
         ("hubbard bonds=0-1,1-2,2-3,3-0 u=0", {"vectors": 2}),
         ("hubbard bonds=0-1,1-2,2-3,3-0 u=0", {"states": 5}),
         ("hubbard bonds=0-1,1-2,3-4,4-5 u=3", {"states": 3, "tolerance": 1e-4}),
+        (
+            "hubbard bonds=0-1,2-3 u=1e-6 electrons=1,2",
+            {"states": 24, "vectors": 30, "tolerance": 0.01},
+        ),
     ],
 )
 def test_equal_levels_of_a_lattice_have_pure_spins(lattice, options, where):

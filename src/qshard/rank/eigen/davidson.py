@@ -11,6 +11,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Numbers
 from qshard.model.search import CONJUGATE_VECTORS, EigenSearch
@@ -81,11 +82,9 @@ class Davidson:
         candidates = [*self._roots, root]
         couplings: Numbers = product(subspace.state[None], subspace.couplings)[0]
         is_left_out = abs(couplings) < _NEGLIGIBLE_COUPLING * self._search.unit
-        has_other_spin = [
-            abs((other.spin_squared or 0.0) - (root.spin_squared or 0.0)) > 1
-            for other in self._roots
-        ]
-        is_left_out |= np.repeat(np.array(has_other_spin, bool), self._planes)
+        spins = np.array([other.spin_squared or 0.0 for other in candidates])
+        has_its_spin = abs(spins - spins[-1]) < 1
+        is_left_out |= np.repeat(~has_its_spin[:-1], self._planes)
         left_out = math.fsum(abs(couplings[is_left_out]))
         couplings = np.where(is_left_out, 0.0, couplings).view(
             complex if self._planes == 2 else float
@@ -94,7 +93,7 @@ class Davidson:
             couplings.dtype
         )
         matrix[:-1, -1], matrix[-1, :-1] = couplings, couplings.conj()
-        energies, vectors = eigh(matrix)
+        energies, vectors = _eigh_among(matrix, has_its_spin)
         rows = vectors.T.copy().view(float)
         self._times_i(PSI)
         trip = self._operators.trip()
@@ -197,6 +196,14 @@ class Davidson:
         for slot in LAM, *range(self._pairs[0] + 2 * len(basis), len(operators.state.vectors)):
             operators.digests.pop(slot, None)
         return math.sqrt(square())
+
+
+def _eigh_among(matrix: Numbers, chosen: NDArray[np.bool_]) -> tuple[Floats, Numbers]:
+    """Diagonalise one block. Rounding would mix the other, diagonal rows into equal levels."""
+    energies, vectors = matrix.diagonal().real.copy(), np.eye(len(matrix), dtype=matrix.dtype)
+    energies[chosen], vectors[np.ix_(chosen, chosen)] = eigh(matrix[np.ix_(chosen, chosen)])
+    order = np.argsort(energies, kind="stable")
+    return energies[order], vectors[:, order]
 
 
 def _copy_times_i(state: LocalState, slot: int) -> None:
