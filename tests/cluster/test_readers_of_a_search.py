@@ -37,3 +37,16 @@ def test_a_reader_that_is_refused_leaves_the_search_done(connection):
     with pytest.raises(qshard.RefusedError):
         qshard.analyze(run="search", min_ranks=2, cluster=connection)
     assert qshard.status("search", cluster=connection).state == "done"
+
+
+@pytest.mark.parametrize("order", [(1, 2), (2, 1)])
+def test_a_reader_that_needs_more_ranks_holds_up_no_other(standing, order):
+    (cluster := standing()).start(0, slots=2)
+    client = cluster.client
+    qshard.exact("heisenberg 12", run="search", vectors=2, threads=1, cluster=cluster.path)
+    until_step(train(client, "endless", 10**9, ranks=2))
+    run = client.look_up("search")[0]
+    for least in order:
+        client.make_states(run, Options(min_ranks=least)).close()
+    assert client.status(run).state == "queued"
+    assert goal_of(client.snapshot(run).entry).reader.min_ranks == 1

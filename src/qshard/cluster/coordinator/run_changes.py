@@ -288,9 +288,10 @@ class RunChanges:
 
 
 def _shared_options(job: RunJob, later: JobOptions) -> JobOptions:
-    """Give a job that two commands wait for the higher priority. It keeps any ranks that it has."""
+    """Give a job that two commands wait for the higher priority, and if it waits, fewer ranks."""
     first = job.goal.reader or job.goal.options
-    kept = later if job.state in ("queued", "refused") else first
+    modest = min(first, later, key=lambda each: (each.min_ranks, each.spares, each.ranks or 0))
+    kept = modest if job.state in ("queued", "refused") else first
     return replace(kept, priority=max(first.priority, later.priority))
 
 
