@@ -11,6 +11,7 @@ whose Hartree-Fock solution breaks its symmetry in another way. `resume` goes on
 
 **Fix.** A command takes its molecule to the stored orbitals, if they differ from its own only by signs and by turns within a level. Fixing the signs for all
 would have refused every stored AVAS run on its own machine.
+A first version kept each orbital's irrep in its place. Independent testing under other BLAS kernels showed that π pairs also change places, so the labels now follow them.
 
 Two refusals stay, and are right. A Python caller holds its molecule's integrals, which would not fit density matrices in the stored orbitals. And a mean field that broke its symmetry
 in another way gives another Hamiltonian.

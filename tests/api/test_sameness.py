@@ -15,6 +15,7 @@ from scipy.linalg import expm
 import qshard
 from qshard.api.inputs import load_operator
 from qshard.chemistry import qubit_map
+from qshard.chemistry.equivalent_orbitals import in_equivalent_orbitals
 from qshard.chemistry.hamiltonian_parts import mean_field_of, repulsion_of
 from qshard.cli.molecules import MoleculeOptions
 from qshard.formats import write_fcidump
@@ -45,8 +46,9 @@ def test_orbitals_that_round_otherwise_go_on_but_a_weak_field_does_not(
         qshard.solve(water(noise=3e-9, field=2e-8, kind=kind), steps=2, **same)
 
 
+@pytest.mark.parametrize("water", [water, partial(water, kind="UHF")], ids=["RHF", "UHF"])
 def test_a_search_goes_on_in_otherwise_rounded_orbitals_only_if_they_are_no_input(
-    cluster, tmp_path, mocker
+    cluster, tmp_path, mocker, water
 ):
     same = {"run": tmp_path / "given", "cluster": cluster}
     qshard.exact(water(), steps=1, **same)
@@ -293,12 +295,12 @@ def test_spinors_that_round_otherwise_go_on(cluster, tmp_path, caplog):
 
 
 def on_another_processor(mocker):
-    """Have AVAS flip every other sign, and turn each degenerate pair of N2's orbitals."""
+    """Have AVAS flip every other sign, and nearly swap each degenerate pair of N2's orbitals."""
 
     def with_other_choices(search, *inputs, **keywords):
         count, electrons, orbitals, *rest = kernel(search, *inputs, **keywords)
         energies = np.einsum("mp,mn,np->p", orbitals, search._scf.get_hcore(), orbitals)
-        pairs = np.triu(abs(energies[:, None] - energies) < 1e-8, 1) * 0.4
+        pairs = np.triu(abs(energies[:, None] - energies) < 1e-8, 1) * 1.2
         signs = (-1) ** np.arange(len(energies))
         return count, electrons, orbitals @ expm(pairs - pairs.T) * signs, *rest
 
@@ -330,6 +332,17 @@ def test_a_command_with_avas_goes_on_on_another_processor(cluster, tmp_path, moc
     if command is not sweep_of_one:
         with pytest.raises(qshard.InputError, match="another Hamiltonian"):
             energy("run", 3, bond=1.10000001)
+
+
+def test_the_irreps_follow_a_degenerate_pair_that_has_changed_places():
+    molecule = MoleculeOptions("N 0 0 0; N 0 0 1.1", avas="N 2p").load()
+    irreps, own = molecule.point_group.orbitals, molecule.orbital_basis
+    order = [{2: irreps.index(3), 3: irreps.index(2)}.get(x, k) for k, x in enumerate(irreps)]
+    stored = replace(own, mo_coeff=np.hstack([own.core, own.active[:, order]]))
+    found = in_equivalent_orbitals(molecule, stored)
+    assert abs(found.orbital_basis.mo_coeff - stored.mo_coeff).max() < 1e-12
+    assert [*found.point_group.orbitals] == [irreps[k] for k in order]
+    assert abs(found.two_body[0] - molecule.two_body[0][np.ix_(*[order] * 4)]).max() < 1e-12
 
 
 def test_a_caller_that_holds_other_avas_orbitals_gets_no_result_in_the_stored_ones(

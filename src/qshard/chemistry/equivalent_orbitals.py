@@ -8,6 +8,7 @@ from scipy.linalg import polar
 from qshard.chemistry.molecule import Molecule, integrals_by_spin
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.orbital_basis import OrbitalBasis
+from qshard.chemistry.surroundings import Surroundings
 
 _ROUNDING, _SAME_LEVEL = 1e-7, 1e-6
 
@@ -26,6 +27,14 @@ def in_equivalent_orbitals(molecule: Molecule, wanted: OrbitalBasis | None) -> M
     turn = polar(np.where(_may_mix(molecule) & (abs(turn) > _ROUNDING), turn, 0))[0]
     if abs(own.active @ turn - wanted.active).max() > _ROUNDING:
         return molecule
+    order, group = abs(turn).argmax(axis=0).tolist(), molecule.point_group
+    if group:
+        irreps, group = group.orbitals, group.among(order)
+        if abs(turn * np.not_equal.outer(irreps, group.orbitals)).max() > _ROUNDING:
+            return molecule
+        if group.orbitals != irreps and (outer := molecule.surroundings):
+            moved = Surroundings(lambda: outer.find().reordered(order, 0))
+            molecule = replace(molecule, surroundings=moved)
     two_body = np.einsum("pqrs,pa,qb,rc,sd", molecule.two_body[0], *[turn] * 4, optimize=True)
     _, one_body, two_body = integrals_by_spin(
         molecule.constant, turn.T @ molecule.one_body[0] @ turn, two_body, real_orbitals=True
@@ -35,13 +44,14 @@ def in_equivalent_orbitals(molecule: Molecule, wanted: OrbitalBasis | None) -> M
         mo_coeff=np.hstack([own.core, own.active @ turn]),
         dipole=own.dipole and replace(own.dipole, integrals=turn.T @ own.dipole.integrals @ turn),
     )
-    return replace(molecule, one_body=one_body, two_body=two_body, orbital_basis=basis)
+    return replace(
+        molecule, one_body=one_body, two_body=two_body, orbital_basis=basis, point_group=group
+    )
 
 
 def _may_mix(molecule: Molecule) -> NDArray[np.bool_]:
-    """Tell for each pair of orbitals whether they have one energy, filling and irrep."""
+    """Tell for each pair of orbitals whether they have one energy and filling."""
     places = np.arange(molecule.orbitals)
     traits = [np.isin(places, filled) for filled in reference_occupation(molecule)]
-    irreps = molecule.point_group.orbitals if molecule.point_group else 0 * places
-    table = np.array([molecule.one_body[0].diagonal(), irreps, *traits], float)
+    table = np.array([molecule.one_body[0].diagonal(), *traits], float)
     return np.asarray((abs(table[:, :, None] - table[:, None, :]) < _SAME_LEVEL).all(axis=0))
