@@ -94,7 +94,7 @@ As in any import, the unconfirmed end of its log counts too.
 A third independent test found that [a mending folder went too soon](bugs/ledger-mending-folder-removed-too-soon.md), and that the check of the index
 [made a start after a deletion copy every folder](bugs/ledger-start-after-deletion-copies-folders.md).
 
-What remains: a returning folder mends a few seconds after its member serves.
+A returning folder [now mends before its member joins](bugs/ledger-serves-before-a-returning-folder-mends.md).
 
 ## Reading an import back
 

@@ -1,6 +1,6 @@
 # One run's folder that is put back alone raises no alarm
 
-State: open
+State: fixed
 
 **Found by** an independent attempt to break [our fix](ledger-folder-rollback-unnoticed.md), by a model.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** Witnesses know the ledger's position, and not each run's.
 
-**Fix.** None was tried.
+**Fix.** Each append notes its number in `reached/`, outside the run's folder. A whole log that ends before that is refused, also with `--offline`, and the other runs go on.
+The note holds only beside the ledger's own anchor, since a copy may take it later than the run. It is not synced, so a power cut may make it late, which hides only a rollback to within that time.
+Runs of formats 1 and 2 have none. Keeping each run's number in `cluster/position` would have made every report write them all.
 
-**Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, which is expected to fail.
+**Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`.

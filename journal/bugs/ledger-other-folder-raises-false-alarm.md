@@ -1,6 +1,6 @@
 # A ledger folder of 0.4.0 raises a false alarm after its nodes have served another
 
-State: open
+State: partly fixed
 
 **Found by** an independent attempt to break [our fix](ledger-snapshot-from-before-upgrade.md), by a model.
 
@@ -8,6 +8,7 @@ State: open
 
 **Cause.** A ledger that had runs before its identity heeds the witnesses of every other.
 
-**Fix.** None was tried. A position could name its ledger's place and marks.
+**Fix.** A ledger's identity says whether it was new, upgraded without runs, or upgraded with them. A snapshot heeds only the kinds that it can have become.
+Two upgraded folders of one cluster file can still stop each other once, since either may be a snapshot of the other at a new path. Going by the path would serve that snapshot in silence.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_ledger_of_0_4_0_ignores_the_witnesses_of_another_folder`, which is expected to fail.
+**Test.** `tests/storage/test_counted_positions.py::test_a_ledger_of_0_4_0_ignores_the_witnesses_of_another_folder`. `test_two_ledgers_of_0_4_0_with_runs_ignore_each_others_witnesses` is expected to fail.

@@ -1,6 +1,6 @@
 # A snapshot of 0.4.0 without runs raises no alarm
 
-State: open
+State: fixed
 
 **Found by** an independent attempt to break [our fix](ledger-snapshot-from-before-upgrade.md), by a model.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** A ledger with neither runs nor positions passes for a fresh start.
 
-**Fix.** None was tried. A position could name its ledger's place and marks.
+**Fix.** A new ledger gets its identity before its first lease. So one with a lease and no identity is of an earlier release, and heeds the witnesses of any ledger that was upgraded.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_snapshot_of_0_4_0_without_runs_does_not_hold_later_steps`, which is expected to fail.
+**Test.** `tests/storage/test_counted_positions.py::test_a_snapshot_of_0_4_0_without_runs_does_not_hold_later_steps`.

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** It has no positions, so it drew a new identity, and took all witnesses for those of another ledger.
 
-**Fix.** Only a ledger that got its identity before its first run ignores them.
+**Fix.** Only a ledger that got its identity before its first lease ignores them.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_ledger_without_positions_is_a_fresh_start_only_if_it_has_no_run`.
+**Test.** `tests/storage/test_counted_positions.py::test_a_ledger_that_was_led_without_positions_is_no_fresh_start`.

@@ -10,6 +10,6 @@ folder of mode 0700, and its etcd ended. The other two follow from the design, a
 **Cause.** qshard does not sign or encrypt what it stores, and derives the keys of rank links from the secret. A killed
 process cannot remove files.
 
-**Fix.** None. The security page states all three, and closing the first two would take a new format and a new handshake.
+**Fix.** A small process in a session of its own removes the copy once its parent has gone (K154). The security page states the other two, and closing them would take a new format and a new handshake.
 
-**Test.** `tests/storage/etcd/test_access.py::test_a_site_etcd_is_used_under_its_prefix`
+**Test.** `tests/storage/etcd/test_access.py::test_a_site_etcd_is_used_under_its_prefix`, `tests/storage/etcd/test_scratch.py`

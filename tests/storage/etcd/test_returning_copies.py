@@ -11,7 +11,7 @@ from qshard.cluster.admin.backups import import_folders
 from qshard.cluster.etcd import folder_copy, folder_import
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.names import is_taken
-from qshard.storage.view import RunView
+from qshard.storage.view import NoSuchRunError, RunView
 from tests.storage.etcd.test_damaged_members import await_applied
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_importing import spoil
@@ -158,3 +158,8 @@ def test_a_run_is_back_as_soon_as_the_member_that_has_it_serves(lacking_a_run, m
     is_back = is_taken(lacking_a_run.ledger.run_log("run"))
     was_asked.set()
     assert is_back
+
+
+@pytest.mark.xfail(strict=True, raises=NoSuchRunError, reason="no disk that is present has it")
+def test_a_run_is_served_while_its_only_sound_copy_is_away(lacking_a_run):
+    assert RunView(lacking_a_run.ledger.run_log("run")).step == 3

@@ -1,0 +1,13 @@
+# The `cluster import` of 0.4.0 starts a deleted run on an upgraded cluster
+
+State: cannot be fixed here
+
+**Found by** independent testing of the ledger, by a model.
+
+**How it showed.** It read `etcd/imported.*` in a backup, and started a run that was deleted before that backup.
+
+**Cause.** An import writes to the ledger without a coordinator, and 0.4.0 takes any folder with etcd's files for a backup.
+
+**Fix.** The old command cannot be changed. The manual says to import with the cluster's release.
+
+**Test.** None, since it needs both releases.
