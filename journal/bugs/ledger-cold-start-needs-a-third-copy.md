@@ -11,3 +11,4 @@ State: partly fixed
 **Fix.** The manual asks for room for three copies, and the message names the one that can be moved away. The room is still needed. Removing that folder by itself would take it just when a faulty import could need it.
 
 **Test.** `tests/storage/etcd/test_generations.py::test_a_cold_start_on_full_disks_loses_nothing_and_needs_room_on_a_majority`.
+`tests/storage/etcd/test_disk_use.py::test_a_cold_start_needs_room_for_only_two_copies` is expected to fail.
