@@ -48,7 +48,8 @@ def training(folder, monkeypatch, step_s, is_request=False, coordinators=3, line
 
         user._process.spawn(submit)
         let_pass(world, 30 + 0.4 * step_s)
-        assert said(world, "2 ranks started on n3, n4")
+        # The first two workers to join get the ranks. Only tests with standbys name them.
+        assert said(world, "2 ranks started on " + "n3, n4" * (coordinators > 1))
         world.lines.clear()
         yield world, cluster
     assert not world.problems

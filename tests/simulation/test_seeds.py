@@ -47,7 +47,13 @@ def test_machines_that_are_withdrawn_break_no_promise():
     outcomes = {seed: simulate(seed) for seed in seeds}
     assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
     counts = sum((found.counts for found in outcomes.values()), Counter())
-    assert counts["handover"] >= 20 and counts["expired notice"] and counts["fault at PauseAt"]
+    assert counts["handover"] >= 20 and counts["expired notice"]
+    # Few seeds strike at this stage, and any new write to the ledger changes which.
+    for seed in range(seeds.stop, seeds.stop + 6 * SEEDS_PER_TEST):
+        if not counts["fault at PauseAt"]:
+            assert not (found := simulate(seed)).problems, seed
+            counts += found.counts
+    assert counts["fault at PauseAt"]
 
 
 def test_saved_positions_and_ready_spares_break_no_promise():

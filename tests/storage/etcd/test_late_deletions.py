@@ -37,6 +37,7 @@ def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy
         cluster.stop(0, 1, 2)
         cluster.folders[:] = old
         restart(cluster)
+        cluster.await_serving(0, 1, 2)
         if "trains" in old_copy:
             (run := Run(cluster.ledger.run_log("gone"))).begin_epoch()
             commit_step(run)
