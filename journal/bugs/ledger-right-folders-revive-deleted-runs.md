@@ -1,6 +1,6 @@
 # Deleted runs returned when the right folders came back in turn
 
-State: partly fixed
+State: open
 
 **Found by** independent testing of the ledger, by a model.
 
@@ -8,7 +8,8 @@ State: partly fixed
 
 **Cause.** The old copy had founded a generation, and a late import applied no deletions.
 
-**Fix.** It repeats a deletion if the folder holds all that the ledger has imported, and the run's keys are older than the generation's record. The deletion then saw all of the run.
-After a second cold start on the old copy neither can be shown, so the runs stay. A wrong deletion would lose steps.
+**Fix.** One was built, and undone. It repeated a deletion if the folder held all that the ledger had imported, and the run's keys were older than the generation's record.
+An independent test then lost a live run: once an imported run's old identity was deleted, the mark of its origin barred its successor from the import. That is worse than a run too many.
+Ending all coordinators before any gets its right folder avoids the bug.
 
-**Test.** `tests/storage/etcd/test_late_deletions.py`, whose case of a second start is expected to fail.
+**Test.** `tests/storage/etcd/test_late_deletions.py`, whose case of an idle copy is expected to fail.

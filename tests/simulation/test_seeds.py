@@ -51,7 +51,8 @@ def test_machines_that_are_withdrawn_break_no_promise():
     # Few seeds strike at this stage, and any new write to the ledger changes which.
     for seed in range(seeds.stop, seeds.stop + 6 * SEEDS_PER_TEST):
         if not counts["fault at PauseAt"]:
-            assert not (found := simulate(seed)).problems, seed
+            found = simulate(seed)
+            assert not found.problems, seed
             counts += found.counts
     assert counts["fault at PauseAt"]
 

@@ -1,7 +1,5 @@
 """Room that the ledger keeps for safety. Each is a known issue."""
 
-import pytest
-
 from qshard.cluster.etcd import importing
 from qshard.cluster.etcd.member_disk import MemberDisk
 from tests.storage.etcd.test_generations import restart

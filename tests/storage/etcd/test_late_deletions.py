@@ -12,13 +12,13 @@ from tests.storage.etcd.test_importing import steps_by_name, train
 from tests.support.etcd import EtcdCluster, await_no_old_folders
 from tests.support.runs import commit_step, delete_run
 
-RESTARTS = pytest.param(
-    "restarts",
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have trained"),
+IDLES = pytest.param(
+    "idles",
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import deletes nothing"),
 )
 
 
-@pytest.mark.parametrize("old_copy", ["idles", "trains", "trains and restarts", RESTARTS])
+@pytest.mark.parametrize("old_copy", [IDLES, "trains"])
 def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy):
     with EtcdCluster(tmp_path, **PATIENT) as cluster:
         for name in "gone", "reused":
@@ -38,18 +38,13 @@ def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy
         cluster.folders[:] = old
         restart(cluster)
         cluster.await_serving(0, 1, 2)
-        if "trains" in old_copy:
+        if old_copy == "trains":
             (run := Run(cluster.ledger.run_log("gone"))).begin_epoch()
             commit_step(run)
-        if "restarts" in old_copy:
-            restart(cluster)
-        cluster.await_serving(0, 1, 2)
         cluster.stop(0)
         cluster.folders[0] = right[0]
         cluster.start(0)
         cluster.await_serving(0)
         await_no_old_folders(cluster)
-        kept = {"gone": 3} if "trains" in old_copy else {}
-        if old_copy == "trains and restarts":
-            kept |= {"reused": 2, "reused.fork1": 5}
+        kept = {"gone": 3, "reused": 2, "reused.fork1": 5} if old_copy == "trains" else {}
         assert steps_by_name(cluster.ledger) == {"reused": 5, **kept}
