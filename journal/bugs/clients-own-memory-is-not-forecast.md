@@ -4,7 +4,7 @@ State: open
 
 **Found by** independent testing under limits of memory, by a model.
 
-**How it showed.** Planning a search of 27 orbitals without symmetry takes more memory in the client than `plan` gives a machine.
+**How it showed.** A client that had planned a search of 27 orbitals without symmetry held about 1 GiB.
 
 **Cause.** The forecast is worked out from the finished plan, so the client has spent that memory before it has any figure.
 
