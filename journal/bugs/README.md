@@ -1,53 +1,45 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, the fix and the test. Those that users can still meet are under
-[Known issues](../../README.md#known-issues) if they can give a wrong value, and otherwise under [Troubleshooting](../../docs/guide/troubleshooting.md).
+[Known issues](../../README.md#known-issues).
 
 ## Open
 
-- [Nine jobs did not end at a load of 200 (K138)](cluster-K138-audit-on-starved-cores.md)
-- [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
-- [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
-- [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
-- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
-- [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
+- [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
+- [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
+- [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
-- [A snapshot of 0.4.0 without runs raises no alarm](ledger-runless-snapshot-from-before-upgrade.md)
-- [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
-- [A machine that always computes H psi wrongly can pass the test of a new machine](ranks-defect-in-h-psi-passes-rehearsal.md)
-- [The same command with `--avas` is refused on another CPU](runs-avas-refused-on-another-cpu.md)
+- [Deleted runs returned when the right folders came back in turn](ledger-right-folders-revive-deleted-runs.md)
+- [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
-- [The notice that `plan` asks for was too short for two withdrawals in one step (K166)](spot-K166-notice-too-short-for-two-withdrawals.md)
-- [Beside another run, a run does not wait for the ranks of its position](spot-position-dropped-beside-another-run.md)
 - [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
-- [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
 - [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
-- [A trained state on used qubits has a NaN gradient where an amplitude leaves zero](trained-state-has-no-gradient-at-zero.md)
 
 ## Partly fixed
 
-- [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
+- [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
-- [A long `evaluate` started again every 30 s if standard error could not be written](client-dead-stderr-restarts-evaluate.md)
-- [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
 - [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
-- [`exact` gave a rough hint of a lower spin, and mixes spins of one level](exact-K120-mixed-spins-and-a-rough-hint.md)
 - [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
-- [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
 - [pandas' numbered header became a bond](inputs-bond-pandas-header-becomes-bond.md)
+- [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
 - [Nothing said that a cold start needs room for a third copy](ledger-cold-start-needs-a-third-copy.md)
+- [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
+- [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
+- [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
+- [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
 - [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
+- [A machine that always computed H psi wrongly could pass the test of a new machine](ranks-defect-in-h-psi-passes-rehearsal.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
 - [Damage to the plan or a table while the others were built was sealed in](ranks-tables-unsealed-while-built.md)
 - [An FCIDUMP with other `ORBSYM` got the run of the old labels](runs-irrep-of-other-labels-got-the-old-run.md)
-- [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
-- [A low `ulimit -v` was not named](stress-address-limit-not-named.md)
 - [Beyond full CI, `solve` kept the reference's symmetry against its estimates](targets-K118-reference-s-symmetry-kept.md)
 - [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
+- [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
 ## Cannot be fixed here
@@ -57,6 +49,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A ready `EstimatorPub` loses small terms, and `to_circuit` takes a product formula](connectors-k14-qiskit-small-terms-and-evolution.md)
 - [`qml.gradients.param_shift` of the variance of a sum is wrong](connectors-k7-param-shift-variance.md)
 - [A search can miss a lower state by chance](exact-K119-lower-state-missed-by-chance.md)
+- [The `cluster import` of 0.4.0 starts a deleted run on an upgraded cluster](ledger-old-release-imports-deleted-run.md)
 - [A ledger whose only copy is rolled back serves old steps](ledger-only-copy-rolled-back.md)
 - [The changelog promised a variance with the same bits on any number of ranks](ranks-variance-bits-depend-on-ranks.md)
 - [Without an exact energy, a higher state can be called converged](targets-K117-converged-without-an-exact-energy.md)
@@ -64,17 +57,21 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 ## Not reproduced
 
 - [A forked child could hang in OpenSSL if a thread ended during the fork (K17)](client-K17-fork-while-a-thread-ends.md)
+- [Two signalled runs ended late, and three benchmarks passed their time limits (K150)](cluster-K150-unexplained-slow-ends.md)
 - [`test_standing.py` hung once, and nobody saw why (K18)](cluster-K18-one-hang-in-a-test.md)
 - [A link closed in `spins-40`, and a first step took 64 s after 512 nodes had restarted (K24)](cluster-K24-unexplained-at-scale.md)
 
 ## No promise broken
 
+- [`FciSolver` neither saves nor checks small active spaces (K168)](clients-K168-small-spaces-have-no-checks.md)
 - [`cluster status` can list a run 30 s late, and a new SLURM job stops unfinished runs (K16)](cluster-K16-stale-listing-and-slurm-clear.md)
 - [A job that crashes everywhere keeps machines in quarantine, and a low priority starves (K21)](cluster-K21-crashing-job-and-low-priority.md)
 - [Sound machines can be set aside as slow, and some slow ones are never found (K31)](cluster-K31-slow-machines-misjudged.md)
 - [Some conserving circuits lose their sector (K28)](compiler-K28-conserving-circuit-loses-sector.md)
 - [A running node keeps its shard folder's file system from being unmounted](leader-idle-node-keeps-shard-mount-busy.md)
+- [Run folders, metrics and a site's etcd are open without the secret (K154, K155)](security-K155-open-without-the-secret.md)
 - [A site's etcd is open to its clients, rank links lack forward secrecy, and a killed `--offline` leaves a copy (K27)](security-K27-stated-limits.md)
+- [Asking for a second state lowered the first by 28 mHa](targets-more-states-change-the-active-space.md)
 
 ## Fixed
 
@@ -97,8 +94,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
+- [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
-- [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [A spreadsheet's strength was read as another in silence](bond-strengths-were-misread.md)
 - [A file of bonds missed a commented header, and took a bond's type for its strength](bond-tables-missed-a-header.md)
 - [A file of bonds took prose for a header, and ignored a header above printed bonds](bond-tables-took-prose-for-a-header.md)
@@ -130,6 +127,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [LDA or PBE orbitals at k-points ended in a KeyError](chemist-kpoint-dft-crash.md)
 - [Singlet oxygen could not be asked for as E2g](chemist-linear-irrep-refused.md)
 - [A multigrid Kohn-Sham cell lost a part of its nuclei's potential](chemist-multigrid-cell-wrong-energy.md)
+- [A run refused the SGX mean field that it began from](chemist-own-sgx-mean-field-refused.md)
 - [With optimised orbitals, a Σ state was returned for a Δ state](chemist-relaxed-orbitals-swap-sigma-delta.md)
 - [A reversed field got the run, and the dipole, of the first field](chemist-reversed-field-old-dipole.md)
 - [A linear molecule's Δ state was given for Σ⁺](chemist-sigma-state-is-delta.md)
@@ -169,6 +167,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The processes that compile kernels outlived a killed command](client-compilers-outlive-command.md)
 - [A connection answered with a matrix that was changed after an earlier call](client-connection-keeps-changed-matrix.md)
 - [Ctrl-C during planning sometimes raised SystemError](client-ctrl-c-in-planning-systemerror.md)
+- [A long `evaluate` started again every 30 s if standard error could not be written](client-dead-stderr-restarts-evaluate.md)
 - [The error "the run has been deleted" hung a `multiprocessing.Pool`](client-deleted-run-error-hangs-pool.md)
 - [A Connection kept an open file for each run that it had trained](client-descriptor-per-run.md)
 - [Output to a closed pipe or a full disk gave exit code 120](client-exit-120-closed-output.md)
@@ -190,6 +189,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
 - [Density matrices turned a bare circuit's spin correlations into those of orbitals](clients-density-matrices-change-correlations.md)
+- [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
 - [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
 - [A batch of coefficients in `qml.evolve`, and trained fractional powers, crashed](clients-exponentials-and-powers-crash.md)
@@ -221,6 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`overlap` and `transition` took their two states from different steps of one run](clients-transition-mixes-two-steps.md)
 - [Density matrices in unrestricted orbitals were summed over two different bases](clients-uhf-density-matrices-mix-two-bases.md)
 - [An XYZ file "in atomic units" was read in ångström](clients-xyz-in-atomic-units-read-as-angstrom.md)
+- [Nine jobs did not end at a load of 200 (K138)](cluster-K138-audit-on-starved-cores.md)
 - [A started simulation was refused when its workers left (K145)](cluster-K145-started-simulation-refused.md)
 - [A repeated drain or lift took effect twice after 256 others (K30)](cluster-K30-late-drain-applied-twice.md)
 - [A run without `--ranks` stayed on one rank after its machines had returned](cluster-auto-ranks-never-grow-back.md)
@@ -230,6 +231,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster down` exited 0 though it had told no node on another machine](cluster-down-succeeds-with-nobody-told.md)
 - [Machines that were drained and withdrawn stayed in the lease for ever](cluster-drained-names-grow-the-lease.md)
 - [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
+- [`cluster status --json` left runs out under a new leader](cluster-status-json-left-runs-out.md)
+- [`cluster status` listed a search at step "27 of 1099511627776"](cluster-status-showed-an-endless-length.md)
+- [`cluster up` ended nodes that waited for an operator](cluster-up-ends-waiting-nodes.md)
 - [A command could ignore its first SIGTERM or Ctrl-C](command-ignores-first-signal.md)
 - [A small angle written as w (f - f0) lost digits](compiler-bracket-multiplied-out.md)
 - [A Hamiltonian's constant term under a control was compiled as an X rotation](compiler-controlled-identity-term.md)
@@ -288,6 +292,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sound member gave up its database for a damaged one and its copy](etcd-returning-member-copies-damage.md)
 - [Beside a member that hung, an empty one needed up to four tries to join the survivor](etcd-revived-member-needs-several-tries.md)
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
+- [`exact` gave a rough hint of a lower spin, and mixed the spins of one level](exact-K120-mixed-spins-and-a-rough-hint.md)
 - [`exact` answered for the old operator after small terms were added](exact-changed-hamiltonian-old-answer.md)
 - [`exact` damped a state out of its start, or left out its symmetry](exact-damped-or-left-out-a-state.md)
 - [Distant atoms lost some of their Σ and Δ states](exact-dissociated-linear-irrep-skips-states.md)
@@ -303,6 +308,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An unfinished search's upper bound lay 331 mHa too low](exact-quick-estimate-of-another-spin.md)
 - [`exact` refused a CAS object with several roots](exact-refuses-averaged-cas.md)
 - [A symmetry that got no guess was left out of a search](exact-symmetry-without-a-guess-left-out.md)
+- [A tolerance below rounding was missed in silence](exact-tolerance-below-rounding.md)
 - [`exact` trusted its guesses, and skipped ground states](exact-trusted-its-guesses.md)
 - [`exact` did not test new machines, and unseen damage stopped it](exact-untested-machines.md)
 - [A very weak field stalled a search](exact-weak-field-stalls.md)
@@ -311,6 +317,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Without encryption, chunks that changed places between links passed their checksums](exchange-crossed-links-pass-checksum.md)
 - [A shard that was damaged while it was saved was committed and returned](exchange-damaged-checkpoint-committed.md)
 - [A step was committed although one rank's parameters, moments or weights were damaged](exchange-damaged-parameter-committed.md)
+- [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
 - [A repeated `export` made private files readable](export-again-opened-private-files.md)
 - [`export` on a full disk left a cut file](export-on-a-full-disk-cut-a-file.md)
@@ -355,6 +362,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A product that went on with a bracket in the next line was split into two terms](inputs-formula-wrapped-before-bracket-split.md)
 - [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
 - [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
+- [Real and imaginary parts of determinants were swapped if `imag` came first](inputs-imaginary-column-first.md)
 - [An included file's `OPENQASM 2.0;` changed the version of the whole program](inputs-include-changes-version.md)
 - [An operator saved as a Python dictionary took 45 times its size in memory](inputs-k22-literal-takes-all-memory.md)
 - [A bit that was measured or assigned through a `let` kept its old value](inputs-measured-bit-through-alias.md)
@@ -371,6 +379,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A pandas Series of named values was bound by position](inputs-series-names-ignored.md)
 - [A model in small units was called converged far above its ground state](inputs-small-units-fcisolver-and-fcidump-converged.md)
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
+- [Tables with one reading were refused](inputs-tables-with-one-reading-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
 - [ASE's charges and magnetic moments were dropped](inputs-xyz-ase-charges-dropped.md)
@@ -404,6 +413,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
 - [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
 - [A dead coordinator's objection kept a new one from leading the right ledger](ledger-dead-coordinators-objection-stays.md)
+- [A deleted fork came back running](ledger-deleted-fork-returns-running.md)
 - [A deleted run came back, and went on](ledger-deleted-run-returns.md)
 - [An earlier folder made a member with a damaged log count as sound](ledger-earlier-folder-speaks-for-damaged-log.md)
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
@@ -411,6 +421,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
 - [A site's etcd was read through its first endpoint, though that led to a restored copy](ledger-first-endpoint-of-site-etcd-is-believed.md)
 - [A flipped applied index made a lagging copy the newest](ledger-flipped-applied-index.md)
+- [A flipped key brought a deleted run back under a new name](ledger-flipped-key-names-a-deleted-run.md)
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
 - [A folder or a site's etcd that went back raised no alarm](ledger-folder-rollback-unnoticed.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
@@ -447,6 +458,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One damaged copy was imported alone, in place of two sound ones](ledger-one-damaged-copy-imported-alone.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
+- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [The check of an import blocked every cold start](ledger-read-back-blocks-every-cold-start.md)
 - [A failed ext4 showed a step that was not on the disk](ledger-read-only-disk-shows-unsaved-step.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
@@ -458,6 +470,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A member that was rolled back to when it was alone passed for the quorum](ledger-rolled-back-lone-member-takes-over.md)
 - [`delete` left what a cluster's run had saved as a folder](ledger-run-resumed-as-folder-leaves-shards.md)
 - [A ledger without runs turned upgraded nodes away](ledger-runless-ledger-shuts-out-nodes.md)
+- [A snapshot of 0.4.0 without runs raises no alarm](ledger-runless-snapshot-from-before-upgrade.md)
 - [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
 - [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)
 - [Asking every endpoint of a site's etcd chose a dead one, and met typing mistakes](ledger-site-endpoint-probe-regressions.md)
@@ -479,6 +492,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The next generation forgot which folders had not been read whole](ledger-unread-folder-forgotten-by-next-generation.md)
 - [A member whose log gave a read error never joined anew](ledger-unreadable-log-member-never-rejoins.md)
 - [A ledger that was founded by mistake went on stopping the real one](ledger-unwanted-ledger-stays-a-witness.md)
+- [A ledger folder lost a detached run's steps with no alarm](ledger-unwatched-steps-raise-no-alarm.md)
 - [After an upgrade, three sound etcd members waited for an operator](ledger-upgrade-waits-for-old-copy.md)
 - [An upgraded cluster in which a host had been replaced could fail to start](ledger-upgraded-cluster-with-old-member-never-starts.md)
 - [A waiting member with a damaged log filled its disk with copies](ledger-waiting-member-fills-disk-with-copies.md)
@@ -567,6 +581,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
+- [A state without a CI matrix did not follow into natural orbitals](pyscf-natorb-without-ci-matrix.md)
 - [Each CX of Qiskit's self-contained export became a controlled iX](qiskit-own-cx-gets-a-phase.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
@@ -576,6 +591,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Damage to tables that a rank builds on first use was missed](ranks-cached-tables-unchecked.md)
 - [With half storage, ranks compare the pieces of another program](ranks-compare-the-pieces-of-another-program.md)
 - [Damaged integrals of optimised orbitals passed a handover, or the first sweep of new ranks](ranks-damaged-integrals-survive-handover.md)
+- [Damage during a handover or a position was acted on before it was checked](ranks-damaged-record-played-before-its-check.md)
 - [Damage to the sums of the derivatives was missed while they were added up](ranks-derivative-sums-unchecked.md)
 - [A healthy handover over TCP was reported as damaged memory](ranks-healthy-handover-called-damaged.md)
 - [A high-spin sector took many times the memory that `plan` and admission allowed](ranks-high-spin-sector-exceeds-plan.md)
@@ -598,6 +614,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Ranks that had read a state of `exact` outlived their client](readers-of-exact-states-outlived-their-client.md)
 - [Before a run's first step, its analysis changed with the ranks](record-analysis-before-first-step-other-bits.md)
 - [`cluster clear` gave up halfway if a run was deleted meanwhile](record-clear-leaves-runs.md)
+- [A closed `analyze` held a finished search at its priority](record-closed-reader-holds-a-search.md)
 - [A converged run ended as failed, from a step that was no part of it](record-converged-run-fails-on-one-rank.md)
 - [A bit that flipped in amplitudes from another rank was committed as a step](record-damaged-copy-of-psi-committed.md)
 - [Nodes raced in `delete`, printed tracebacks, and did not answer](record-delete-races-in-shared-folder.md)
@@ -607,6 +624,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A machine that was mended and lifted was left out of the next run, and quarantined](record-lifted-machine-quarantined-by-old-search.md)
 - [A run stayed refused after its shard folder had been read-only for a moment](record-mended-folder-stays-refused.md)
 - [A node that was left out for a limit was never taken back once mended](record-mended-node-never-taken-back.md)
+- [A run held more states on disk than the manual says](record-more-states-on-disk-than-promised.md)
 - [A standing cluster refused a circuit whose angles are not finite where all parameters are 1](record-probe-refuses-valid-angles.md)
 - [The command of a queued run gave up with a refusal that had passed](record-queued-command-gives-up.md)
 - [`--ranks all` missed a machine that became usable while the run was being sized](record-ranks-all-misses-machine.md)
@@ -638,15 +656,18 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A molecule that was turned or moved got the dipole of its old place](review-moved-molecule-old-dipole.md)
 - [A result's `found[k]` could later name another state](review-result-names-another-state.md)
 - [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
+- [The same command with `--avas` is refused on another CPU](runs-avas-refused-on-another-cpu.md)
 - [A Hubbard lattice without `--multiplicity` got the run of its singlet](runs-lattice-of-any-spin-got-the-singlet.md)
 - [With optimised orbitals, a `Mole` without symmetry got the symmetric run](runs-mole-without-symmetry-got-the-symmetric-run.md)
 - [An active space with the other of two degenerate orbitals got the old run](runs-other-degenerate-orbital-got-the-old-run.md)
 - [A run of spinors was refused on another CPU](runs-spinors-refused-on-another-cpu.md)
+- [The same `train` failed once its warm start had been deleted](runs-train-needed-its-deleted-warm-start.md)
 - [A weak field across a molecule got the relaxed run without it](runs-weak-field-got-the-relaxed-run.md)
 - [The allowance for X2C hid a changed field](runs-x2c-hid-a-changed-field.md)
 - [A second stop signal could end a node with a traceback](second-signal-broke-a-node-s-wait.md)
 - [Any client could run code on a new node (K153)](security-K153-kernels-shared-by-default.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
+- [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
 - [A silent receiver of a handover was blamed for a stall](silent-receiver-blamed-for-a-stall.md)
 - [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)
 - [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
@@ -658,12 +679,18 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A requeue put back the `--steps` of `sbatch`](slurm-requeue-undoes-new-length.md)
 - [A requeued job trained the run of another, cancelled job](slurm-requeued-job-trains-another-jobs-run.md)
 - [One dead or hung node kept a SLURM job from being requeued](slurm-silent-node-prevents-requeue.md)
+- [The SLURM script missed its time limit while it waited for its nodes](slurm-time-limit-missed-while-starting.md)
+- [The notice that `plan` asks for was too short for two withdrawals in one step (K166)](spot-K166-notice-too-short-for-two-withdrawals.md)
+- [No position was saved after a handover and a change of leader in one step](spot-no-position-after-handover-and-new-leader.md)
+- [Beside another run, a run did not wait for the ranks of its position](spot-position-dropped-beside-another-run.md)
 - [A position that adopted ranks had saved was thrown away](spot-position-useless-after-adoption.md)
 - [With a large placement, only one spare got ready](spot-ready-spares-wait-for-replaced-order.md)
 - [A sound position was called damaged after a quick test of a new machine](spot-restored-position-called-damaged.md)
 - [A simulation's position was lost with one disk](spot-simulation-position-dies-with-one-disk.md)
 - [With several slots a node, `--spares` left no machine idle](spot-spares-scattered-over-busy-machines.md)
 - [A starved coordinator evicted sound machines](starved-coordinator-evicts-sound-machines.md)
+- [`cluster status --all` omitted an imported run](status-omits-an-imported-run.md)
+- [Every `status` waited a heartbeat while half of the workers were silent](status-waits-for-silent-workers.md)
 - [A `stop` that waited for a hung disk held up commands on other runs](stop-held-up-other-runs-while-a-disk-hung.md)
 - [`stop` of a run on a read-only disk hung, and ended the leader](stop-of-a-read-only-run-hung-and-ended-the-leader.md)
 - [A rank that was stopped again and again was never named as slow](stopped-rank-not-named-slow.md)
@@ -674,6 +701,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [A low `ulimit -v` was not named](stress-address-limit-not-named.md)
 - [The client computed a large full CI for nearly cylindrical orbitals](stress-client-computes-full-ci.md)
 - [Compilers ignored a node's cores and memory](stress-compilers-ignore-memory-limit.md)
 - [The plan of a wide molecule was not counted](stress-hamiltonian-memory-not-counted.md)
@@ -684,11 +712,15 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A nuclear gradient included the slope of a slight penalty](targets-K116-gradient-under-a-slight-penalty.md)
 - [An atom in a linear group had no axis](targets-atom-in-dooh-gets-nan.md)
 - [A state of another Lz at the same energy got no penalty](targets-degenerate-rival-got-no-penalty.md)
+- [An irrep that needs a triple excitation was refused](targets-irrep-of-a-triple-excitation-refused.md)
+- [Several states of a small lattice stopped at a saddle](targets-lattice-states-stop-at-a-saddle.md)
+- [Where S exceeded Sz, `FciSolver`'s CI matrix had another energy than it reported](targets-lowered-state-has-another-energy.md)
 - [In half of a π pair, a state with Lz² = 4 passed for Σ](targets-lz-meter-blind-to-paired-electrons.md)
 - [Optimised orbitals were refused for a penalty on Lz that was not needed](targets-needless-penalty-bars-optimised-orbitals.md)
 - [A B2 run of 0.4.0 was confirmed, though it held B1](targets-old-b2-run-is-still-b1.md)
 - [Rounding decided whether optimised orbitals left the point group](targets-orbitals-left-symmetry-by-chance.md)
 - [Right runs of 0.4.0 were refused](targets-right-old-runs-refused.md)
+- [The search of an interrupted `solve` outlived `stop` and `delete`](targets-search-outlives-its-solve.md)
 - [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
@@ -704,6 +736,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [On a crowded machine, a test's throttle hardly slowed its rank](tests-short-stops-slow-nothing.md)
 - [A test of shortages raced with a restart on more ranks](tests-shortage-raced-a-restart.md)
+- [The leader's simulation took a tested spare for an untested one](tests-simulation-forgot-a-tested-spare.md)
 - [A test of damaged etcd members failed when a snapshot fell due at its restart](tests-snapshot-due-after-a-restart.md)
 - [A random history hung in its own snapshot](tests-snapshot-met-a-vfork.md)
 - [Three tests had become weaker than in release 4f6ec22](tests-three-had-become-weaker.md)
@@ -711,6 +744,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A test of damaged etcd members sometimes gave the operator's word too early](tests-word-given-too-early.md)
 - [Tests took a job server for the fork server when process ids wrapped round](tests-wrapped-process-ids.md)
 - [A repeated `train` accepted a warm start that had moved by under 1e-7](train-accepted-a-moved-warm-start.md)
+- [A trained state on used qubits had a NaN gradient where an amplitude leaves zero](trained-state-has-no-gradient-at-zero.md)
 - [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)
 - [An ADAPT-VQE run failed at its next round after `--replan`](training-adapt-replan-breaks-run.md)
 - [A warm start of `lucj` lost energy where orbitals had been mixed](training-lucj-warm-start-not-exact.md)
