@@ -3,6 +3,7 @@
 import contextlib
 import io
 import itertools
+import pickle
 import re
 import shutil
 
@@ -181,6 +182,15 @@ def test_a_results_state_stays_at_its_step(cluster, tmp_path):
     assert agree(energy, early.energy)
     assert abs(qshard.overlap(early[0], late[0], cluster=cluster)) < 1 - 1e-8
     assert agree(qshard.overlap(late[0], qshard.RunState(early.run), cluster=cluster), 1)
+
+
+@pytest.mark.parametrize("kind", ["plain", "relaxing", "search"])
+def test_a_result_keeps_its_step_outside_its_fields(cluster, tmp_path, kind):
+    call = qshard.exact if kind == "search" else qshard.solve
+    found = call(LIH, run=tmp_path / "run", cluster=cluster, **KINDS[kind] | {"steps": 2})
+    assert "snapshot" not in found.__struct_fields__
+    for each in found, pickle.loads(pickle.dumps(found)):
+        assert each.snapshot.entry.steps.length == found.status.step
 
 
 def test_a_results_state_is_not_that_of_another_run_of_its_name(cluster, tmp_path, monkeypatch):

@@ -5,15 +5,12 @@ import os
 import shlex
 from typing import Any, Literal, Unpack, overload
 
-from msgspec import Struct
-from msgspec.structs import replace
-
 from qshard import codec
 from qshard.api.connection import Connection, Resources, log, run_name, run_ref, started
 from qshard.api.inputs import read_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
-from qshard.api.run_states import RunState, state_of
+from qshard.api.run_states import ResultAtStep, RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.same_target import has_target
 from qshard.api.sameness import in_orbitals_of, require_same
@@ -28,7 +25,6 @@ from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
 from qshard.chemistry.molecule import electron_counts
 from qshard.chemistry.states.momenta import require_same_component
 from qshard.chemistry.states.survey import state_name
-from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
 from qshard.errors import InputError
@@ -46,7 +42,7 @@ _MOST_STATES, _MOST_VECTORS = 100, 400
 _PURE_SPIN = 1e-3
 
 
-class ExactStates(Struct, frozen=True, eq=False):
+class ExactStates(ResultAtStep, frozen=True, eq=False):
     """The lowest eigenstates that `exact` found. `found[k]` names state k for `overlap`."""
 
     energies: list[float]
@@ -63,8 +59,6 @@ class ExactStates(Struct, frozen=True, eq=False):
     """What was asked for, such as "singlet of symmetry A1"."""
     run: str
     status: RunStatus
-    snapshot: RunSnapshot | None = None
-    """The run at this step, where `found[k]` stays whatever becomes of its name."""
 
     def __getitem__(self, state: int) -> RunState:
         return RunState(self.snapshot or self.run, range(len(self.energies))[state])
@@ -191,7 +185,7 @@ def exact(  # type: ignore[misc]
                     raise other_momentum(index)
         if tolerance and status.converged and max(x.residual for x in roots) > 2 * tolerance:
             log.warning("warning: rounding or broken symmetry keeps a residual above --tolerance.")
-        return replace(_result(roots, os.fspath(run), loaded, status), snapshot=end)
+        return _result(roots, os.fspath(run), loaded, status)._at(end)
 
 
 def checked_counts(states: int | None, vectors: int | None) -> tuple[int | None, int | None]:

@@ -334,15 +334,14 @@ def solve(
         if relaxes or count > 1:  # The yardstick needs the final orbitals.
             outcome = follow(connection, events, on_step)
             question = in_final_orbitals(question, client.result(client.snapshot(events.run))[0])
-        if relaxes or not earlier or codec.encode(basis) == codec.encode(orbitals_of(earlier)):
+        if relaxes or codec.encode(basis) == codec.encode(orbitals_of(earlier or problem)):
             basis = None  # The run's own orbitals serve.
         resources["cluster"] = connection
         resources["storage"] = resources["layout"] = None  # A resuming call may leave them out.
         if count > 1:
-            found = solution_of_several(
-                connection, client.snapshot(events.run), question, basis, exact, resources
-            )
-            return with_nuclear_gradient(found, resources) if relaxes else found
+            end = client.snapshot(events.run)
+            found = solution_of_several(connection, end, question, basis, exact, resources)
+            return (with_nuclear_gradient(found, end, resources) if relaxes else found)._at(end)
         on_ranks = ExactYardstick(connection, options, exact)
         with closing(
             PendingYardstick(client, events.run, notes, question, exact, on_ranks)
@@ -352,9 +351,9 @@ def solve(
             notes = pending.result(end := client.snapshot(events.run), analysis.variance)
         energies = None if notes.exact_energy is None else [notes.exact_energy]
         solution = solution_from(question, notes, outcome, [analysis], energies)
-        solution = replace(solution, run=end.name, snapshot=end)
-        solution = with_nuclear_gradient(solution, resources) if relaxes else solution
-        return as_one_of_several(solution) if states else solution
+        solution = replace(solution, run=end.name)
+        solution = with_nuclear_gradient(solution, end, resources) if relaxes else solution
+        return (as_one_of_several(solution) if states else solution)._at(end)
 
 
 def _as_releases_made_it(

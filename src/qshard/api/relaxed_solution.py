@@ -10,6 +10,7 @@ from qshard.api.wanted import Question
 from qshard.chemistry import Molecule
 from qshard.chemistry.molecule import SYMMETRY_TOLERANCE
 from qshard.chemistry.symmetry import asymmetry
+from qshard.cluster.client.client import RunSnapshot
 from qshard.errors import InputError, RefusedError
 from qshard.model.problem import Problem
 
@@ -35,10 +36,9 @@ def in_final_orbitals(question: Question, problem: Problem) -> Question:
     return question._replace(system=molecule)
 
 
-def with_nuclear_gradient(solution: Solution, resources: Resources) -> Solution:
+def with_nuclear_gradient(solution: Solution, run: RunSnapshot, resources: Resources) -> Solution:
     """Doubt a solution whose orbitals are not stationary. Give any other its gradient."""
-    run, basis = solution.snapshot, solution.orbital_basis
-    assert run
+    basis = solution.orbital_basis
     orbitals = run.entry.manifest and run.entry.manifest.orbitals
     if orbitals and solution.status.converged and orbitals.gradient_norm >= STATIONARY_ORBITALS:
         doubt = f"the gradient by its orbitals is still {orbitals.gradient_norm:.1e}"

@@ -3,10 +3,11 @@
 import operator
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec import Struct
+from msgspec.structs import astuple, replace
 
 from qshard.api.connection import Cluster, Connection, RunLike, connected, run_ref
 from qshard.api.runs import circuit_of
@@ -34,6 +35,22 @@ class RunState:
 
     run: RunLike
     state: int = 0
+
+
+class ResultAtStep(Struct, frozen=True, eq=False, dict=True):
+    """A result that keeps its run's snapshot apart from its fields, which are those of `--json`."""
+
+    @property
+    def snapshot(self) -> RunSnapshot | None:
+        """The run at this step, where `result[k]` stays whatever becomes of the run."""
+        return vars(self).get("_snapshot")
+
+    def _at(self, run: RunSnapshot) -> Self:
+        vars(self)["_snapshot"] = run
+        return self
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), astuple(self), vars(self)
 
 
 class StateSource(NamedTuple):

@@ -3,7 +3,6 @@
 from functools import partial
 
 import numpy as np
-from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.api.analysis import Analysis, analyze
@@ -11,13 +10,12 @@ from qshard.api.connection import Resources, log
 from qshard.api.inputs import load_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators
-from qshard.api.run_states import RunState
+from qshard.api.run_states import ResultAtStep, RunState
 from qshard.api.verdict import doubts, momentum_operators, require_momenta, spin_doubts, spin_excess
 from qshard.api.wanted import Question
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, SpinLattice
 from qshard.chemistry.states.survey import state_name
-from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.errors import RefusedError
@@ -25,7 +23,7 @@ from qshard.optimizers.scale import tolerance_scale
 from qshard.units import CHEMICAL_ACCURACY, several_of
 
 
-class Solution(Struct, frozen=True, eq=False):
+class Solution(ResultAtStep, frozen=True, eq=False):
     """The trained energy, others to compare it with, the run and its state.
 
     `status.converged` says only that the optimizer has finished. `converged` also needs evidence
@@ -71,8 +69,6 @@ class Solution(Struct, frozen=True, eq=False):
 
     nuclear_gradient: Floats | None = None
     """x, y and z for each atom, in hartree a bohr, once optimised orbitals have converged."""
-    snapshot: RunSnapshot | None = None
-    """The run at this step, where `solution[k]` stays whatever becomes of the run."""
 
     @property
     def orbital_basis(self) -> OrbitalBasis | None:

@@ -48,7 +48,6 @@ def solution_of_several(
         transition_dipoles_au=lengths,
         oscillator_strengths=strengths,
         run=run.name,
-        snapshot=run,
     )
 
 

@@ -15,7 +15,7 @@ from qshard.cli.options import (
     pair,
     save_state_of,
 )
-from qshard.cli.output import print_result, print_table
+from qshard.cli.output import print_json, print_table
 from qshard.cli.progress import show_outcome
 from qshard.cli.training import following, show_detached
 from qshard.units import UNLIMITED_STEPS
@@ -94,7 +94,7 @@ def exact(
 def _show(found: "ExactStates", as_json: bool) -> None:
     show_outcome(found.status, as_json)
     if as_json:
-        print_result(found)
+        print_json(found)
         return
     rows = [
         (

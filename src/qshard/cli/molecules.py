@@ -27,7 +27,7 @@ from qshard.cli.options import (
     pair,
     save_state_of,
 )
-from qshard.cli.output import print_json, print_result, print_table, say, write_files
+from qshard.cli.output import print_json, print_table, say, write_files
 from qshard.cli.progress import StepDisplay, show_outcome
 from qshard.cli.spectrum import print_spectrum
 from qshard.cli.states import print_state
@@ -323,7 +323,7 @@ def _show(solution: "Solution", as_json: bool, on_lattice: bool = False) -> None
     """A lattice's energies are in the units of its couplings."""
     show_outcome(solution.status, as_json)
     if as_json:
-        print_result(replace(solution, analysis=replace(solution.analysis, orbital_basis=None)))
+        print_json(replace(solution, analysis=replace(solution.analysis, orbital_basis=None)))
         return
     if solution.energies is not None and len(solution.energies) > 1:
         print_spectrum(solution, on_lattice)

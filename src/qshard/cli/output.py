@@ -41,11 +41,6 @@ def print_json(value: object) -> None:
     print(msgspec.json.encode(value, enc_hook=_plain).decode(), flush=True)
 
 
-def print_result(found: msgspec.Struct) -> None:
-    """Print a run's result as JSON, without the snapshot that only Python can use."""
-    print_json({name: x for name, x in msgspec.structs.asdict(found).items() if name != "snapshot"})
-
-
 def print_table(rows: Iterable[Sequence[object]]) -> None:
     """Left-aligned columns with no borders, so that a log or `grep` gets whole lines."""
     cells = [[_harmless(str(cell)) for cell in row] for row in rows]

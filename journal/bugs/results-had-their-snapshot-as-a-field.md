@@ -1,0 +1,13 @@
+# Results had their run's snapshot among their fields
+
+State: fixed
+
+**Found by** independent testing of the cluster, by a model.
+
+**How it showed.** A recorder that writes out every field of a result failed on the ledger's entry. It worked with 0.4.0.
+
+**Cause.** The snapshot that keeps `found[k]` at its step was a field, which only the command line left out.
+
+**Fix.** It is kept beside the fields, and in pickles.
+
+**Test.** `test_a_result_keeps_its_step_outside_its_fields` in `tests/api/test_one_step.py`
