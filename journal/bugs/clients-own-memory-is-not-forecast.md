@@ -10,4 +10,4 @@ State: open
 
 **Fix.** None. It would take a second model, of the planner itself. Nodes of a standing cluster are not affected.
 
-**Test.** A slow expected failure in `tests/cluster/test_stated_limits.py`
+**Test.** None. One was tried, but that client stayed within what `plan` gives a machine for the same search. No case is known in which it does not.

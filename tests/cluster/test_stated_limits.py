@@ -2,8 +2,6 @@
 
 import asyncio
 import os
-import subprocess
-import sys
 from base64 import b64decode
 from functools import partial
 from pathlib import Path
@@ -93,21 +91,3 @@ def test_a_job_that_is_crashing_everywhere_sets_no_machine_aside():
     for name in "aaabbbccc":
         health.failed(Failure("crash", "a rank was killed", (name,)), {name}, 0, "job")
     assert not health.quarantined(0)
-
-
-PLANNING = """
-import numpy, qshard
-from tests.support.molecules import random_molecule
-
-molecule = random_molecule(numpy.random.default_rng(0), 27, (2, 2))
-print(qshard.plan(molecule, exact=True, ranks=1).memory_per_machine_bytes >> 10)
-print(open("/proc/self/status").read().partition("VmHWM:")[2].split()[0])
-"""
-
-
-@pytest.mark.slow
-@limit(reason="the client's own memory is in no forecast")
-def test_planning_takes_no_more_memory_than_the_plan_gives_a_machine(pytestconfig):
-    printed = subprocess.check_output([sys.executable, "-c", PLANNING], cwd=pytestconfig.rootpath)
-    planned_kib, peak_kib = map(int, printed.split())
-    assert peak_kib <= planned_kib
