@@ -55,7 +55,11 @@ def require_same(
     anew = "choose another --run"
     anew += "" if stored.search else f", which can start from this one with --warm-start {quoted}"
     names = [*dict.fromkeys([*differences(stored, given), *others])]
-    rounding = [] if names else _rounding_differences(stored, given)
+    rounding = []
+    if not names and stored.hamiltonian and given.hamiltonian:
+        bound = _sizes(stored.hamiltonian - given.hamiltonian).sum()
+        if bound > _ACCURACY * tolerance_scale(given.hamiltonian):
+            rounding = [f"orbitals that were rounded otherwise, by up to {bound:.1e} in energy"]
     if names := names if may_round else names + rounding:
         raise InputError(
             f"the run {run} was started with {' and '.join(names)}. Go on with it as it is "
@@ -96,15 +100,6 @@ def system_differences(stored: Problem, given: Problem) -> list[str]:
     if one and other and not _lies_alike(stored, given):
         return ["another molecule, field or active space, which is a mirror image of this one"]
     return []
-
-
-def _rounding_differences(stored: Problem, given: Problem) -> list[str]:
-    """Name the difference that `differences` lets pass, if it could change a result by 1e-10."""
-    assert stored.hamiltonian and given.hamiltonian
-    bound = _sizes(stored.hamiltonian - given.hamiltonian).sum()
-    if bound <= _ACCURACY * tolerance_scale(given.hamiltonian):
-        return []
-    return [f"orbitals that were rounded otherwise, so that energies may differ by {bound:.1e}"]
 
 
 def relaxation_differences(stored: Problem, found: AllOrbitals | None) -> list[str]:
