@@ -49,3 +49,15 @@ def test_a_damaged_tally_holds_nothing_up(folder):
     (tally,) = (folder / "reached").iterdir()
     tally.write_bytes(b"\x7f" + tally.read_bytes()[1:])
     assert step_in(folder) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a name's log has no tally")
+def test_a_folder_that_goes_back_to_a_deleted_run_is_refused(tmp_path):
+    begun_run(log := DirectoryLedger(folder := tmp_path / "ledger").run_log("a"))
+    snapshot = shutil.copytree(folder / "runs/a", tmp_path / "snapshot")
+    delete_run(log)
+    commit_step(begun_run(log))
+    shutil.rmtree(folder / "runs/a")
+    snapshot.rename(folder / "runs/a")
+    with pytest.raises(UnreadableError):
+        step_in(folder)

@@ -21,6 +21,8 @@ _PROBE_S = 1.0
 
 
 class _Place(Struct, frozen=True):
+    """A member's folder, and the mount point of its disk."""
+
     folder: str = field(name="folder")
     mount: str = field(name="mount")
 
