@@ -482,3 +482,12 @@ def test_several_states_of_a_small_lattice_leave_the_saddle_of_their_starts(site
 def test_a_tolerance_that_rounding_does_not_allow_is_said_to_be_missed(where, caplog):
     assert qshard.exact("hubbard 6 u=4", tolerance=1e-15, **where).residuals[0] < 1e-11
     assert "above --tolerance" in caplog.text
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_trace_of_another_spin_that_found_states_force_is_accepted(seed, where):
+    rng = np.random.default_rng(seed)
+    bonds = (f"{p}-{q}:{1 + 1e-5 * rng.random()}" for q in range(7) for p in range(q))
+    options = {"states": 35, "vectors": 41, "tolerance": 1e-4, "steps": 300}
+    found = qshard.exact(f"heisenberg bonds={','.join(bonds)} down=3", **options, **where)
+    assert found.converged and found.spins == [0.5] * 14 + [1.5] * 14 + [2.5] * 6 + [3.5]

@@ -169,7 +169,10 @@ class _SearchStep:
     def _keep_if_wanted(self, attempt: Attempt, estimate: Eigenvalue) -> None:
         """Keep the state in psi, or begin again with a larger penalty if it has another spin."""
         if self._separates_spins:
-            if make_pure(self._operators) and isinstance(attempt.method, DavidsonBasis):
+            basis = attempt.method if isinstance(attempt.method, DavidsonBasis) else None
+            # A state that was just made pure has only the traces that the found ones force on it.
+            is_settled = basis and len(basis.state) == 1 < attempt.applications
+            if not (is_settled and self._progress.roots) and make_pure(self._operators) and basis:
                 attempt.method = self._davidson.begin()  # Its residual may have grown.
                 return
             estimate = replace(estimate, spin_squared=self._operators.mean("spin"))
