@@ -11,6 +11,7 @@ State: partly fixed
 **Fix.** Each append notes its number in `reached/`, outside the run's folder. A whole log that ends before that is refused, also with `--offline`, and the other runs go on.
 The note holds only beside the ledger's own anchor, since a copy may take it later than the run. It is not synced, so a power cut may make it late, which hides only a rollback to within that time.
 Runs of formats 1 and 2 have none. Keeping each run's number in `cluster/position` would have made every report write them all.
+At first the notes outlasted a `sole-survivor`, so a restored ledger's runs stayed refused. The test of a folder that goes back in place showed that, and the word now removes them.
 
 An independent test then found that a folder which goes back to before a deletion still serves the deleted run in place of its successor, since only the named run's tally is read. No fix of that was tried.
 

@@ -37,7 +37,7 @@ from qshard.storage.retention import Retention, collect_garbage
 from qshard.storage.tally import read_tally, write_tally
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
-_ANCHOR = "anchor"
+_ANCHOR, _TALLIES = "anchor", "reached"
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
 
@@ -339,7 +339,7 @@ class _TalliedLog(DirectoryLog):
         super().remove_nested(identity)
 
     def _tally_of(self, identity: str) -> Path:
-        return self._ledger / "reached" / f"{self._folder.name}.{checked_name(NESTED + identity)}"
+        return self._ledger / _TALLIES / f"{self._folder.name}.{checked_name(NESTED + identity)}"
 
 
 class DirectoryLedger:
@@ -369,6 +369,12 @@ class DirectoryLedger:
     def fingerprint(self) -> str:
         with disk_access("create", anchor := self._folder / _ANCHOR):
             return _stamp_of_anchor(anchor)
+
+    def forget_tallies(self) -> None:
+        """Accept every run as it now is, even if it has gone back."""
+        with disk_access("remove", folder := self._folder / _TALLIES):
+            for tally in folder.glob("*"):
+                tally.unlink(missing_ok=True)
 
     def prefer(self, fingerprint: str) -> None:
         """It has one address."""

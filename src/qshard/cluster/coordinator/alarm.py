@@ -24,6 +24,7 @@ from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
+from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, UnavailableError
 from qshard.storage.register import Register
@@ -184,6 +185,8 @@ class Alarm:
         names = self._witnesses.objection(
             lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
         )
+        if isinstance(self._ledger, DirectoryLedger):
+            self._ledger.forget_tallies()
         # Another leader's clock may have been ahead of this one's.
         shown = (seen.stamp for _, seen in self._witnesses.testimonies())
         register.store(1 + max(before, _stamp_now(), *shown))
