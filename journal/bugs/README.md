@@ -30,6 +30,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
+- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
 - [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
 - [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
@@ -458,7 +459,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One damaged copy was imported alone, in place of two sound ones](ledger-one-damaged-copy-imported-alone.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
-- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [The check of an import blocked every cold start](ledger-read-back-blocks-every-cold-start.md)
 - [A failed ext4 showed a step that was not on the disk](ledger-read-only-disk-shows-unsaved-step.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
@@ -652,6 +652,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A refused call on a shared Connection stopped another thread's training](requests-refused-call-stops-other-thread.md)
 - [A `simulate --run` that had been taken over took the run back](requests-replaced-simulation-takes-run-back.md)
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
+- [Results had their run's snapshot among their fields](results-had-their-snapshot-as-a-field.md)
 - [`exact` gave the run of another target](review-exact-old-run-for-other-target.md)
 - [A molecule that was turned or moved got the dipole of its old place](review-moved-molecule-old-dipole.md)
 - [A result's `found[k]` could later name another state](review-result-names-another-state.md)
