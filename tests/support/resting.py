@@ -169,6 +169,8 @@ class Trial:
                     try:
                         report = self.answer(request)
                     except AttemptError as error:
+                        if not (isinstance(error, CorruptionError) or ".position is" in str(error)):
+                            raise
                         raise _Detected(number) from error
                 assert report.is_intact
                 self._gather(None)  # A leader commits nothing if another rank fails.
