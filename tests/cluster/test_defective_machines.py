@@ -19,7 +19,7 @@ from tests.support.etcd import eventually
 def test_a_machine_with_a_wrong_adjoint_commits_no_step(standing, arm):
     spot = Spot(standing)
     spot.train()
-    arm("defect.derivative", "damage", node=spot.workers[2])
+    arm("defect.derivative", "damage", node=spot.workers[2], phase="reduction")
     spot.cluster.kill(int(spot.hosts[0][1]))
     spot.seen += until(spot.events, lambda event: said([event], "started"))
     eventually(lambda: spot.workers[2] in spot.hosts)
