@@ -153,19 +153,27 @@ def test_the_search_for_a_yardstick_leaves_no_run_on_a_cluster(standing, monkeyp
     assert [job.run for job in cluster.client.cluster_status(with_runs=True).jobs] == ["a"]
 
 
-def test_the_search_of_an_interrupted_solve_ends_with_its_training(standing, arm, monkeypatch):
+@pytest.mark.parametrize("since", ["nothing", "a step", "an unreadable entry"])
+def test_the_search_of_an_interrupted_solve_ends_with_its_training(
+    since, standing, arm, monkeypatch, mocker
+):
     def interrupt(*_):
         raise KeyboardInterrupt
 
     monkeypatch.setattr("qshard.api.exact_yardstick.follow", interrupt)
     cluster = standing(timeouts=PATIENT)
-    cluster.start(0, slots=1)
+    cluster.start(0, slots=2)
     arm("rank.request", "pause", step=3)
     with qshard.Connection(cluster.path) as connection:
+        same = {"cluster": connection, "ranks": 1, "threads": 1}
         with pytest.raises(KeyboardInterrupt):
-            qshard.solve(qshard.hubbard(4), run="a", states=2, steps=1, cluster=connection)
+            qshard.solve(qshard.hubbard(4), run="a", states=2, steps=1, **same)
         (search,) = connection.client.cluster_status().queue
+        if since == "a step":
+            assert qshard.resume("a", steps=2, **same).step == 2
         qshard.stop("a", cluster=connection)
         assert qshard.status(search, cluster=connection).state == "stopped"
+        if since == "an unreadable entry":
+            mocker.patch.object(connection.client, "snapshot", side_effect=qshard.QshardError)
         qshard.delete("a", cluster=connection)
-        assert connection.client.look_up(search)[1] is None
+        assert connection.client.cluster_status(every_run=True).runs == ()

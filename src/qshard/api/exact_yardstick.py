@@ -74,7 +74,7 @@ class ExactYardstick:
     def _search(self, run: RunSnapshot, question: Question) -> list[float]:
         """Begin or join the search, and again if another command has ended and deleted it."""
         client = self._connection.client
-        name = search_name(run)
+        name = search_name(run, run.entry.steps.length)
         name = name if self._connection.cluster_file else str(Path(run.name, name))
         while True:
             self._awaited = (ref := client.look_up(name)[0]).identity

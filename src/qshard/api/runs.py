@@ -15,7 +15,6 @@ from qshard.api.connection import (
     run_ref,
 )
 from qshard.cluster.client import RunEvents
-from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed, Event, RunStatus, Verdict
 from qshard.errors import InputError, QshardError
@@ -68,8 +67,8 @@ def verify(run: RunLike, *, repair: bool = False, cluster: Cluster = None) -> Ve
 def stop(run: RunLike, *, cluster: Cluster = None) -> None:
     """Stop at the last committed step. `resume` goes on from there."""
     with connected(cluster) as connection:
-        connection.client.stop(run_ref(run))
-        if search := _search_of(connection, run):
+        connection.client.stop(ref := connection.client.find(run_ref(run)))
+        for search in _searches_of(connection, ref, every_run=False):
             with suppress(QshardError):  # Its `solve` may have ended it meanwhile.
                 connection.client.stop(search)
 
@@ -77,9 +76,8 @@ def stop(run: RunLike, *, cluster: Cluster = None) -> None:
 def delete(run: FilePath, *, cluster: Cluster) -> None:
     """Remove a stopped or finished run from a standing cluster, with its history and amplitudes."""
     with connected(cluster) as connection:
-        search = _search_of(connection, run)
-        connection.client.delete(run_name(run))
-        if search:
+        deleted = connection.client.delete(run_name(run))
+        for search in _searches_of(connection, deleted, every_run=True):
             discard(connection, search)
 
 
@@ -90,16 +88,19 @@ def discard(connection: Connection, name: str) -> None:
         connection.client.delete(name)
 
 
-def search_name(run: RunSnapshot) -> str:
+def search_name(run: RunRef, step: int | str) -> str:
     """Name the run that finds a training's exact energy. Orbitals may change in each step."""
-    return f"exact-{run.identity}-{run.entry.steps.length}"
+    return f"exact-{run.identity}-{step}"
 
 
-def _search_of(connection: Connection, run: RunLike) -> str | None:
+def _searches_of(connection: Connection, run: RunRef, every_run: bool) -> list[str]:
+    """List the searches of all of a training's steps: those in the queue, or else every one."""
     if connection.cluster_file:
-        with suppress(DamagedError, InputError):  # A run that cannot be read can still be deleted.
-            return search_name(connection.client.snapshot(run_ref(run)))
-    return None
+        with suppress(QshardError):  # The command has had its effect on the training.
+            found = connection.client.cluster_status(every_run=every_run)
+            names = found.runs if every_run else found.queue
+            return [name for name in names if name.startswith(search_name(run, ""))]
+    return []
 
 
 def watch(

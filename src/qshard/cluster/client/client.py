@@ -217,9 +217,9 @@ class Client:
         """Stop a run if this client has it on its private cluster, whichever thread started it."""
         self._backend.release(self._backend.name_of(run))
 
-    def delete(self, name: str) -> None:
-        """Remove a run that is not queued from a standing cluster, with its shard files."""
-        self._backend.delete(name)
+    def delete(self, name: str) -> RunRef:
+        """Remove a run that is not queued from a standing cluster, and tell which it was."""
+        return self._backend.delete(name)
 
     def status(self, run: str | RunRef) -> RunStatus:
         run = self.snapshot(run)

@@ -87,7 +87,7 @@ class StandingBackend:
     def stop(self, run: RunRef) -> None:
         self.leader().ask(calls.Stop(run), calls.Done)
 
-    def delete(self, name: str) -> None:
+    def delete(self, name: str) -> RunRef:
         survey = calls.Survey(every_run=True)
         if checked_name(name) not in self.leader().ask(survey, ClusterStatus).runs:
             raise NoSuchRunError(f"the cluster has no run {name}. See: qshard cluster status")
@@ -99,6 +99,7 @@ class StandingBackend:
                 name,
                 shlex.join(spared),
             )
+        return found.run
 
 
 def _sizes_of(nodes: tuple[NodeStatus, ...]) -> list[MachineSize]:
