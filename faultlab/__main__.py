@@ -16,6 +16,7 @@ from faultlab.record import Concluded, Entry, Fired, Observed, Started, only, re
 from faultlab.rig.lab import Lab
 from faultlab.rig.sandbox import NoSandbox
 from faultlab.rig.workloads import Storage
+from faultlab.trials import orders as ordering
 from faultlab.trials import sharing
 from faultlab.trials import soak as soaking
 
@@ -67,6 +68,19 @@ def share(
     setup = sharing_setup(ledger)
     trial = partial(sharing.in_a_sandbox, setup=setup, faults=faults, seed=seed, clients=clients)
     _run({f"sharing/{ledger}/{seed}": trial}, folder, storage)
+
+
+@app.command()
+def orders(
+    rounds: int = 5,
+    seed: int = 0,
+    ledger: Literal["directory", "etcd"] = "etcd",
+    folder: Folder = None,
+    storage: Storage = "full",
+) -> None:
+    """Stop, resume, delete and import runs while machines fail. A round has each fault once."""
+    trial = partial(ordering.under_faults, ledger=ledger, rounds=rounds, seed=seed)
+    _run({f"orders/{ledger}/{seed}": trial}, folder, storage)
 
 
 @app.command()

@@ -6,7 +6,7 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise, starmap
-from math import comb
+from math import comb, inf
 from typing import NamedTuple
 
 from faultlab.record import (
@@ -26,6 +26,7 @@ from faultlab.record import (
 from faultlab.sharing_checker import flaws_of_sharing
 
 _TOLERANCE = 1e-10
+_NO_RUN = re.compile("there is no run|the cluster has no run")
 _BITS_OF_A_STEP = ("step", "energy", "gradient_norm", "accepted")
 _BITS_OF_A_MANIFEST = ("step", "problem", "plan", "params", "energy", "optimizer", "result", "best")
 
@@ -59,6 +60,18 @@ class _Transcript:
     def statuses(self) -> list[Json]:
         return [line for _, line in self.lines if "manifest" in line]
 
+    @property
+    def ended_at(self) -> float:
+        return self.exited.time if self.exited else inf
+
+    @property
+    def has_succeeded(self) -> bool:
+        return self.exited is not None and self.exited.code == 0
+
+    @property
+    def found_no_run(self) -> bool:
+        return not self.has_succeeded and bool(_NO_RUN.search(self.errors))
+
     def option(self, name: str, default: int) -> int:
         arguments = self.started.arguments
         return int(arguments[arguments.index(name) + 1]) if name in arguments else default
@@ -82,6 +95,9 @@ def check(record: list[Entry]) -> list[Violation]:
         found += _check_statuses(end, clients, forfeited)
         found += _check_rank_counts(end, clients)
         found += _check_aborts(end, only(Fired, record))
+        if any(client.started.role == "stop" for client in clients):
+            found += _check_presence(clients)
+            found += _check_orders(end, clients)
     surveys = [line for each in commands if each.started.role == "survey" for line in each.lines]
     found += starmap(Violation, flaws_of_sharing(surveys))
     told = {command.started.subject for command in commands if command.steps}
@@ -96,7 +112,7 @@ def _transcripts(record: list[Entry]) -> list[_Transcript]:
         match entry:
             case Started():
                 commands[entry.command] = _Transcript(entry)
-            case Printed() if commands[entry.command].started.role != "other":
+            case Printed() if commands[entry.command].started.role not in ("import", "other"):
                 try:
                     commands[entry.command].lines.append((entry.time, json.loads(entry.text)))
                 except ValueError:
@@ -213,6 +229,42 @@ def _check_statuses(
                 yield Violation(6, f"{client} saw step {status['step']} with {flaw}")
     for flaw in _flaws(end.found.status, energies):
         yield Violation(6, f"{end.run} ends with {flaw}")
+
+
+def _check_presence(clients: list[_Transcript]) -> Iterator[Violation]:
+    """A run that has reported a step exists until somebody sets out to delete it."""
+    born = min((time for client in clients for time, _ in client.lines), default=inf)
+    for client in clients:
+        deletions = [c for c in clients if c.started.role == "delete" and c is not client]
+        is_doomed = any(each.started.time < client.ended_at for each in deletions)
+        if client.found_no_run and client.started.time > born and not is_doomed:
+            yield Violation(5, f"{client} found no run, and nobody had deleted it")
+
+
+def _check_orders(end: Concluded, clients: list[_Transcript]) -> Iterator[Violation]:
+    """An acknowledged order holds until the next one is given. A run has one owner.
+
+    An import brings back the run as it was last stopped.
+    """
+    orders = [c for c in clients if c.started.role in ("train", "stop", "delete", "import")]
+    answered = [
+        c for c in clients if c.started.role == "status" and (c.has_succeeded or c.found_no_run)
+    ]
+    stopped_at = None
+    for order, until in zip(orders, [*(c.started.time for c in orders[1:]), inf], strict=True):
+        role = order.started.role
+        if role == "train" or not (order.has_succeeded or order.found_no_run):
+            continue
+        witnesses = [c for c in answered if order.ended_at < c.started.time and c.ended_at < until]
+        if role == "stop" and order.statuses:
+            stopped_at = order.statuses[0]["step"]
+            witnesses.append(order)
+            if any(row["step"] > stopped_at and row["time"] < until for row in end.found.steps):
+                yield Violation(9, f"{end.run} went on after {order} was acknowledged")
+        wanted = [] if role == "delete" else [("stopped", stopped_at)]
+        for witness in witnesses:
+            if (seen := [(each["state"], each["step"]) for each in witness.statuses]) != wanted:
+                yield Violation(9, f"{witness} saw {seen or 'no run'} after {order}")
 
 
 def _flaws(status: Json, reference_run_energies: dict[int, float]) -> list[str]:

@@ -9,7 +9,9 @@ import msgspec
 from msgspec import Struct, field
 
 Json: TypeAlias = dict[str, Any]
-Role: TypeAlias = Literal["train", "watch", "status", "evaluate", "survey", "other"]
+Role: TypeAlias = Literal[
+    "train", "watch", "status", "evaluate", "survey", "stop", "delete", "import", "other"
+]
 
 
 class Demand(Struct, frozen=True):

@@ -62,6 +62,15 @@ def _freeze_in_a_swap(scene: Scene) -> bool:
     return True
 
 
+def _freeze(choose: Callable[[Scene], str], scene: Scene) -> None:
+    """Wherever its processes happen to be, and until the others have given it up."""
+    send(signal.SIGSTOP, frozen := scene.lab.sandbox.processes(choose(scene)))
+    scene.lab.sleep(scene.cluster.setup.timeouts.silence_s)
+    scene.lab.await_steps()
+    send(signal.SIGCONT, frozen)
+    scene.cluster.await_health()
+
+
 def _cut_power(scene: Scene, lose_a_disk: bool = False) -> None:
     cluster = scene.cluster
     leader = cluster.leader()
@@ -106,6 +115,11 @@ LOSSES = (
     Fault("lose-leader", partial(_lose, leading_machine), hits_leader=True),
     Fault("freeze-machine-in-swap", _freeze_in_a_swap),
     Fault("power-cut", _cut_power),
+)
+
+FREEZES = (
+    Fault("freeze-machine", partial(_freeze, working_machine)),
+    Fault("freeze-leader", partial(_freeze, leading_machine), hits_leader=True),
 )
 
 DISKS = (

@@ -68,6 +68,14 @@ def _isolate(choose: Callable[[Scene], str], ends: tuple[str, ...], scene: Scene
     return True
 
 
+def _lose_replies(scene: Scene) -> None:
+    """Clients reach the coordinators, and hear no more than TCP's bare acknowledgements."""
+    drop = f"tcp sport {COORDINATOR_PORT} tcp flags psh counter drop"
+    with rules(scene.lab, drop, hook="filter hook input") as packets:
+        scene.lab.wait_until("packets are dropped", packets)
+        scene.lab.sleep(1.5 * scene.cluster.setup.timeouts.silence_s)
+
+
 def _lose_packets(scene: Scene) -> None:
     with rules(scene.lab, "numgen random mod 100 < 10 counter drop") as packets:
         scene.lab.wait_until("packets are dropped", lambda: packets() >= 30)
@@ -120,6 +128,8 @@ def _soon(scene: Scene, condition: Callable[[], object]) -> bool:
 
 
 LASTING_CUT = Fault("lasting-cut-between-ranks", partial(cut_between_ranks, lasting=True))
+
+LOST_REPLIES = Fault("lose-replies", _lose_replies, aborts=False)
 
 CUTS = (
     Fault("one-way-cut-between-ranks", cut_between_ranks),

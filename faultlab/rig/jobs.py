@@ -33,6 +33,15 @@ class Job:
     transport: str = "auto"
     save_state: int | str = 5
     cluster: Path | None = None
+    point: int = 0
+    """Chooses the first parameters."""
+    label: str = ""
+    """Tells it from other runs that have had its name."""
+
+    @property
+    def subject(self) -> str:
+        """What the record calls it."""
+        return self.label or self.run
 
     @property
     def locator(self) -> list[object]:
@@ -40,7 +49,7 @@ class Job:
         return [self.run, *(["--cluster", self.cluster] if self.cluster else [])]
 
     def inputs(self, lab: Lab) -> list[object]:
-        return lab.workload(self.workload).files(lab.folder)
+        return lab.workload(self.workload).files(lab.folder, self.point)
 
     def arguments(self, lab: Lab, steps: int) -> list[object]:
         names = (
@@ -66,10 +75,11 @@ class Job:
         demand: Demand = SUCCESS,
         env: dict[str, str] | None = None,
     ) -> Command:
-        return lab.start(self.arguments(lab, steps), "train", self.run, demand, env)
+        return lab.start(self.arguments(lab, steps), "train", self.subject, demand, env)
 
     def status(self, lab: Lab, demand: Demand = SUCCESS) -> Command:
-        return lab.start(["status", *self.locator, "--json"], "status", self.run, demand).wait()
+        arguments = "status", *self.locator, "--json"
+        return lab.start(arguments, "status", self.subject, demand).wait()
 
     def outcome(self, lab: Lab) -> Outcome:
         (status,) = lab.ask("status", *self.locator)
@@ -79,6 +89,7 @@ class Job:
     def reference_run(self, lab: Lab, steps: int) -> Outcome:
         """Started alike, on a private cluster, with the other settings at their defaults."""
         alike = Job("", self.workload, self.optimizer, self.learning_rate, self.ranks)
+        alike = replace(alike, point=self.point)
         return _undisturbed(alike, steps, lab.storage, isinstance(lab.sandbox, NoSandbox))
 
     def finish(self, lab: Lab) -> None:
@@ -90,9 +101,13 @@ class Job:
     def conclude(self, lab: Lab, steps: int, repair: bool = False) -> None:
         """Record all that the checker needs. `repair` is for files that went with a disk."""
         lab.run("verify", *self.locator, *["--repair"] * repair, demand=Demand(6))
-        found = self.outcome(lab)
+        self.record_outcome(lab, steps, self.outcome(lab))
+
+    def record_outcome(self, lab: Lab, steps: int, found: Outcome) -> None:
+        """Record it beside its reference run's, and the reference's energy."""
         energy = lab.workload(self.workload).energy(found.status["params"])
-        lab.recorder.add(Concluded(self.run, steps, found, self.reference_run(lab, steps), energy))
+        twin = self.reference_run(lab, steps)
+        lab.recorder.add(Concluded(self.subject, steps, found, twin, energy))
 
 
 def compile_kernels(lab: Lab, env: dict[str, str] | None = None) -> None:

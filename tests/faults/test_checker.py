@@ -19,9 +19,9 @@ pytestmark = pytest.mark.timeout(7200)
 class Copy:
     """A record as plain JSON, with handles on its parts."""
 
-    def __init__(self, record):
+    def __init__(self, record, run="first"):
         self.entries = json.loads(msgspec.json.encode(record))
-        self.end = self.of("Concluded", run="first")[0]
+        self.end = self.of("Concluded", run=run)[0]
         self.found, self.reference_run = self.end["found"], self.end["reference_run"]
 
     def of(self, kind, **fields):

@@ -10,6 +10,7 @@ import pytest
 
 LONGEST_FIRST = (
     ("faults/test_trials.py", ("soak/", "sharing/", "/machines/", "/overseers/")),
+    ("faults/test_orders.py", ("",)),
     ("faults/test_trials.py", ("etcd", "/directory/", "no-chunk-checksum", "memory-overbooked")),
     ("adapters", ("casscf_on_twelve_qubits", "pennylanes_own_suite")),
     ("storage", ("no_order_of_decisions", "random_history")),
