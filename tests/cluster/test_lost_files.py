@@ -31,6 +31,7 @@ from tests.support.clusters import (
     ENDLESS,
     PLANNED_RANKS,
     QUICK,
+    are_gone,
     assert_matches_reference_run,
     descendant,
     fingerprint,
@@ -271,6 +272,18 @@ def test_one_hung_shard_folder_keeps_no_run_from_going_on(standing, arm, tmp_pat
     events = list(cluster.client.resume("a", 4, "never", Options(ranks=1, min_ranks=1)))
     assert [each.step for each in steps_in(events)] == [3, 4]
     assert bool(said(events, "damaged")) == (kind == "holder")
+
+
+def test_a_node_ends_with_the_cluster_though_its_shard_folder_hangs(standing, arm, tmp_path):
+    cluster = standing(shard_folder=str(tmp_path / "shards"))
+    hang = arm("shard.folder", "hang")
+    cluster.start(0)
+    train(cluster.client, "a", ENDLESS, save_state=1, ranks=1).close()
+    eventually(lambda: hang.firings)
+    processes = cluster.processes(0)
+    qshard.cluster_down(cluster.path)
+    eventually(lambda: are_gone(processes))
+    assert cluster.nodes.pop(0).wait() == 0
 
 
 def test_a_slow_listing_on_every_node_fails_no_check(standing, tmp_path):

@@ -4,11 +4,11 @@ import asyncio
 import os
 import re
 import shutil
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
-from socket import socketpair
 from unittest.mock import Mock
 
 import pytest
@@ -87,6 +87,27 @@ def test_a_worker_that_comes_late_stops_a_lone_member_that_went_back(standing, c
     await_record(cluster, 2)
     assert cluster.client.cluster_status().term == term
     assert fingerprint(cluster.client, "a") == reference_run(6)
+
+
+@pytest.mark.parametrize("disk", ["snapshot", "empty"])
+def test_a_lone_members_own_node_notices_that_its_etcd_went_back(standing, capfd, disk):
+    cluster = standing(1, "etcd")
+    cluster.start(0, slots=4)
+    train_to(cluster, 2)
+    roll_back = take_snapshot(cluster, 0)
+    train_to(cluster, 5)
+    await_record(cluster, 0)
+    cut_power(cluster, 0)
+    record = cluster.folder / "nodes/n0" / witness.POSITION_FILE
+    seen = record.read_bytes()
+    roll_back() if disk == "snapshot" else shutil.rmtree(cluster.folder / "nodes/n0/etcd")
+    record.write_bytes(seen)
+    use_new_client(cluster)
+    cluster.start(0, slots=4)
+    advice = r"known to node n0.*To discard those steps, create (\S+)"
+    Path(await_refusal(Leader(cluster.file), advice)[1]).touch()
+    assert cluster.client.cluster_status().runs == ("a",) * (disk == "snapshot")
+    eventually(lambda: logged("discards the later steps known to node n0"))
 
 
 def test_a_client_that_comes_late_refuses_a_lone_member_that_lacks_its_last_step(standing):
@@ -175,7 +196,7 @@ def test_a_caller_on_a_dead_connection_testifies_to_the_rebooted_coordinator(
 ):
     """A reboot leaves the first connection open and silent. The caller must leave it by itself."""
     file, callers, heard = standing(1, "etcd", QUICK).file, [], asyncio.Queue()
-    leader, (line, supervisor) = Leader(file, is_starting=True), socketpair()
+    leader, (line, supervisor) = Leader(file, is_starting=True), socket.socketpair()
     leader._seen = SEEN
 
     async def serve(channel):
@@ -208,7 +229,7 @@ def test_a_caller_on_a_dead_connection_testifies_to_the_rebooted_coordinator(
 
 def test_calls_do_not_pile_up_at_a_paused_coordinator(standing, tmp_path):
     file, accepted = standing(1, "etcd", PATIENT).file, []
-    agent, (line, supervisor) = worker_of(file, tmp_path), socketpair()
+    agent, (line, supervisor) = worker_of(file, tmp_path), socket.socketpair()
 
     async def call_for_a_while():
         place = "127.0.0.1", file.coordinators[0].port
@@ -225,6 +246,41 @@ def test_calls_do_not_pile_up_at_a_paused_coordinator(standing, tmp_path):
     with line, supervisor:
         asyncio.run(call_for_a_while())
     assert len(accepted) == 1
+
+
+def test_calls_follow_a_name_that_moves_while_another_lookup_hangs(standing, tmp_path, monkeypatch):
+    file, has_ended, look_up = (
+        standing(3, "etcd", QUICK).file,
+        threading.Event(),
+        socket.getaddrinfo,
+    )
+    names = "hangs", "moves", "127.0.0.1"
+    named = tuple(replace(each, host=at) for each, at in zip(file.coordinators, names, strict=True))
+    agent, (line, supervisor) = (
+        worker_of(replace(file, coordinators=named), tmp_path),
+        socket.socketpair(),
+    )
+    addresses = iter(["127.0.0.2"])
+
+    def getaddrinfo(host, *arguments, **options):
+        if host == "hangs":
+            has_ended.wait()
+            raise socket.gaierror
+        return look_up(next(addresses, "127.0.0.3"), *arguments, **options)
+
+    async def hear_a_call_at_the_new_address():
+        callers, place = asyncio.Queue(), ("127.0.0.3", named[1].port)
+        with closing(await asyncio.start_server(lambda _, end: callers.put_nowait(end), *place)):
+            monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
+            calling = asyncio.create_task(agent.run(line))
+            try:
+                (await asyncio.wait_for(callers.get(), 90)).close()
+            finally:
+                has_ended.set()
+                calling.cancel()
+
+    with line, supervisor:
+        asyncio.run(hear_a_call_at_the_new_address())
 
 
 def test_the_record_is_written_while_lookups_hang(standing, tmp_path):
