@@ -54,6 +54,18 @@ def test_a_transforms_coefficients_reach_the_operator(transform, observable):
     assert_same_function(transform(node(observable=observable)))
 
 
+@pytest.mark.parametrize("device", ["default.qubit", "default.mixed", "qshard.qubit"])
+@pytest.mark.parametrize(
+    "transform",
+    [
+        lambda device: qml.noise.insert(device, qml.RX, 0.3, position="all"),
+        lambda device: then(lambda mean: 1 - mean / 4)(then(lambda mean: 3 * mean)(device)),
+    ],
+)
+def test_a_transform_of_the_device_counts(device, transform):
+    assert_same_function(qml.QNode(node().func, transform(qml.device(device, wires=2))))
+
+
 @pytest.mark.parametrize("function", [abs, lambda mean: mean**2, lambda mean: min(mean, 50)])
 def test_a_transform_that_is_not_linear_is_refused(function):
     with pytest.raises(InputError, match="transform"):

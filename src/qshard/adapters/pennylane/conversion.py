@@ -17,6 +17,7 @@ from qshard.adapters.pennylane.decomposition import native_operations
 from qshard.adapters.pennylane.formulas import FormulaNode, refusing_plain_values
 from qshard.adapters.pennylane.gates import TapeTranslation
 from qshard.adapters.pennylane.observables import sorted_if_numbers, to_pauli_sum
+from qshard.adapters.pennylane.preprocessing import is_transformed
 from qshard.adapters.pennylane.recording import unrecorded
 from qshard.adapters.pennylane.wires import allocate_wires
 from qshard.arrays import Floats
@@ -176,7 +177,7 @@ def _translated(
     count: int,
 ) -> tuple[Circuit, PauliSum | None]:
     """`traced(value, k)` is a number that stands for parameter k. The QNode has `count`."""
-    tapes, postprocessing = qml.workflow.construct_batch(qnode, level="user")(*args, **kwargs)
+    tapes, postprocessing = _transformed(qnode, args, kwargs)
     if len(tapes) != 1:
         raise InputError(f"the QNode's transforms make {len(tapes)} circuits of it, not one")
     [tape], _ = allocate_wires(tapes[0], qnode.device.wires)
@@ -209,6 +210,15 @@ def _translated(
         raise InputError("the QNode's observable depends on a parameter; make it a keyword")
     terms = (to_pauli_sum(m.obs, qubit_of) * w for m, w in zip(wanted, weights, strict=True))
     return translation.circuit, sum(terms, PauliSum.from_terms([(constant, "")]))
+
+
+def _transformed(qnode: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Any, Any]:
+    """Return the tapes and their postprocessing, after the user's transforms of QNode and device."""
+    tapes, of_qnode = qml.workflow.construct_batch(qnode, level="user")(*args, **kwargs)
+    if not is_transformed(qnode.device):
+        return tapes, of_qnode
+    tapes, of_device = qnode.device.preprocess_transforms()(tapes)
+    return tapes, lambda results: of_qnode(of_device(results))
 
 
 def _as_sum_of_means(

@@ -59,6 +59,8 @@ class QshardDevice(Device):  # type: ignore[misc]
         method = config and config.gradient_method  # The base class renames "best".
         config = super().setup_execution_config(config or ExecutionConfig(), circuit)
         require_supported_jax(config.interface)
+        if preprocessing.is_transformed(self):  # `preprocess_transforms` sees only the original.
+            config = replace(config, device_options={**config.device_options, "transformed": True})
         if method is None or config.use_device_gradient or isinstance(method, DeviceGradient):
             return config
         trained = trained_numbers(circuit)
@@ -99,8 +101,10 @@ class QshardDevice(Device):  # type: ignore[misc]
     def preprocess_transforms(self, execution_config: Any = None) -> Any:
         """The transforms that turn a tape into gates and measurements that qshard has."""
         method = execution_config and execution_config.gradient_method
-        # Without a method the tape may yet be shifted, and a tracker counts the user's gates.
+        # Without a method the tape may yet be shifted. A tracker counts the user's gates, and a
+        # transform of the device acts on them.
         packs = method is not None and not self.tracker.active
+        packs = packs and not execution_config.device_options.get("transformed")
         program = qml.CompilePipeline()
         if self._debugger is not None:
             program.add_transform(take_snapshots, self)

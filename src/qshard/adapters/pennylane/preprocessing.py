@@ -129,3 +129,8 @@ def _scaled(measurement: Any, value: Any, weight: Any) -> Any:
         weight = qml.math.sqrt(weight)
     axes = qml.math.ndim(value) - qml.math.ndim(weight)
     return value * qml.math.reshape(weight, (*qml.math.shape(weight), *[1] * axes))
+
+
+def is_transformed(device: Any) -> bool:
+    """Tell whether the user gave the device a transform, which acts after its own preprocessing."""
+    return hasattr(device, "original_device")
