@@ -153,6 +153,17 @@ def test_points_keep_their_runs_when_others_are_added(fields):
     assert sweep({"4.0": two}, steps=2)[0].run == sweep({"4": two}, steps=2)[0].run
 
 
+def test_a_new_point_does_not_take_the_name_of_a_dropped_one(fields):
+    sweep, _ = fields
+    one, two, three = (qshard.PauliSum.from_terms([(x, "X0")]) for x in (1.0, 2.0, 3.0))
+    before = sweep([one, two], steps=2)
+    kept, added = sweep([two, three], steps=2)
+    assert (kept.run, added.state) == (before[1].run, "done")
+    assert added.energy == pytest.approx(3 * before[0].energy, rel=1e-6)
+    assert [row.run for row in sweep([two, three], steps=2)] == [kept.run, added.run]
+    assert [row.run for row in sweep([one, two], steps=2)] == [row.run for row in before]
+
+
 def test_a_run_that_cannot_be_read_fails_only_its_point(fields, tmp_path):
     sweep, (a, b, _) = fields
     sweep([a, b], steps=2)

@@ -72,7 +72,8 @@ def run_names(
     taken.update(found.values())
     for point, names in enumerate(candidates):
         if point not in found:
-            found[point] = next((x for x in names() if x not in taken), owns[point] + "_")
+            unused = (x for x in names() if x not in taken and not exists(x))
+            found[point] = next(unused, owns[point] + "_")
             taken.add(found[point])
     return [found[point] for point in range(len(candidates))]
 
