@@ -242,6 +242,17 @@ def test_a_header_tells_the_real_part_from_the_imaginary(text, saved):
     assert load_determinants(saved(text), 4, "blocked") == wanted
 
 
+@pytest.mark.parametrize(
+    "above",
+    ["# imaginary and real parts of the coefficients", "det,imag part of c,real part of c"],
+)
+def test_imaginary_before_real_in_a_phrase_is_never_read_the_other_way(above, saved):
+    wanted = load_determinants({"20": 0.9 + 0.1j, "02": 0.3j}, 4, "blocked")
+    with pytest.raises(InputError, match="'real' and 'imag'"):
+        load_determinants(saved(f"{above}\n20,0.1,0.9\n02,0.3,0.0"), 4, "blocked")
+    assert load_determinants(saved(f"{above}\n20,0.9+0.1j\n02,0.3j"), 4, "blocked") == wanted
+
+
 def test_imaginary_parts_come_first_also_if_the_real_ones_are_zero(saved):
     wanted = load_determinants({"20": 0.8j, "02": -0.6j}, 4, "blocked")
     assert load_determinants(saved("det,im,re\n20,0.8,0.0\n02,-0.6,0.0"), 4, "blocked") == wanted

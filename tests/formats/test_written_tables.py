@@ -139,6 +139,15 @@ def test_parameters(seed, tmp_path):
     check(lambda path: [*read_params(path, names)], [*values], clear, doubtful, tmp_path)
 
 
+@pytest.mark.parametrize("values", [[1, 0], [-3, 2], [0, 1]])
+def test_whole_parameters_between_commas(values, tmp_path):
+    names = ["beta", "gamma"]
+    named, numbered = pd.DataFrame([values], columns=names), pd.DataFrame([values])
+    clear = [named.to_csv(), named[names[::-1]].to_csv(index=False), numbered.to_csv()]
+    doubtful = [numbered.to_csv(index=False), 'beta,gamma\n"1,5"\n', ',beta,gamma\n0,"1,5"\n']
+    check(lambda path: [*read_params(path, names)], values, clear, doubtful, tmp_path)
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_determinants(seed, tmp_path):
     values = [0.9, *np.random.default_rng(seed).uniform(-0.25, 0.25, 3).round(4).tolist()]

@@ -47,6 +47,7 @@ _PROSE = re.compile(
 )
 """A word that joins a phrase, or a plural at its end."""
 _NAME = re.compile(r"[^\W\d][^\d.]*")
+_PARTS_IN_DOUBT = "the imaginary parts may come first; name the columns just 'real' and 'imag'"
 
 
 class GivenDeterminant(NamedTuple):
@@ -70,12 +71,10 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     plain, settings = _without_settings(text, source)
     table = _without_numbering(parse_table(plain, source, Grammar(_is_mostly_data, _TUPLE_ENDS)))
     titles = [each for each in table.texts if not each.is_comment]
-    rows, parts = list[GivenDeterminant](), _named_parts(table)
-    for row in table.rows:
-        try:
-            rows += _determinant_in(row.text, f"{source}, line {row.line}", parts or (1, 1j))
-        except InputError as error:
-            raise located(source, row.line, error) from None
+    rows, parts = _determinants_in(table, source, (1, 1j)), None
+    if (swapped := _determinants_in(table, source, (1j, 1))) != rows:
+        parts = _named_parts(table, source)
+        rows = swapped if parts == (1j, 1) else rows
     if not rows:
         raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ab0")
     for title in titles:
@@ -133,15 +132,18 @@ def _texts_above(table: Table) -> Iterator[tuple[Text, bool]]:
                 yield text, _may_be_header(text, width)
 
 
-def _named_parts(table: Table) -> _Parts | None:
+def _named_parts(table: Table, source: FilePath) -> _Parts | None:
     """Find the order of real and imaginary parts, if a line states it above no other header."""
     for text, is_header in _texts_above(table):
         line = re.sub(r"\((?:[^() ]+ ){2}[^()]*\)", "", text.words)  # A remark names no column.
         real = _REAL.search(line)
         if (imaginary := _IMAGINARY.search(line)) and (real or is_header):
             real = real or _AMPLITUDES.search(line) or _PLAIN_NUMBERS.search(line)
-            is_swapped = real and real.start() > imaginary.start() and not _PROSE.search(line)
-            return (1j, 1) if is_swapped else (1, 1j)
+            if not real or real.start() < imaginary.start():
+                return 1, 1j
+            if _PROSE.search(line):
+                raise located(source, text.line, _PARTS_IN_DOUBT)
+            return 1j, 1
         if _SAYS_COMPLEX.search(line) and not _NO_PART.search(line):
             return 1, 1j
         if is_header and (_DETERMINANTS.search(line) or not text.is_comment):
@@ -192,6 +194,16 @@ def _refuse_weights(values: list[complex], lines: list[str], source: FilePath) -
             f"{source} may hold weights, which have lost their signs. Give amplitudes, not "
             "weights. If these are amplitudes, let their only title be 'coefficient'"
         )
+
+
+def _determinants_in(table: Table, source: FilePath, parts: _Parts) -> list[GivenDeterminant]:
+    rows = list[GivenDeterminant]()
+    for row in table.rows:
+        try:
+            rows += _determinant_in(row.text, f"{source}, line {row.line}", parts)
+        except InputError as error:
+            raise located(source, row.line, error) from None
+    return rows
 
 
 def _determinant_in(row: str, place: str, parts: _Parts) -> Iterator[GivenDeterminant]:

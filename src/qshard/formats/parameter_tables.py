@@ -110,7 +110,12 @@ def _column_or_row(table: Table, path: FilePath, names: ParameterNames) -> Any:
         raise located(path, first, _NO_HEADER)
     if table.rows[1:] and table.rows[0].text.startswith((",", ";")):
         raise located(path, table.rows[0].line, _NO_HEADER)
-    rows = [_row(row.text.strip(), row.line, path) for row in table.rows]
+    # Commas that separate the labels, or the names of all parameters, are no decimal ones.
+    has_cells = table.labels or (names.are_all(header) and header[1:] and not table.rows[1:])
+    if has_cells and table.separator == ",":
+        rows = [[_value(cell, row.line, path) for cell in row.cells] for row in table.rows]
+    else:
+        rows = [_row(row.text.strip(), row.line, path) for row in table.rows]
     values = [value for row in rows for value in row]
     is_list = (
         (names.are_all(header) and not table.labels)
