@@ -19,7 +19,8 @@ _ROUNDED_SLOPE = 2e-10
 _DIFFERENCE = {-2: 1 / 12, -1: -2 / 3, 1: 2 / 3, 2: -1 / 12}
 """The weight of each multiple of the step, in a central difference of fourth order."""
 GIVE_MEAN_FIELD = (
-    "Give qshard.nuclear_gradient or qshard.to_casscf the mean_field that the run began from"
+    "Give qshard.nuclear_gradient or qshard.to_casscf the mean_field that the run began from, "
+    "with the density_fit() of its CAS object if that had one"
 )
 
 
