@@ -213,7 +213,7 @@ def _translated(
 
 
 def _transformed(qnode: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Any, Any]:
-    """Return the tapes and their postprocessing, after the user's transforms of QNode and device."""
+    """Return the tapes and their postprocessing, after the transforms of QNode and device."""
     tapes, of_qnode = qml.workflow.construct_batch(qnode, level="user")(*args, **kwargs)
     if not is_transformed(qnode.device):
         return tapes, of_qnode
