@@ -1,6 +1,6 @@
 """A `QuantumCircuit` as a `Circuit`, with its parameters in the order of `circuit.parameters`."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -92,6 +92,8 @@ class CircuitConversion:
             return evolution_gates(op.params[0], self._angles.convert(op.params[1]), qubits)
         if isinstance(op, qk.library.PauliEvolutionGate):
             return self._pauli_evolution(op, qubits)
+        if _rotates_about_identity(op):
+            return [Gate("gphase", (), (self._angles.convert(op.params[0]) * -0.5,))]
         if _prepares_amplitudes(op) and self._are_in_zero_state(qubits):
             self._act_on(qubits, op.name)
             return state_gates(np.arange(len(op.params)), op.params, qubits, float)
@@ -117,8 +119,12 @@ class CircuitConversion:
 
     def _follows_its_base(self, op: Any) -> bool:
         if id(op) not in self._checked:
-            is_formula = _holds_product_formula(op.base_gate)
-            follows = not (is_formula and self._as_statevector) and is_base_under_controls(
+            # `control` fixes both kinds as their synthesis, which Qiskit's simulator then applies.
+            is_formula = _holds(op.base_gate, _is_evolution)
+            differs = (is_formula and self._as_statevector) or _holds(
+                op.base_gate, _rotates_about_identity
+            )
+            follows = not differs and is_base_under_controls(
                 op, may_simulate=not (is_formula or _free_parameters(op))
             )
             self._checked[id(op)] = op, follows  # Holding the gate keeps its id from reuse.
@@ -227,18 +233,29 @@ def _is_standard(op: Any) -> bool:
     return op.name in _STANDARD and op.base_class is _STANDARD[op.name].base_class
 
 
-def _holds_product_formula(op: Any) -> bool:
-    """`control` fixes an evolution as its synthesis, which Qiskit's simulator then applies."""
-    if isinstance(op, qk.library.PauliEvolutionGate):
+def _is_evolution(op: Any) -> bool:
+    return isinstance(op, qk.library.PauliEvolutionGate)
+
+
+def _rotates_about_identity(op: Any) -> bool:
+    """Tell whether a gate is a Pauli rotation that is only a phase, which its definition lacks."""
+    return isinstance(op, qk.library.PauliProductRotationGate) and not (
+        op.pauli().x.any() or op.pauli().z.any()
+    )
+
+
+def _holds(op: Any, is_wanted: Callable[[Any], bool]) -> bool:
+    """Tell whether an operation is a wanted one, or has one at any depth."""
+    if is_wanted(op):
         return True
     if isinstance(op, qk.AnnotatedOperation):
-        return _holds_product_formula(op.base_op)
+        return _holds(op.base_op, is_wanted)
     if isinstance(op, qk.ControlledGate):
-        return _holds_product_formula(op.base_gate)
+        return _holds(op.base_gate, is_wanted)
     if hasattr(op, "__array__") or _prepares_amplitudes(op):
         return False
     parts = getattr(getattr(op, "definition", None), "data", ())
-    return any(_holds_product_formula(p.operation) for p in parts if not p.is_standard_gate())
+    return any(_holds(p.operation, is_wanted) for p in parts if not p.is_standard_gate())
 
 
 def _is_reversed(op: Any) -> bool:
