@@ -30,6 +30,7 @@ from tests.support.operators import force_rotated_bases
 from tests.support.searches import (
     OPERATIONS,
     application,
+    begun_by,
     dense_matrix,
     random_operator,
     run_search,
@@ -42,6 +43,12 @@ from tests.support.searches import (
 def poor_guesses(monkeypatch):
     """Guesses of the usual size would be exact in these small spaces."""
     monkeypatch.setattr(guesses, "SIZES", (12,))
+
+
+@pytest.fixture(autouse=True, params=["earlier", "this"])
+def release(request):
+    with begun_by(request.param):
+        yield
 
 
 @cache

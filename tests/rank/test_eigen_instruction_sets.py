@@ -5,13 +5,17 @@ import numpy as np
 from qshard import codec
 from tests.support.instruction_sets import output_with_avx2
 from tests.support.molecules import random_molecule
-from tests.support.searches import run_search, search_plan
+from tests.support.searches import begun_by, run_search, search_plan
 
 
 def final_hash():
     molecule = random_molecule(np.random.default_rng(0), 7, (3, 3))
     plans = search_plan(molecule, 1, states=2), search_plan(molecule, 1, vectors=2)
-    return codec.content_hash(codec.encode([run_search(plan, 1) for plan in plans]))
+    steps = []
+    for release in "earlier", "this":
+        with begun_by(release):
+            steps += [run_search(plan, 1) for plan in plans]
+    return codec.content_hash(codec.encode(steps))
 
 
 def test_same_bits_with_avx2(monkeypatch):

@@ -20,7 +20,7 @@ from qshard.rank.requests import Evaluate, Prepare, RequestSeries, Step
 from tests.rank import test_eigen, test_relaxation, test_take_over
 from tests.support import damage
 from tests.support.resting import strike_each_number
-from tests.support.searches import application, random_operator, run_search, search_plan
+from tests.support.searches import application, begun_by, random_operator, run_search, search_plan
 
 OPTIMIZERS = {
     "adam": OptimizerSettings("adam", energy_tolerance=1e-3),
@@ -30,6 +30,7 @@ OPTIMIZERS = {
     "classical lbfgs": OptimizerSettings("lbfgs", history=3),
 }
 SEARCHES = {"lanczos": {"vectors": 2}, "conjugate": {"vectors": 4}, "davidson": {"states": 2}}
+EARLIER_SEARCHES = {f"earlier {name}": wanted for name, wanted in SEARCHES.items()}
 MOVABLE = (
     *(*OPTIMIZERS, *SEARCHES, "orbitals", "half", "starts", "growth", "series", "analysis"),
     *("first gradient", "stages"),
@@ -47,12 +48,13 @@ def job(kind, ranks=1):
     full, params = damage.problem("full"), damage.PARAMS
     if kind in OPTIMIZERS:
         return damage.case("sector", "gradient", ranks)[0].plan, steps(OPTIMIZERS[kind], params)
-    if kind in SEARCHES:
+    if wanted := (SEARCHES | EARLIER_SEARCHES).get(kind):
         operator = random_operator(3 if ranks == 1 else 7, "XYZ", terms=6 * ranks)
-        plan = search_plan(operator + 0.3, ranks, **SEARCHES[kind])
+        plan = search_plan(operator + 0.3, ranks, **wanted)
         plan = test_eigen.with_search(plan, tolerances=(0.5 * ranks, 0.5 * ranks))
-        *earlier, _ = SearchProgress(), *run_search(plan, ranks)
-        return plan, [*map(application, earlier), RequestSeries(())]
+        with begun_by("earlier" if kind in EARLIER_SEARCHES else "this"):
+            *earlier, _ = SearchProgress(), *run_search(plan, ranks)
+            return plan, [*map(application, earlier), RequestSeries(())]
     if "transition" in kind:
         both = replace(full, hamiltonian=None, is_transition=True)
         if "sector" in kind:  # Its matrices are always planned alone.
@@ -89,6 +91,7 @@ def job(kind, ranks=1):
 
 SLOW = pytest.mark.slow, pytest.mark.timeout(7200)
 CASES = [*product(MOVABLE + UNMOVABLE, [None]), *product(MOVABLE, ["handover", "position"])]
+CASES += product(EARLIER_SEARCHES, [None, "handover", "position"])
 
 
 def strike(kind, ranks, moves, folder, sample=slice(None)):

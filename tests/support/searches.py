@@ -1,6 +1,7 @@
 """A search for eigenstates on real ranks without a coordinator, and spectra to compare it with."""
 
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 
@@ -17,6 +18,12 @@ from qshard.rank.worker import Worker
 from tests.support.meshes import run_on_mesh
 
 OPERATIONS = {"exact": ExactSearch.operate}
+POLISHES = True
+
+
+def begun_by(release):
+    """Within this, searches step like those that an "earlier" or "this" release began."""
+    return patch(f"{__name__}.POLISHES", {"earlier": False, "this": True}[release])
 
 
 def search_plan(system, ranks, warm=None, **wanted):
@@ -25,7 +32,7 @@ def search_plan(system, ranks, warm=None, **wanted):
 
 
 def application(progress, params=()):
-    data = codec.encode(Application(progress, np.array(params, float), polishes=True))
+    data = codec.encode(Application(progress, np.array(params, float), polishes=POLISHES))
     return Operate("exact", progress.applications + 1, data, ("vector 0",))
 
 
