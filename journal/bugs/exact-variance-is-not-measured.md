@@ -10,6 +10,9 @@ State: partly fixed
 
 **Fix.** H is applied to the saved state, in two vectors. The training's way, the mean of H² less the squared mean, would not resolve a residual under 1e-7.
 The last step of a search does the same for each rough state, saved or not, at the cost of one more application of H.
-What remains is a state that is not saved, of an irrep that H slightly breaks. Its ranks hold no other irrep, so the breaking terms add their whole weight, and the residual is an upper bound.
+Where H slightly breaks the irrep, the search's ranks hold no other irrep. Such states are therefore saved, also with two vectors, and measured in a space that has all irreps.
 
-**Test.** `tests/api/test_asked_states.py::test_the_variances_of_rough_states_are_measured`, `tests/api/test_asked_states.py::test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty`, and the expected failure `tests/api/test_asked_states.py::test_the_residual_of_a_state_that_is_not_saved_has_the_true_part_of_a_broken_symmetry`
+What remains is `--save-state never`, or a cluster too small for that space. The breaking terms then add their whole weight, and the residual is an upper bound.
+Without the other irreps, only the mean of those terms' square could give it. For a rounded geometry that has the square of H's number of terms, so we did not build it.
+
+**Test.** `tests/api/test_asked_states.py::test_the_variances_of_rough_states_are_measured`, `tests/api/test_asked_states.py::test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty`, and `tests/api/test_asked_states.py::test_a_residual_has_the_true_part_of_a_broken_symmetry`, whose case `never` is an expected failure

@@ -430,11 +430,22 @@ def test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty(optio
         assert_allclose(figures, true, atol=1e-10, rtol=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only saved states are measured")
-def test_the_residual_of_a_state_that_is_not_saved_has_the_true_part_of_a_broken_symmetry(where):
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"vectors": 2},
+        pytest.param(
+            {"save_state": "never"},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only saved states are measured"
+            ),
+        ),
+    ],
+)
+def test_a_residual_has_the_true_part_of_a_broken_symmetry(options, where):
     molecule = qshard.load_molecule(TRIANGLE, spin=1, irrep="A1")
     molecule = replace(molecule, one_body=molecule.one_body + 2e-6)
-    found = qshard.exact(molecule, save_state="never", **where)
+    found = qshard.exact(molecule, **options, **where)
     variance = qshard.analyze(variance=True, **where).variance
     assert found.residuals[0] == pytest.approx(variance**0.5, abs=1e-10, rel=0)
 

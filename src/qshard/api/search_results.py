@@ -11,7 +11,7 @@ from qshard.api.run_states import StateSource, state_of
 from qshard.chemistry.axial import MomentumMeter
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
-from qshard.compiler.search_space import leaving_weight, space_holding, span_of, within_counts
+from qshard.compiler.search_space import space_holding, span_of, unseen_weight, within_counts
 from qshard.errors import RefusedError
 from qshard.model.problem import Problem
 from qshard.model.search import LANCZOS_VECTORS
@@ -27,8 +27,8 @@ def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -
     states were also only bounds. Where either could show, saved states are measured.
     """
     problem, roots = connection.client.problem(run), ExactSearch(run.entry, 0).roots
-    assert problem.search and problem.hamiltonian
-    leaving = leaving_weight(problem.hamiltonian, span_of(problem))
+    assert problem.search
+    leaving = unseen_weight(problem)
     unseen, is_old = problem.search.resolution, not SearchRecord.of(run.entry).polishes
 
     def measured(index: int) -> Eigenvalue:
@@ -40,15 +40,15 @@ def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -
     if stored_states(run.entry) and max(leaving, is_old * problem.search.tolerances[0]) > unseen:
         with suppress(RefusedError):  # All symmetries that H joins may not fit.
             return [*map(measured, range(len(roots)))]
-    return [replace(root, residual=root.residual + leaving * (leaving > unseen)) for root in roots]
+    return [replace(root, residual=root.residual + leaving) for root in roots]
 
 
 def measured_root(connection: Connection, options: Options, source: StateSource) -> Eigenvalue:
     """Measure a saved state's energy and residual, in a span that holds all of H times it."""
     problem, span = source.problem, span_of(source.problem)
     space = problem.space
-    assert problem.search and problem.hamiltonian and space
-    if leaving_weight(problem.hamiltonian, span) > problem.search.resolution:
+    assert problem.search and space
+    if unseen_weight(problem):
         whole = within_counts(span.qubits, span.reference, span.conserved)
         space = replace(space_holding(problem, whole, "auto"), real=space.real)
     search = replace(

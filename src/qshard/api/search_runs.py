@@ -16,6 +16,7 @@ from qshard.chemistry import Molecule, SpinLattice
 from qshard.cluster.client import RunEvents
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options, SaveState
+from qshard.compiler.search_space import unseen_weight
 from qshard.errors import InputError
 from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS
 from qshard.procedures.exact import KIND, ONLY_UNASKED
@@ -57,7 +58,8 @@ def start_search(
         *(_METHODS.get(problem.space.vectors, "Davidson's method"), problem.space.vectors),
     )
     params = warm.params if warm else np.zeros(0)
-    needs_states = not is_lanczos or (isinstance(asked, Question) and asked.unheld_momentum)
+    is_measured = isinstance(asked, Question) and asked.unheld_momentum
+    needs_states = not is_lanczos or is_measured or unseen_weight(problem)
     goal = steps or UNLIMITED_STEPS, save_state or ("final" if needs_states else ONLY_UNASKED)
     settings = codec.encode(wanted.states)
     return connection.client.train(run, problem, params, None, *goal, options, KIND, settings, like)

@@ -74,6 +74,13 @@ def leaving_weight(operator: PauliSum, span: Span) -> float:
     return math.fsum(abs(operator.coefficients[is_leaving]))
 
 
+def unseen_weight(problem: Problem) -> float:
+    """Bound the part of a search's residuals that its ranks cannot see. It is 0 if negligible."""
+    assert problem.search and problem.hamiltonian
+    weight = leaving_weight(problem.hamiltonian, span_of(problem))
+    return weight if weight > problem.search.resolution else 0.0
+
+
 def require_conserved(operator: PauliSum, span: Span) -> None:
     """Refuse an operator that changes the number of electrons of either spin."""
     sector = _sector_of(span, operator.x)
