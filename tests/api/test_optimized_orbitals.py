@@ -136,6 +136,24 @@ def test_a_run_of_an_earlier_release_keeps_its_orbitals_in_their_places(
     assert solve(field, (4, 4), tmp_path, cluster).energy == before
 
 
+def test_orbitals_without_labels_keep_an_irrep_that_is_asked_for(tmp_path, cluster):
+    """With a Pi orbital in place of the empty one, the second state would be far lower."""
+    mole = gto.M(atom="B 0 0 0; H 0 0 1.23", symmetry=True, verbose=0)
+    fields = scf.hf.RHF(mole).run(), scf.RHF(mole).run()
+    plain, labelled = (
+        qshard.solve(
+            qshard.load_molecule(field, orbitals=[2, 5], irrep="A1"),
+            run=tmp_path / type(field).__name__,
+            states=2,
+            optimize_orbitals=True,
+            cluster=cluster,
+        )
+        for field in fields
+    )
+    assert plain.converged and labelled.converged
+    assert_allclose(plain.energies, labelled.energies, rtol=0, atol=1e-5)
+
+
 def test_orbitals_do_not_choose_between_two_mirror_images(tmp_path, cluster):
     """Two electrons of water would be 21 mHa lower in either bond."""
     found = solve(mean_field(WATER), (2, 2), tmp_path, cluster)

@@ -55,8 +55,9 @@ def first_orbitals(
     """Ask in the orbitals from which a run relaxes. Return those too, and a note of the choice."""
     molecule, found = question.system, all_orbitals_of(question.system)
     assert isinstance(molecule, Molecule)
-    group, given = molecule.point_group, [*range(len(found.irreps))]
-    if any(found.irreps) or (group and any(group.orbitals)) or molecule.target.keeps_reference:
+    group, target, given = molecule.point_group, molecule.target, [*range(len(found.irreps))]
+    is_asked = target.keeps_reference or target.irrep is not None
+    if is_asked or any(found.irreps) or (group and any(group.orbitals)):
         return question, found, {_ORDER: "null"}
     stored = earlier and json.loads(earlier.notes.get(_ORDER, str(given)))
     order = stored or stable_order(molecule, found, question.states)
