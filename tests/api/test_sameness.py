@@ -225,14 +225,15 @@ def labelled(folder, labels, irrep):
     return qshard.load_molecule(folder / "FCIDUMP")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="0.4.0 did not note a target's parities"
-)
-def test_an_older_run_is_refused_for_a_wider_irrep_of_the_same_number(cluster, tmp_path, mocker):
+@pytest.mark.parametrize("states", [1, 2])
+def test_an_older_run_is_refused_for_a_wider_irrep_of_the_same_number(
+    states, cluster, tmp_path, mocker
+):
     mocker.patch("qshard.api.molecules.with_target", lambda problem, _: problem)
-    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
-    qshard.solve(labelled(tmp_path, "1,1,2,3,1", 2), **same)
-    with pytest.raises(qshard.InputError):
+    same = {"run": tmp_path / "run", "steps": 1, "states": states, "cluster": cluster}
+    first, again = (qshard.solve(labelled(tmp_path, "1,1,2,3,1", 2), **same) for _ in range(2))
+    assert first.energy == again.energy
+    with pytest.raises(qshard.InputError, match="another ORBSYM"):
         qshard.solve(labelled(tmp_path, "1,1,2,2,1", 2), **same)
 
 

@@ -32,7 +32,7 @@ from qshard.api.relaxation import (
 )
 from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
-from qshard.api.same_target import has_target, with_target
+from qshard.api.same_target import PARITIES, has_target, with_target
 from qshard.api.sameness import in_orbitals_of, relaxation_differences, require_same
 from qshard.api.several_states import aim_at_several, state_count, with_starts
 from qshard.api.solution import Solution, analyses_of, solution_from
@@ -226,7 +226,7 @@ def solve(
         others = relaxation_differences(earlier, all_orbitals) if earlier else []
         if earlier:
             require_same_component(system, orbitals_of(earlier))
-            aim = aim_of_run(system, stored.state)
+            aim = aim_of_run(system, stored.state, PARITIES in earlier.notes)
         elif count > 1:
             aim = aim_at_several(question, choice.name, choice.spin_order)
             question.report_lower_state()

@@ -15,7 +15,7 @@ from qshard.model.problem import Problem
 from qshard.numerics.gf2 import Basis
 from qshard.state.layout import mask_of
 
-_KEY = "target_parities"
+PARITIES = "target_parities"
 
 
 def has_target(stored: Problem, system: Molecule | SpinLattice) -> bool:
@@ -36,7 +36,7 @@ def has_target(stored: Problem, system: Molecule | SpinLattice) -> bool:
         return False
     reference = np.array([determinant_of(state.occupied, system.orbitals)])
     now = _parities(system)
-    before = json.loads(stored.notes[_KEY]) if _KEY in stored.notes else now
+    before = json.loads(stored.notes[PARITIES]) if PARITIES in stored.notes else now
     is_as_narrow = len(Basis(before)) == len(Basis(now)) == len(Basis(before + now))
     return is_as_narrow and bool(is_of_target(system, reference)[0]) and _has_group(state, system)
 
@@ -45,7 +45,7 @@ def with_target(problem: Problem, system: Molecule | SpinLattice) -> Problem:
     """Note which symmetries a molecule's target fixes, if there are any."""
     if isinstance(system, SpinLattice) or system.spinors or not target_labels(system):
         return problem
-    return replace(problem, notes={**problem.notes, _KEY: json.dumps(_parities(system))})
+    return replace(problem, notes={**problem.notes, PARITIES: json.dumps(_parities(system))})
 
 
 def _parities(molecule: Molecule) -> list[int]:

@@ -100,19 +100,18 @@ def aim_at(question: Question, grows: bool, spin_order: SpinOrder) -> Aim:
     return Aim(molecule, state, penalties, start)
 
 
-def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None) -> Aim:
+def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None, has_labels: bool) -> Aim:
     """That of a stored run. If its state is not one of `system`, the run will be refused."""
     if state is None or isinstance(system, SpinLattice):
         return Aim(system)
     filled = {*state.occupied[0], *state.occupied[1]}
     if tuple(map(len, state.occupied)) != system.electrons or filled - {*range(system.orbitals)}:
         return Aim(system)
-    if has_skipped_states(
-        system, len(state.starts.amplitudes) if state.starts else 1, state.expectation.ceiling
-    ):
+    count = len(state.starts.amplitudes) if state.starts else 1
+    if has_skipped_states(system, count, state.expectation.ceiling, has_labels):
         raise InputError(
-            "the run aims at a higher state than the wanted one, as those of earlier releases did "
-            "for distant atoms. Choose another --run"
+            "the run aims at a higher state than the wanted one, as those of earlier releases can "
+            "for distant atoms or another ORBSYM. Choose another --run"
         )
     target = Target(state.multiplicity, system.target.irrep, keeps_reference=True)
     return Aim(replace(system, occupied=state.occupied, target=target), state)

@@ -38,14 +38,17 @@ def first_intruder(molecule: Molecule, count: int, by_guesses: bool = False) -> 
     return wanted.index(False) if False in wanted else None
 
 
-def has_skipped_states(molecule: Molecule, count: int, ceiling: float) -> bool:
+def has_skipped_states(molecule: Molecule, count: int, ceiling: float, has_labels: bool) -> bool:
     """Tell whether a run that expects this mean energy has passed over states of the target.
 
-    Releases up to 0.4.0 did so where Lz joins symmetries that H keeps apart.
+    Releases up to 0.4.0 did so where Lz joins symmetries that H keeps apart. And unless the run
+    `has_labels` stored, an FCIDUMP's irrep may since have got more states by another ORBSYM.
     """
     if wanted_momentum(molecule) is None:
-        return False
-    if (symmetry_labels(molecule) == symmetry_labels(with_any_momentum(molecule))).all():
+        group, irrep = molecule.point_group, molecule.target.irrep
+        if has_labels or irrep is None or not (group and group.name.startswith("ORBSYM")):
+            return False
+    elif (symmetry_labels(molecule) == symmetry_labels(with_any_momentum(molecule))).all():
         return False
     if count == 1:  # No less than a new run could expect.
         expected = max(level.space.roots[0].energy for level in lowest_levels(molecule))
