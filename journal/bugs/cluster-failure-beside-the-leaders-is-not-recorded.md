@@ -1,6 +1,6 @@
 # A rank's death was missing from the history if the leader died with it
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the core, by a model.
 
@@ -9,9 +9,9 @@ State: partly fixed
 **Cause.** A notice waits for the run's next write, and a node reports a failure once. Writing before announcing would not help if the leader never hears the report.
 
 **Fix.** An agent keeps each job's last failure with its epoch, and tells the next leader. If the ledger is still in that epoch, the cause is added to the notice of the change of leader.
-The two count as one failed attempt. A whole machine that is lost with the leader is still not named, unless a neighbour has reported the broken link by then (K162).
-The ledger does not hold an epoch's machines, so the next leader cannot tell which are gone. That would take a new stored field, and was not tried.
+The two count as one failed attempt. That first fix missed a whole machine that was lost with the leader, since nobody was left to report it (K162).
+So the writes that begin an epoch or record a handover now store the machines of the ranks, and the next leader names those that have not joined it.
 
-**Cost.** One new field in a message. Nothing stored has changed.
+**Cost.** One new field in a message, and the stored field `activity.machines`. Each entry of a running run grows by its machines' names.
 
-**Test.** `tests/cluster/test_unrecorded_failures.py`. Its case of a lost machine is expected to fail.
+**Test.** `tests/cluster/test_unrecorded_failures.py`, and `test_the_history_names_the_machines_that_fall_silent_with_the_leader` in `tests/simulation/test_long_steps.py`.

@@ -18,15 +18,6 @@ from tests.support.etcd import eventually
 PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600, refuse_s=600)
 
 
-class CauseMissingError(Exception):
-    """Not `pytest.fail`, which is also how a test that hangs ends."""
-
-
-UNREPORTED = pytest.mark.xfail(
-    strict=True, raises=CauseMissingError, reason="no machine is left that knows of it"
-)
-
-
 def paused_rank(standing, arm):
     """A run's only rank is on n1, in its second step."""
     fault = arm("rank.report", "pause", step=2)
@@ -42,7 +33,7 @@ def recorded_failures(cluster, events):
     return said(cluster.client.history("a"), "failed")
 
 
-@pytest.mark.parametrize("is_machine", [False, pytest.param(True, marks=UNREPORTED)])
+@pytest.mark.parametrize("is_machine", [False, True])
 def test_the_next_leader_records_a_death_that_the_last_had_only_announced(
     standing, arm, is_machine
 ):
@@ -53,8 +44,7 @@ def test_the_next_leader_records_a_death_that_the_last_had_only_announced(
     if is_machine:
         cluster.start(2)
     (failure,) = recorded_failures(cluster, events)
-    if "n1: " not in failure:
-        raise CauseMissingError(f"the history has only: {failure}")
+    assert "n1: " in failure
 
 
 @pytest.mark.usefixtures("capfd")

@@ -35,6 +35,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 SINCE_THE_LAST_RELEASE = """
+    Activity.machines
     EarlyState Manifest.gradient_sum OptimizerState.drops_noise RunSpec.first_gradient
     SearchRecord.bound SearchRecord.polishes
 """

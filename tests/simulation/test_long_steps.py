@@ -1,11 +1,13 @@
 """What machines that leave or vanish cost a run with long steps, on the virtual clock."""
 
 import asyncio
+import re
 from contextlib import contextmanager
 
 import numpy as np
 import pytest
 
+from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
@@ -86,6 +88,42 @@ def test_a_handover_stays_in_the_history_when_the_leader_changes(tmp_path):
         scene.cluster.leader.restart_coordinator()
         scene.until("the last one's ranks")
         assert [event.kind for event in scene.run.events()].count("handed_over") == 1
+
+
+def messages_of(scene, kind):
+    return [event.message for event in scene.run.events() if event.kind == kind]
+
+
+def test_a_handover_that_its_leader_could_not_write_is_recorded_once(tmp_path, monkeypatch):
+    with training(tmp_path) as scene:
+        with monkeypatch.context() as stalled:
+            stalled.setattr(RunJob, "_note_inside_step", lambda *_: asyncio.Future())
+            scene.nodes[2].give_notice(30)
+            scene.until("ranks moved")
+            let_pass(scene.world, 5)
+        assert not messages_of(scene, "handed_over")
+        for _ in range(2):
+            scene.cluster.leader.restart_coordinator()
+            scene.until("the last one's ranks")
+            let_pass(scene.world, 20)
+        (message,) = messages_of(scene, "handed_over")
+        assert message.startswith("ranks moved from n2 to n")
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_the_history_names_the_machines_that_fall_silent_with_the_leader(tmp_path, is_moved):
+    with training(tmp_path) as scene:
+        if is_moved:
+            scene.nodes[2].give_notice(30)
+            scene.until("ranks moved")
+            let_pass(scene.world, 40)
+        workers = [node for node in scene.nodes[2 + is_moved :] if node.servers]
+        for node in scene.cluster.leader, *workers:
+            node.host.is_cut_off = True
+        let_pass(scene.world, 300)
+        (message,) = messages_of(scene, "failed")
+        assert len(workers) == 2
+        assert {*re.findall(r"\bn\d", message)} == {f"n{scene.nodes.index(w)}" for w in workers}
 
 
 def test_a_tested_successor_saves_its_position_under_the_next_leader(tmp_path, monkeypatch):

@@ -131,6 +131,8 @@ class Activity(Struct, frozen=True, kw_only=True):
     ranks: tuple[Process, ...] = field(name="ranks", default=())
     job: bytes = field(name="job", default=b"")
     """The coordinator's own record of how to go on: ranks, threads and the like."""
+    machines: tuple[str, ...] = field(name="machines", default=())
+    """Those of a standing cluster that have the ranks, in rank order."""
 
 
 class RunEntry(Struct, frozen=True, eq=False, kw_only=True):

@@ -245,12 +245,16 @@ class Run(RunView):
         self._write("note", activity, events)
 
     def note_inside_step(
-        self, position: SavedPosition | None, events: Sequence[StoredEvent], patience_s: float
+        self,
+        position: SavedPosition | None,
+        activity: Activity,
+        events: Sequence[StoredEvent],
+        patience_s: float,
     ) -> None:
         """Name the one position that is kept, of all that ranks have begun to save."""
         self._require_epoch()
         fault_point("position.before")
-        write = partial(self._write, "note", None, events, saved_position=position)
+        write = partial(self._write, "note", activity, events, saved_position=position)
         _keep_trying(write, time.perf_counter(), patience_s)
         self._first_live_position = self.epoch, self._saves + 1
         fault_point("position.after")

@@ -78,6 +78,8 @@ class Job:
         """Whether a client waits for its `result`, so that it ends when that client leaves."""
         self.is_inherited = False
         """Whether the last leader ran it, so that its ranks may still be at work."""
+        self.machines: tuple[str, ...] = ()
+        """Those of a standing cluster that last had its ranks, in rank order."""
         self.most_wanted = 0
         self.helpful_ranks = 0
         """The most ranks that the forecast has found to be of use."""

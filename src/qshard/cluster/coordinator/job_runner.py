@@ -165,11 +165,15 @@ class JobRunner:
             self._allocator,
             self._health,
             self._timeouts,
-            lambda: self._stragglers.watch(list(group.counts)),
+            partial(self._note_handover, job, group),
         )
         self._stragglers.can_hand_over = self._departures.can_replace_all
         if job.run and not self._private:
             self._departures.start()
+
+    def _note_handover(self, job: Job, group: RankGroup) -> None:
+        job.machines = tuple(machine.name for machine in group.counts)
+        self._stragglers.watch(list(group.counts))
 
     def _finds_slow(self, job: Job, sets_aside: Callable[[Job, RankGroup], bool]) -> bool:
         """Look for slow machines, and mark those that are set aside as leaving."""
@@ -294,20 +298,22 @@ class JobRunner:
                         machine.channel.post(orders.Halt(job=self.key))
         if self.group is None:
             message = "the leader ended or was lost, and a new one goes on with the run"
-            job.failed("crash", message + self._failure_in(job.epoch))
+            job.failed("crash", message + self._other_failure(job))
         return self.group is not None
 
-    def _failure_in(self, epoch: int) -> str:
-        """That of an earlier epoch was recorded when the next began."""
+    def _other_failure(self, job: Job) -> str:
+        """Say what else struck the last epoch. An earlier one's is in the history already."""
+        machines = self._membership.machines
         reports = [
             (machine.name, kept[1])
-            for machine in self._membership.machines.values()
-            if (kept := machine.hello.failures.get(self.key)) and kept[0] == epoch
+            for machine in machines.values()
+            if (kept := machine.hello.failures.get(self.key)) and kept[0] == job.epoch
         ]
-        if not reports:
-            return ""
-        name, report = root_cause(reports)
-        return f". Its ranks had failed too. {name}: {report.message}"
+        if reports:
+            name, report = root_cause(reports)
+            return f". Its ranks had failed too. {name}: {report.message}"
+        absent = listing(name for name in job.machines if name not in machines)
+        return absent and f". {absent}: had ranks, and did not join the new leader"
 
     async def _adopt(self, job: Job, orphans: Orphans) -> None:
         """Take over the last leader's ranks, if the ledger agrees with what they are computing."""
@@ -331,6 +337,10 @@ class JobRunner:
             if roster.notice:
                 job.announce(*roster.notice)
             self._announce_start(job, self.group)
+        recorded, job.machines = job.machines, tuple(roster.counts)
+        pairs = zip(recorded, job.machines, strict=False)
+        if moves := listing(f"{old} to {new}" for old, new in pairs if old != new):
+            await job.handed_over(f"ranks moved from {moves} under the last leader", 0.0)
         job.announce("adopted", "a new leader goes on with the last one's ranks. No work is lost")
 
     async def _launch(self, job: Job) -> None:
@@ -352,6 +362,7 @@ class JobRunner:
         unseen = self._membership.machines.keys() - sizing.usable
         self._room_at_launch = self._free_room(unseen) if may_grow else None
         self._quarantined_at_launch = set(self._health.quarantined(clock.now()))
+        job.machines = () if self._private else tuple(machine.name for machine in in_order)
         began_at, epoch = clock.now(), await job.begin_epoch()
         is_trial = self._sizer.speeds.is_trial(job, group)
         if sizing.notice and not is_trial:

@@ -126,6 +126,7 @@ class RunJob(Job):
         if self.entry.activity.state == "queued":
             return
         self.has_started = self._was_checked = True
+        self.machines = self.entry.activity.machines
         if recent := self.entry.steps.recent:
             self.most_wanted = recent[-1].active_ranks
             self.last_commit_at = clock.now()
@@ -143,7 +144,8 @@ class RunJob(Job):
 
     def activity(self, state: JobState, message: str = "") -> Activity:
         steps, job = self.goal.steps, codec.encode(self.goal)
-        return Activity(state=state, message=message, total_steps=steps, job=job)
+        machines = self.machines if state == "running" else ()
+        return Activity(state=state, message=message, total_steps=steps, job=job, machines=machines)
 
     def announce(self, kind: NoticeKind, message: str) -> Notice:
         """Publish a notice, which the next write records.
@@ -197,7 +199,8 @@ class RunJob(Job):
         patience_s = scaled_timeout_s(0.0, work_s)
 
         def change(run: Run, events: list[history.StoredEvent]) -> None:
-            run.note_inside_step(position_of(run), events, patience_s)
+            activity = replace(run.activity, machines=run.activity.machines and self.machines)
+            run.note_inside_step(position_of(run), activity, events, patience_s)
 
         async def write() -> None:
             try:
@@ -249,6 +252,7 @@ class RunJob(Job):
         term, answers = self.context.term, []
         await self.write(lambda run, _: answers.append(run.adopt_epoch(epoch, term, [*attempts])))
         self._holds_run = self._has_checked_copies = answers[0]
+        self.machines = self.entry.activity.machines  # The last leader may have written since.
         return self._holds_run
 
     async def begin_epoch(self) -> int:
