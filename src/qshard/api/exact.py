@@ -15,10 +15,10 @@ from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.same_target import has_target
 from qshard.api.sameness import in_orbitals_of, require_same
 from qshard.api.search_problem import System, Wanted, require_whole_search, search_problem
-from qshard.api.search_results import measured_roots, momentum_of_state
+from qshard.api.search_results import measured_roots, wanted_states
 from qshard.api.search_runs import recipe_of, start_search
 from qshard.api.sources import load_system
-from qshard.api.wanted import Question, other_momentum, resolve
+from qshard.api.wanted import Question, resolve
 from qshard.api.warm_start import is_start_of
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
@@ -179,10 +179,8 @@ def exact(  # type: ignore[misc]
             question.report_lower_state()  # Meanwhile the ranks start.
         status = follow(connection, events, on_step)
         roots = measured_roots(connection, options, end := client.snapshot(events.run))
-        if meter := question.unheld_momentum if question else None:
-            for index in range(len(roots) * status.converged):
-                if not meter.is_wanted(momentum_of_state(connection, options, end, index, meter)):
-                    raise other_momentum(index)
+        if question and status.converged:
+            question.require_enough([*wanted_states(connection, options, end, question)])
         if tolerance and status.converged and max(x.residual for x in roots) > 2 * tolerance:
             log.warning("warning: rounding or broken symmetry keeps a residual above --tolerance.")
         return _result(roots, os.fspath(run), loaded, status)._at(end)

@@ -2,19 +2,15 @@
 
 import shutil
 from contextlib import suppress
-from functools import partial
-from itertools import takewhile
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from qshard.api.connection import Connection, log
 from qshard.api.runs import follow, search_name
-from qshard.api.wanted import Question, other_momentum, resolve
+from qshard.api.wanted import Question, resolve
 from qshard.chemistry import Molecule, SpinLattice
-from qshard.chemistry.axial import (
-    with_any_momentum,
-)
+from qshard.chemistry.axial import with_any_momentum
 from qshard.chemistry.fci import determinant_count, target_energies
 from qshard.chemistry.states.momenta import momenta_by_energy
 from qshard.chemistry.yardsticks import is_exact_quick, is_exact_usual
@@ -90,11 +86,10 @@ class ExactYardstick:
     ) -> list[float]:
         """Search with a plan `like` the training's, so that no bit depends on today's ranks."""
         from qshard.api.search_problem import Wanted  # They need Numba.
-        from qshard.api.search_results import momentum_of_state
+        from qshard.api.search_results import wanted_states
         from qshard.api.search_runs import start_search
 
         connection, client = self._connection, self._connection.client
-        meter = question.unheld_momentum
         if ref.identity:
             events = client.resume(ref, options=self._options)
         else:
@@ -104,7 +99,7 @@ class ExactYardstick:
                 ref,
                 searched := _with_intruders(question),
                 Wanted(searched.states),
-                save_state="final" if meter else ONLY_UNASKED,
+                save_state="final" if question.unheld_momentum else ONLY_UNASKED,
                 like=like,
             )
         self._awaited = events.run.identity
@@ -119,22 +114,15 @@ class ExactYardstick:
         if not (status.converged and status.energies):
             self._awaited = None
             raise QshardError(f"its run {name} is {status.state}")
-        measure = partial(momentum_of_state, connection, self._options, client.snapshot(events.run))
-        momenta = [measure(index, meter) for index in range(len(status.energies))] if meter else []
+        wanted = [*wanted_states(connection, self._options, client.snapshot(events.run), question)]
         self._awaited = None
         if connection.cluster_file:
             with suppress(QshardError):  # Another command for the same training may have done so.
                 client.delete(name)
         else:
             shutil.rmtree(name, ignore_errors=True)
-        if not meter:
-            return status.energies
-        found = zip(status.energies, momenta, strict=True)
-        pure = takewhile(lambda each: meter.is_wanted(each[1]) or meter.is_another(each[1]), found)
-        energies = [energy for energy, squared in pure if meter.is_wanted(squared)]
-        if len(energies) < question.states:
-            raise other_momentum(len(energies))
-        return energies[: question.states]
+        question.require_enough(wanted)
+        return [status.energies[index] for index in wanted[: question.states]]
 
 
 def _with_intruders(question: Question) -> Question:

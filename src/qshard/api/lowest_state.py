@@ -37,12 +37,7 @@ from qshard.chemistry.states.start import (
     penalty_shift,
     perturbed_ansatz,
 )
-from qshard.chemistry.states.survey import (
-    DEGENERATE,
-    Level,
-    lowest_levels,
-    settled,
-)
+from qshard.chemistry.states.survey import DEGENERATE, Level, lowest_levels, settled
 from qshard.chemistry.yardsticks import yardstick
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum

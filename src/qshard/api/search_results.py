@@ -1,6 +1,7 @@
 """Measures on a search's saved states what its solver could not see."""
 
 import math
+from collections.abc import Iterator
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from qshard.api.connection import Connection
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource, state_of
-from qshard.chemistry.axial import MomentumMeter
+from qshard.api.wanted import Question
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.search_space import space_holding, span_of, unseen_weight, within_counts
@@ -66,16 +67,28 @@ def measured_root(connection: Connection, options: Options, source: StateSource)
     return Eigenvalue(found.energy, math.sqrt(found.variance))
 
 
-def momentum_of_state(
-    connection: Connection, options: Options, run: RunSnapshot, index: int, meter: MomentumMeter
-) -> float:
-    """Measure Lz^2 in one of a search's states."""
-    source = state_of(connection, options, run, index)
-    stored = source.problem
-    assert stored.space
-    operator = meter.operator(ChemistryNotes.of(stored).spin_order)
-    problem = Problem(stored.circuit, None, (operator,), space=replace(stored.space, vectors=1))
-    session = connection.session(problem, replace(options, storage=None, layout=None), source.shape)
-    (means,) = session.request(source.request(Expectations())).outcome.answers
-    assert isinstance(means, Values)
-    return float(means.values[0])
+def wanted_states(
+    connection: Connection, options: Options, run: RunSnapshot, question: Question
+) -> Iterator[int]:
+    """Yield the numbers of a finished search's states that have the Lz which is asked for.
+
+    Only a search for more states than the question's passes over those of another.
+    """
+    meter, count = question.unheld_momentum, len(ExactSearch(run.entry, 0).roots)
+    if not meter:
+        yield from range(count)
+        return
+    options = replace(options, storage=None, layout=None)
+    for index in range(count):
+        source = state_of(connection, options, run, index)
+        stored = source.problem
+        assert stored.space
+        operator = meter.operator(ChemistryNotes.of(stored).spin_order)
+        problem = Problem(stored.circuit, None, (operator,), space=replace(stored.space, vectors=1))
+        session = connection.session(problem, options, source.shape)
+        (means,) = session.request(source.request(Expectations())).outcome.answers
+        assert isinstance(means, Values)
+        if meter.is_wanted(squared := float(means.values[0])):
+            yield index
+        elif not (meter.is_another(squared) and count > question.states):
+            return

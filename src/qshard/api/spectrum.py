@@ -26,7 +26,7 @@ def solution_of_several(
     """Diagonalise among the states of a run that has ended, and analyse and judge each."""
     client = connection.client
     problem, params = client.result(run)
-    problem = with_orbitals(problem, basis)  # The run's may be of the molecule in another position.
+    problem = with_orbitals(problem, basis)  # An older run may have stored none.
     notes, options = ChemistryNotes.of(problem), options_of(resources)
     subspace = subspace_of(connection, options, client.shape(run), problem, params)
     (energies, *others), basis = subspace.means, orbitals_of(problem)

@@ -17,10 +17,7 @@ from qshard.chemistry.axial import (
 from qshard.chemistry.constant_isym import require_one_reading
 from qshard.chemistry.states.momenta import first_intruder
 from qshard.chemistry.states.rivals import levels_and_rivals, lowest_estimates
-from qshard.chemistry.states.survey import (
-    require_states,
-    with_multiplicity,
-)
+from qshard.chemistry.states.survey import require_states, with_multiplicity
 from qshard.errors import InputError
 
 
@@ -51,6 +48,11 @@ class Question(NamedTuple):
         if isinstance(system, SpinLattice) or axial_momentum(with_exact_axis(system)):
             return None
         return momentum_meter(with_exact_axis(system))
+
+    def require_enough(self, found: list[int]) -> None:
+        """Refuse a search of whose states only these have the right Lz, if they are too few."""
+        if len(found) < self.states:
+            raise _other_momentum(len(found))
 
     def report_lower_state(self) -> None:
         """Say if a state that is not asked for lies below those that are."""
@@ -117,10 +119,10 @@ def _with_momentum_held(molecule: Molecule, count: int, is_search: bool) -> Mole
         intruder = None if axial_momentum(molecule) else first_intruder(molecule, count, is_search)
     if intruder is None or axial_momentum(molecule):
         return molecule
-    raise other_momentum(intruder) if intruder else broken_axis(molecule)
+    raise _other_momentum(intruder) if intruder else broken_axis(molecule)
 
 
-def other_momentum(state: int) -> BrokenAxisError:
+def _other_momentum(state: int) -> BrokenAxisError:
     """Word the refusal of a state that has the wanted irrep only in the Abelian subgroup."""
     return BrokenAxisError(
         f"the active orbitals are not cylindrical, so state {state} would have another angular "
