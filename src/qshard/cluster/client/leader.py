@@ -31,7 +31,6 @@ from qshard.wire.timeouts import scaled_timeout_s
 
 R = TypeVar("R")
 
-_ERRORS = {kind.exit_code: kind for kind in (InputError, RefusedError)}
 _PATIENT = calls.Compute, calls.Simulate, calls.Submit, calls.FetchObject
 _FIRST_REDIAL_S = 0.01
 _LONGEST_REDIAL_S = 0.25
@@ -237,7 +236,7 @@ class Leader:
         self._idle.append((coordinator, channel))
         self._was_answered = True
         if isinstance(message, calls.Error):
-            raise _ERRORS.get(message.exit_code, QshardError)(message.message)
+            raise message.exception()
         return message
 
     def _note(self, seen: Testimony) -> None:

@@ -290,7 +290,7 @@ class CoordinatorProcess:
             while not isinstance(message, calls.Call):
                 message = await channel.receive(self._timeouts.silence_s)
         error = MixedReleasesError.between(theirs, __version__)
-        channel.post(calls.Error(str(error), error.exit_code) if self._leading else calls.Standby())
+        channel.post(calls.Error.of(error) if self._leading else calls.Standby())
 
     async def _refusal_of(self, client: calls.PositionReport) -> calls.Standby | None:
         """Why this coordinator must not answer a client that shows a position, if it must not.
@@ -414,7 +414,7 @@ class CoordinatorProcess:
                 is_of_run = isinstance(error, UnavailableError) and is_of_one_file(error)
                 trouble = self._trouble or str(error) * is_of_run
                 return calls.Standby(str(error), trouble, is_of_run and not self._trouble)
-            return calls.Error(str(error), error.exit_code)
+            return calls.Error.of(error)
 
     async def _exit_after_first(self, *coroutines: Coroutine[Any, Any, None]) -> NoReturn:
         """The others do not get another turn, so they say nothing more in a term that is over."""

@@ -14,9 +14,11 @@ from qshard.cluster.protocol.events import Event, JobState, Process, Result, Ver
 from qshard.cluster.protocol.options import JobOptions, Options, SaveState
 from qshard.cluster.protocol.orders import KeepAlive, Shutdown
 from qshard.cluster.protocol.status import ClusterStatus
+from qshard.errors import InputError, QshardError, RefusedError
 from qshard.progress import Progress
 from qshard.rank.queries import Query
 from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries
+from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry, RunSpec
 from qshard.storage.view import Gap
 
@@ -309,10 +311,21 @@ class Standby(_ClientMessage, frozen=True):
 
 
 class Error(_ClientMessage, frozen=True):
-    """A call has failed. The exit code tells the client's exception."""
+    """A call has failed."""
 
     message: str
     exit_code: int
+    is_damage: bool = False
+
+    @classmethod
+    def of(cls, error: QshardError) -> "Error":
+        return cls(str(error), error.exit_code, isinstance(error, DamagedError))
+
+    def exception(self) -> QshardError:
+        """Return an error of the leader's kind, as far as clients tell kinds apart."""
+        kinds = {kind.exit_code: kind for kind in (InputError, RefusedError)}
+        kind = DamagedError if self.is_damage else kinds.get(self.exit_code, QshardError)
+        return kind(self.message)
 
 
 Reading: TypeAlias = Describe | FetchObject | FetchHistory
