@@ -35,6 +35,7 @@ def loaded(tmp_path, source, order="interleaved"):
         "[(0.8, OIndexList([0, 1], dtype=int32), OIndexList([0, 1], dtype=int32)), "
         "(-0.48, array([0, 1]), array([0, 2], dtype=int32)), (0.36, [0, 2], [0, 1])]",
         "interleaved signs\n-0.8 220\n0.48 2ab\n0.36 2ba\n",
+        "# orbital 0 first\n0.8 220\n-0.48 2ud\n0.36 2du\n",
         "-0.8 001111\n0.48 100111\n0.36 011011\n",
         {(3, 3): 0.8, (3, 5): -0.48, (5, 3): 0.36},
         {15: -0.8, 39: 0.48, (1, 1, 0, 1, 1, 0): 0.36},
@@ -83,6 +84,8 @@ def test_a_truncated_vector_is_normalised_and_that_is_said(tmp_path, caplog):
         ("220 0.72 0.52\n202 0.33 0.11", "weights beside its coefficients"),
         ("interleaved sign\n1 220", "line 1: write .*'interleaved signs' on a line of its own"),
         ("Orbital 0 first, interleaved signs\n1 220", "line 1: write 'orbital 0 first'"),
+        ("# interleaved signs\n1 220", "line 1: take the # off"),
+        ("# orbital 0 first\n1 110 110", "line 1: take the # off"),
         ("a b 2 0.3\n0.9 220", "line 1: expected a coefficient and a determinant"),
         ("nan 220\n1 202", "line 1: .*not a finite number"),
         ("0.9,220\n#REF!,202", "line 2: '#REF!' is not a number"),

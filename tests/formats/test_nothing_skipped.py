@@ -219,6 +219,7 @@ def test_a_column_that_is_no_amplitude(text, saved):
     "text",
     [
         "det,im,re\n20,0.1,0.9\n02,0.3,0.0",
+        "determinant,imagpart,realpart\n20,0.1,0.9\n02,0.3,0.0",
         "det,cIm,cRe\n20,0.1,0.9\n02,0.3,0.0",
         "imag value det\n0.1 0.9 20\n0.3 0.0 02",
         "# det  c (imag)  c (real)\n20 0.1 0.9\n02 0.3 0.0",
@@ -244,9 +245,17 @@ def test_a_header_tells_the_real_part_from_the_imaginary(text, saved):
 
 @pytest.mark.parametrize(
     "above",
-    ["# imaginary and real parts of the coefficients", "det,imag part of c,real part of c"],
+    [
+        "# imaginary and real parts of the coefficients",
+        "det,imag part of c,real part of c",
+        "determinant,Imag (ground state),Real (ground state)",
+        "determinant,imag,x",
+        "det,abs,imag",
+        "# complex coefficients, imaginary part first",
+        "# complex coefficients: magnitude, angle",
+    ],
 )
-def test_imaginary_before_real_in_a_phrase_is_never_read_the_other_way(above, saved):
+def test_two_numbers_that_may_not_be_real_and_then_imaginary_are_refused(above, saved):
     wanted = load_determinants({"20": 0.9 + 0.1j, "02": 0.3j}, 4, "blocked")
     with pytest.raises(InputError, match="'real' and 'imag'"):
         load_determinants(saved(f"{above}\n20,0.1,0.9\n02,0.3,0.0"), 4, "blocked")

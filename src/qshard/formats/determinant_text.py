@@ -39,15 +39,16 @@ _DETERMINANTS = re.compile(r"(?i)\b(?:det|conf|occ|state|string|bit)")
 _PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?|mag\w*|abs|modulus|psi|vector|list|c_\w)\b")
 _COLUMN = re.compile(r"(?i)det(?:erminant)?|coef(?:f(?:icient)?)?|amplitude")
 _IMAGINARY = re.compile(r"(?i:(?<![a-z])im(?:ag(?!inary.time)|(?![a-z])))|[a-z]Im(?:ag|\b)")
-_REAL = re.compile(r"(?i:(?<![a-z])re(?:al)?(?![a-z]))|[a-z]Re(?:al)?\b")
+_REAL = re.compile(r"(?i:(?<![a-z])re(?:al)?(?:part)?(?![a-z]))|[a-z]Re(?:al)?\b")
 _SAYS_COMPLEX = re.compile(r"(?i)\bcomplex (?:coef|amp|ci\b|vec)")
-_NO_PART = re.compile(r"(?i)\b(?:err(?:or)?|phase|std|sigma)\b")
+_POLAR = r"abs|angle|arg|magnitude|modulus|phase|polar"
+_NO_PART = re.compile(rf"(?i)\b(?:err(?:or)?|std|sigma|{_POLAR})\b")
 _PROSE = re.compile(
     r"(?i)\b(?:of|the|for|from|with|ground|excited)\b|\b(?:coef|amp|det|conf|state|string)\w*s\W*$"
 )
 """A word that joins a phrase, or a plural at its end."""
 _NAME = re.compile(r"[^\W\d][^\d.]*")
-_PARTS_IN_DOUBT = "the imaginary parts may come first; name the columns just 'real' and 'imag'"
+_PARTS_IN_DOUBT = "the second number may be no imaginary part; name the columns 'real' and 'imag'"
 
 
 class GivenDeterminant(NamedTuple):
@@ -81,6 +82,7 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
         if _may_be_determinant(title.words, rows[0].determinant):
             cause = "this may be a title or a determinant; put # before a title or a remark"
             raise located(source, title.line, cause)
+    _refuse_settings_in_comments(table, settings, rows[0].determinant, source)
     remarks = [*(each.words for each in table.texts), *re.findall("#.*", text)]
     _refuse_weights([row.coefficient for row in rows], remarks, source)
     has_complex_cells = any(re.search(r"[\d.][ij]\b", row.text) for row in table.rows)
@@ -93,7 +95,7 @@ def _without_settings(text: str, source: FilePath) -> tuple[str, dict[str, bool]
     """Empty the lines that state a setting, and return those too."""
     lines, settings = text.split("\n"), {}
     for place, line in enumerate(lines):
-        words = " ".join(line.partition("#")[0].lower().strip(" \t,;:.\"'").split())
+        words = _plain(line.partition("#")[0])
         if words in _SETTINGS:
             lines[place], settings[_SETTINGS[words]] = "", True
         elif _NEARLY_A_SETTING.search(words):
@@ -101,6 +103,21 @@ def _without_settings(text: str, source: FilePath) -> tuple[str, dict[str, bool]
             cause = f"write {known} on a line of its own, or # for a comment"
             raise located(source, place + 1, cause)
     return "\n".join(lines), settings
+
+
+def _plain(line: str) -> str:
+    return " ".join(line.lower().strip(" \t,;:.\"'").split())
+
+
+def _refuse_settings_in_comments(
+    table: Table, stated: dict[str, bool], usual: Spelling, source: FilePath
+) -> None:
+    """Refuse a comment that is a setting, which may be meant or switched off, if it would count."""
+    has_bits = any(isinstance(x, str) and re.fullmatch("[01]+", x) for x in usual)
+    for text in table.texts:
+        setting = _SETTINGS.get(_plain(text.words))
+        if setting and setting not in stated and (has_bits or setting != "is_reversed"):
+            raise located(source, text.line, "take the # off this setting, or delete its line")
 
 
 def _without_numbering(table: Table) -> Table:
@@ -139,12 +156,16 @@ def _named_parts(table: Table, source: FilePath) -> _Parts | None:
         real = _REAL.search(line)
         if (imaginary := _IMAGINARY.search(line)) and (real or is_header):
             real = real or _AMPLITUDES.search(line) or _PLAIN_NUMBERS.search(line)
-            if not real or real.start() < imaginary.start():
-                return 1, 1j
-            if _PROSE.search(line):
+            after = [x for x in _words(line[imaginary.end() :]) if not _DETERMINANTS.match(x)]
+            is_first = real.start() > imaginary.start() if real else bool(after)
+            is_polar = re.search(rf"(?i)\b(?:{_POLAR})\b", line) and not _REAL.search(line)
+            is_unclear = is_first and (not real or _PROSE.search(line))
+            if is_polar or is_unclear or "first" in after[:2]:
                 raise located(source, text.line, _PARTS_IN_DOUBT)
-            return 1j, 1
-        if _SAYS_COMPLEX.search(line) and not _NO_PART.search(line):
+            return (1j, 1) if is_first else (1, 1j)
+        if _SAYS_COMPLEX.search(line):
+            if imaginary or _NO_PART.search(line):
+                raise located(source, text.line, _PARTS_IN_DOUBT)
             return 1, 1j
         if is_header and (_DETERMINANTS.search(line) or not text.is_comment):
             break
