@@ -1,12 +1,16 @@
 """The positions by which witnesses notice that a folder or a site's etcd has gone back."""
 
+import errno
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 
 from qshard.cluster.coordinator import ledger_positions
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.storage.directory import DirectoryLedger
+from qshard.storage.ledger import UnreadableError
 from tests.support.runs import create_run, fill_disk
 
 
@@ -60,6 +64,21 @@ def test_a_full_disk_can_still_be_reported_from(folder, at_point):
     before = report(leader := lead(folder))
     at_point("ledger.writing", fill_disk)
     assert report(leader) == before != report(leader)
+
+
+def test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity(folder, monkeypatch):
+    def read_bytes(path):
+        if path.stem == newest.stem:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read(path)
+
+    seen, read = report(lead(folder)), Path.read_bytes
+    newest = max(folder.glob("cluster/position/log/*"))
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", read_bytes)
+        with pytest.raises(UnreadableError, match=newest.stem):
+            lead(folder)
+    assert holds(lead(folder), seen)
 
 
 def found(folder):

@@ -19,6 +19,7 @@ from qshard.storage.ledger import (
     Ledger,
     Position,
     UnavailableError,
+    UnreadableError,
 )
 from qshard.storage.register import Register
 
@@ -137,9 +138,13 @@ def _first_record(origin: str) -> CountedRecord:
 
 
 def _intact_record(register: Register[CountedRecord]) -> CountedRecord | None:
-    with suppress(DamagedError):
+    """Load the record, or None if it is lost. A disk that reports an error may yet give it."""
+    try:
         return register.load()
-    return None
+    except UnreadableError:
+        raise
+    except DamagedError:
+        return None
 
 
 def _position_of(register: Register[CountedRecord]) -> Position:
