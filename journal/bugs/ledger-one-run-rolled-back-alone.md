@@ -1,6 +1,6 @@
 # One run's folder that is put back alone raises no alarm
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent attempt to break [our fix](ledger-folder-rollback-unnoticed.md), by a model.
 
@@ -9,10 +9,14 @@ State: partly fixed
 **Cause.** Witnesses know the ledger's position, and not each run's.
 
 **Fix.** Each append notes its number in `reached/`, outside the run's folder. A whole log that ends before that is refused, also with `--offline`, and the other runs go on.
-The note holds only beside the ledger's own anchor, since a copy may take it later than the run. It is not synced, so a power cut may make it late, which hides only a rollback to within that time.
-Runs of formats 1 and 2 have none. Keeping each run's number in `cluster/position` would have made every report write them all.
-At first the notes outlasted a `sole-survivor`, so a restored ledger's runs stayed refused. The test of a folder that goes back in place showed that, and the word now removes them.
+The note holds only in the folder in which it was written, since a copy may take it later than the run. So a copied ledger guards a run from its next write on. It is not synced, so a power cut may make it late, which hides only a rollback to within that time.
+Keeping each run's number in `cluster/position` would have made every report write them all.
+At first the notes outlasted a `sole-survivor`, so a restored ledger's runs stayed refused. The test of a folder that goes back in place showed that, and the word now lowers those that are ahead of their logs.
+It first removed all of them, which left every stopped run unguarded.
 
-An independent test then found that a folder which goes back to before a deletion still serves the deleted run in place of its successor, since only the named run's tally is read. No fix of that was tried.
+An independent test then found that a folder which goes back to before a deletion still serves the deleted run in place of its successor, since only the named run's tally is read. A name's log now has a tally too.
+An old copy that also lacks an entry is refused if it ends before all entries that the log had kept.
+A log of up to three entries that loses both copies of its newest looks just like one that went back, so it is refused too, with the same remedy.
+Another test found that `qshard status ledger/runs/NAME` read no tally, and that `cp -al` voided them all, since they were tied to the change time of a file. They are now tied to a folder's inode.
 
-**Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`, whose case of a deleted run is expected to fail.
+**Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`.

@@ -105,9 +105,12 @@ def test_all_that_a_commit_needs_is_synced_before_it_returns(tmp_path, monkeypat
     run = begun_run(DirectoryLedger(tmp_path / "new/ledger").run_log("run"))
     for _ in range(70):
         commit_step(run, state=make_state(folder=tmp_path / "a/shards", attempt=run.new_attempt()))
-    (tally,) = tmp_path.glob("new/ledger/reached/*")
-    for leftover in bytes(tally.stat().st_size), b"", None:  # It is never synced, and not needed.
-        shutil.rmtree(tally.parent) if leftover is None else tally.write_bytes(leftover)
+    tally, of_name = tmp_path.glob("new/ledger/reached/*")
+    for leftover in bytes(tally.stat().st_size), b"", None:  # They are never synced, nor needed.
+        for each in tally, of_name:
+            each.write_bytes(leftover or b"")
+        if leftover is None:
+            shutil.rmtree(tally.parent)
         view = RunView(DirectoryLedger(tmp_path / "new/ledger").run_log("run"))
         assert view.step == 70 and not view.verify()
     for path in tmp_path.rglob("*"):

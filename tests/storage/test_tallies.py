@@ -1,12 +1,13 @@
 """One run's folder goes back, and the rest of its ledger does not."""
 
+import os
 import shutil
 
 import pytest
 
-from qshard.storage.directory import DirectoryLedger
+from qshard.storage.directory import DirectoryLedger, RunFolder
 from qshard.storage.ledger import UnreadableError
-from qshard.storage.names import is_taken
+from qshard.storage.names import RunName, is_taken
 from qshard.storage.view import RunView
 from tests.support.runs import begun_run, commit_step, delete_run
 
@@ -36,28 +37,101 @@ def test_it_is_refused_until_its_later_files_are_back(folder, tmp_path):
     assert step_in(folder) == 6
 
 
-def test_it_can_be_deleted_and_leaves_no_tally(folder):
+def test_it_can_be_deleted_and_leaves_no_tally_of_its_own(folder):
     delete_run(log := DirectoryLedger(folder).run_log("a"))
-    assert not is_taken(log) and not any((folder / "reached").iterdir())
+    assert not is_taken(log) and not any(folder.glob("reached/a.run-*"))
 
 
 def test_a_copy_of_the_ledger_that_took_its_tallies_last_is_served(folder, tmp_path):
     assert step_in(shutil.copytree(folder, tmp_path / "copy")) == 5
 
 
+def test_it_is_refused_when_read_as_a_directory(folder):
+    DirectoryLedger(folder).cluster_log("leader").append(0, b"")
+    with pytest.raises(UnreadableError, match="has gone back"):
+        RunView(RunFolder(folder / "runs/a"))
+
+
+def test_it_is_refused_after_the_ledger_was_linked_and_moved(folder, tmp_path):
+    shutil.copytree(folder, tmp_path / "backup", copy_function=os.link)
+    with pytest.raises(UnreadableError, match="has gone back"):
+        step_in(folder.rename(tmp_path / "moved"))
+
+
+def test_a_hard_linked_backup_is_served_after_its_original_has_gone_on(tmp_path):
+    run = begun_run(DirectoryLedger(folder := tmp_path / "ledger").run_log("a"))
+    shutil.copytree(folder, tmp_path / "backup", copy_function=os.link)
+    commit_step(run)
+    assert step_in(tmp_path / "backup") == 0
+
+
 def test_a_damaged_tally_holds_nothing_up(folder):
-    (tally,) = (folder / "reached").iterdir()
+    (tally,) = folder.glob("reached/a.run-*")
     tally.write_bytes(b"\x7f" + tally.read_bytes()[1:])
     assert step_in(folder) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a name's log has no tally")
-def test_a_folder_that_goes_back_to_a_deleted_run_is_refused(tmp_path):
+def put_back(snapshot, run_folder):
+    shutil.rmtree(run_folder)
+    snapshot.rename(run_folder)
+
+
+@pytest.fixture(params=["deleted", "replaced", "created"])
+def renamed(request, tmp_path):
+    """A ledger whose folder of a name has gone back to before a run was deleted or created."""
     begun_run(log := DirectoryLedger(folder := tmp_path / "ledger").run_log("a"))
+    if request.param == "created":
+        delete_run(log)
     snapshot = shutil.copytree(folder / "runs/a", tmp_path / "snapshot")
+    if request.param != "created":
+        delete_run(log)
+    if request.param != "deleted":
+        commit_step(begun_run(log))
+    put_back(snapshot, folder / "runs/a")
+    return folder
+
+
+def test_a_folder_that_goes_back_across_a_deletion_or_creation_is_refused(renamed):
+    with pytest.raises(UnreadableError, match="has gone back"):
+        step_in(renamed)
+    with pytest.raises(UnreadableError, match="has gone back"):
+        begun_run(DirectoryLedger(renamed).run_log("a"))
+
+
+def test_such_a_name_can_be_deleted_and_used_again(renamed):
+    log = DirectoryLedger(renamed).run_log("a")
+    assert is_taken(log)
     delete_run(log)
+    assert not is_taken(log)
     commit_step(begun_run(log))
-    shutil.rmtree(folder / "runs/a")
-    snapshot.rename(folder / "runs/a")
-    with pytest.raises(UnreadableError):
+    assert step_in(renamed) == 1
+
+
+def test_an_old_copy_that_lacks_an_entry_is_refused_too(tmp_path):
+    run = begun_run(DirectoryLedger(folder := tmp_path / "ledger").run_log("a"))
+    commit_step(run)
+    snapshot = shutil.copytree(folder / "runs/a", tmp_path / "snapshot")
+    for path in sorted(snapshot.glob("run-*/log/*"))[:2]:
+        path.unlink()
+    for _ in range(3):
+        commit_step(run)
+    put_back(snapshot, folder / "runs/a")
+    with pytest.raises(UnreadableError, match="has gone back"):
         step_in(folder)
+
+
+def test_the_operators_word_leaves_the_other_runs_guarded(folder, tmp_path):
+    run = begun_run((ledger := DirectoryLedger(folder)).run_log("b"))
+    snapshot = shutil.copytree(folder / "runs/b", tmp_path / "snapshot")
+    commit_step(run)
+    ledger.lower_tallies()
+    assert step_in(folder) == 5
+    put_back(snapshot, folder / "runs/b")
+    with pytest.raises(UnreadableError, match="has gone back"):
+        RunView(ledger.run_log("b"))
+
+
+def test_the_operators_word_accepts_a_name_that_has_gone_back(renamed):
+    (ledger := DirectoryLedger(renamed)).lower_tallies()
+    held = [path.name.removeprefix("run-") for path in renamed.glob("runs/a/run-*")]
+    assert [RunName(ledger.run_log("a")).read().identity] == (held or [""])

@@ -34,20 +34,22 @@ from qshard.storage.ledger import (
     checked_name,
 )
 from qshard.storage.retention import Retention, collect_garbage
-from qshard.storage.tally import read_tally, write_tally
+from qshard.storage.tally import LogTally
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
-_ANCHOR, _TALLIES = "anchor", "reached"
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
 
 
 class DirectoryLog:
-    """A `Log` in a folder, which is created by the first write. Each entry is stored twice."""
+    """A `Log` in a folder, which is created by the first write. Each entry is stored twice.
 
-    def __init__(self, folder: Path) -> None:
+    It is refused if it has gone back behind its `tally`.
+    """
+
+    def __init__(self, folder: Path, tally: LogTally | None = None) -> None:
         self.damaged_copies: dict[int, str] = {}
-        self._folder = folder.absolute()
+        self._folder, self._tally = folder.absolute(), tally
         self._entries, self._objects = self._folder / "log", self._folder / "objects"
         self._has_entries = False
         """From then on a folder that has gone was deleted, and no write makes it again."""
@@ -101,9 +103,12 @@ class DirectoryLog:
                     # In this order, a copy without its entry always means that the entry was lost.
                     _copy_of(self._path(old)).unlink(missing_ok=True)
                     self._path(old).unlink(missing_ok=True)
+        if self._tally:
+            self._tally.note(number)
         return True
 
     def entries(self) -> dict[int, bytes]:
+        reached = self._tally.read() if self._tally else -1
         with disk_access("read", self._folder / "log"):
             for _ in range(_READ_TRIES):
                 self.damaged_copies = {}
@@ -120,6 +125,8 @@ class DirectoryLog:
                 if len(found) == len(numbers):
                     _sync_for_reader(self._entries)
                     self._has_entries |= bool(found)
+                    if self._tally:
+                        self._tally.require(reached, numbers, self._folder)
                     return found
         raise UnavailableError(f"an entry in {self._folder / 'log'} is listed but cannot be read")
 
@@ -173,7 +180,8 @@ class DirectoryLog:
         _remove_folder(self._objects)
 
     def nested(self, identity: str) -> "DirectoryLog":
-        return type(self)(self._folder / checked_name(NESTED + identity))
+        name = checked_name(NESTED + identity)
+        return type(self)(self._folder / name, self._tally and self._tally.nested(name))
 
     def nested_identities(self) -> list[str]:
         with disk_access("list", self._folder):
@@ -182,7 +190,10 @@ class DirectoryLog:
             )
 
     def remove_nested(self, identity: str) -> None:
-        _remove_folder(self._folder / checked_name(NESTED + identity))
+        name = checked_name(NESTED + identity)
+        if self._tally:
+            self._tally.nested(name).remove()
+        _remove_folder(self._folder / name)
 
     def discard_shards(self, identities: tuple[str, ...]) -> None:
         # A link came with a copy of a run, and leads to the files of its original.
@@ -264,6 +275,11 @@ class RunFolder(DirectoryLog):
     inode: int | None = None
     """Of the `log` folder that it keeps open, by which ranks and agents know the run too."""
 
+    def __init__(self, folder: Path, tally: LogTally | None = None) -> None:
+        if not tally and _is_in_a_ledger(real := Path(os.path.realpath(folder))):
+            tally = LogTally.of_name(real)
+        super().__init__(folder, tally)
+
     def append(self, number: int, data: bytes) -> bool:
         if self._has_left():
             raise UnavailableError(f"cannot write {self.locate(number)}: its folder has gone")
@@ -294,54 +310,6 @@ class RunFolder(DirectoryLog):
         return Path(f"/proc/self/fd/{descriptor}")
 
 
-class _TalliedLog(DirectoryLog):
-    """A log under `runs` in a `ledger`. A run's own is refused if it holds less than its `tally`.
-
-    A tally holds only beside the same anchor, since a ledger is not copied at one instant.
-    """
-
-    def __init__(self, folder: Path, ledger: Path, tally: Path | None = None) -> None:
-        super().__init__(folder)
-        self._ledger, self._tally = ledger, tally
-
-    def append(self, number: int, data: bytes) -> bool:
-        is_placed = super().append(number, data)
-        if is_placed and self._tally:
-            with suppress(OSError):
-                self._tally.parent.mkdir(exist_ok=True)
-                write_tally(self._tally, number, _stamp_of_anchor(self._ledger / _ANCHOR))
-        return is_placed
-
-    def entries(self) -> dict[int, bytes]:
-        """Read a log that has not gone back. One that has lost entries is `Register`'s affair."""
-        reached = -1
-        if self._tally:
-            with suppress(OSError):
-                reached = read_tally(self._tally, file_stamp(self._ledger / _ANCHOR))
-        newest = max(found := super().entries(), default=reached)
-        if newest < reached and len(found) == min(newest + 1, KEPT_ENTRIES):
-            refusal = UnreadableError(
-                f"{self._folder.parent} has gone back from entry {reached} to entry {newest}, and "
-                "may lack confirmed steps. Put its later files back. To go on without them, "
-                f"remove {self._tally}"
-            )
-            refusal.number = newest
-            raise refusal
-        return found
-
-    def nested(self, identity: str) -> "_TalliedLog":
-        folder = self._folder / checked_name(NESTED + identity)
-        return _TalliedLog(folder, self._ledger, self._tally_of(identity))
-
-    def remove_nested(self, identity: str) -> None:
-        with disk_access("remove", tally := self._tally_of(identity)):
-            tally.unlink(missing_ok=True)
-        super().remove_nested(identity)
-
-    def _tally_of(self, identity: str) -> Path:
-        return self._ledger / _TALLIES / f"{self._folder.name}.{checked_name(NESTED + identity)}"
-
-
 class DirectoryLedger:
     """A `Ledger` in a folder that only its owner can enter."""
 
@@ -351,7 +319,8 @@ class DirectoryLedger:
             make_folder(self._folder, mode=0o700)
 
     def run_log(self, name: str) -> DirectoryLog:
-        return _TalliedLog(self._folder / "runs" / checked_name(name), self._folder)
+        folder = self._folder / "runs" / checked_name(name)
+        return DirectoryLog(folder, LogTally.of_name(folder))
 
     def cluster_log(self, name: str) -> DirectoryLog:
         return DirectoryLog(self._folder / "cluster" / checked_name(name))
@@ -367,14 +336,20 @@ class DirectoryLedger:
         return NOWHERE
 
     def fingerprint(self) -> str:
-        with disk_access("create", anchor := self._folder / _ANCHOR):
-            return _stamp_of_anchor(anchor)
+        with disk_access("create", anchor := self._folder / "anchor"):
+            if not anchor.exists():
+                with suppress(FileExistsError):
+                    write_new_file(anchor, b"")
+                sync_folder(self._folder)
+            return file_stamp(anchor)
 
-    def forget_tallies(self) -> None:
+    def lower_tallies(self) -> None:
         """Accept every run as it now is, even if it has gone back."""
-        with disk_access("remove", folder := self._folder / _TALLIES):
-            for tally in folder.glob("*"):
-                tally.unlink(missing_ok=True)
+        for name, newest in self.run_logs().items():
+            (tally := LogTally.of_name(folder := self._folder / "runs" / name)).lower_to(newest)
+            with suppress(OSError):  # Such a folder cannot be served either.
+                for own in folder.glob(f"{NESTED}*"):
+                    tally.nested(own.name).lower_to(_newest_entry(own))
 
     def prefer(self, fingerprint: str) -> None:
         """It has one address."""
@@ -388,14 +363,6 @@ def drop_older_copies(entries: Path) -> None:
     for copy in sorted(entries.glob("*.copy"))[:-1]:
         if _read(copy) == _read(copy.with_suffix("")):
             copy.unlink(missing_ok=True)
-
-
-def _stamp_of_anchor(anchor: Path) -> str:
-    if not anchor.exists():
-        with suppress(FileExistsError):
-            write_new_file(anchor, b"")
-        sync_folder(anchor.parent)
-    return file_stamp(anchor)
 
 
 def _newest_entry(folder: Path) -> int | None:
@@ -422,8 +389,11 @@ def require_same_run(folder: Path, inode: int | None) -> None:
 
 def has_shards_elsewhere(run: Path) -> bool:
     """Whether the folder is a run in a standing cluster's ledger, whose nodes keep its files."""
-    is_in_a_ledger = run.parent.name == "runs" and (run.parents[1] / "cluster" / "leader").is_dir()
-    return is_in_a_ledger and not (run / "shards").exists()
+    return _is_in_a_ledger(run) and not (run / "shards").exists()
+
+
+def _is_in_a_ledger(run: Path) -> bool:
+    return run.parent.name == "runs" and os.path.isdir(run.parents[1] / "cluster" / "leader")  # noqa: PTH112
 
 
 def _sync_for_reader(folder: Path) -> None:

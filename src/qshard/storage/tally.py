@@ -6,8 +6,12 @@ A tally is only evidence. One that is late, missing or damaged shows less, so no
 import os
 import struct
 import zlib
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
+
+from qshard.storage.disk import disk_access
+from qshard.storage.ledger import KEPT_ENTRIES, UnreadableError
 
 _RECORD = struct.Struct("<qI")
 """The number, and a CRC-32 of that and the subject."""
@@ -26,6 +30,63 @@ def read_tally(path: Path, subject: str = "") -> int:
         if checksum == _checksum(number, subject):
             return int(number)
     return -1
+
+
+class LogTally:
+    """The tally of a name's or a run's log, in a ledger's folder `reached`.
+
+    It holds only in that very folder, since a ledger is not copied at one instant.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    @classmethod
+    def of_name(cls, folder: Path) -> "LogTally":
+        """Find the tally of the log in a ledger's `runs/NAME`."""
+        return cls(folder.parents[1] / "reached" / f"{folder.name}.name")
+
+    def nested(self, folder_name: str) -> "LogTally":
+        """Find the tally of one of this name's runs."""
+        return LogTally(self._path.with_suffix(f".{folder_name}"))
+
+    def note(self, number: int) -> None:
+        with suppress(OSError):
+            self._path.parent.mkdir(exist_ok=True)
+            write_tally(self._path, number, self._subject())
+
+    def read(self) -> int:
+        with suppress(OSError):
+            return read_tally(self._path, self._subject())
+        return -1
+
+    def require(self, reached: int, kept: Collection[int], folder: Path) -> None:
+        """Refuse the log in `folder` if it has gone back. Read `reached` before listing `kept`.
+
+        A log that may just have lost its newest entries is `Register`'s affair.
+        """
+        newest = max(kept, default=reached)
+        is_whole = len(kept) == min(newest + 1, KEPT_ENTRIES)
+        if newest <= reached - (1 if is_whole else KEPT_ENTRIES):
+            refusal = UnreadableError(
+                f"{folder} has gone back from entry {reached} to entry {newest}, and may lack "
+                "confirmed steps. Put its later files back. To go on without them, "
+                f"remove {self._path}"
+            )
+            refusal.number = newest
+            raise refusal
+
+    def lower_to(self, newest: int | None) -> None:
+        """Accept a log that ends there, if it has any entry."""
+        if newest is not None and 0 <= newest < self.read():
+            self.note(newest)
+
+    def remove(self) -> None:
+        with disk_access("remove", self._path):
+            self._path.unlink(missing_ok=True)
+
+    def _subject(self) -> str:
+        return str(self._path.parent.stat().st_ino)
 
 
 def _checksum(number: int, subject: str) -> int:

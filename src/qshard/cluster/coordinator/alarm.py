@@ -186,7 +186,7 @@ class Alarm:
             lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
         )
         if isinstance(self._ledger, DirectoryLedger):
-            self._ledger.forget_tallies()
+            self._ledger.lower_tallies()
         # Another leader's clock may have been ahead of this one's.
         shown = (seen.stamp for _, seen in self._witnesses.testimonies())
         register.store(1 + max(before, _stamp_now(), *shown))
