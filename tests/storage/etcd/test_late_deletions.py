@@ -12,13 +12,19 @@ from tests.storage.etcd.test_importing import steps_by_name, train
 from tests.support.etcd import EtcdCluster, await_no_old_folders
 from tests.support.runs import commit_step, delete_run
 
-IDLES = pytest.param(
-    "idles",
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import deletes nothing"),
+
+class RevivedError(AssertionError):
+    """A deleted run is back, though nothing has been lost."""
+
+
+def reviving(old_copy):
+    mark = pytest.mark.xfail(strict=True, raises=RevivedError, reason="an import deletes nothing")
+    return pytest.param(old_copy, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "old_copy", [*map(reviving, ["idles", "trains", "restarts"]), "trains and restarts"]
 )
-
-
-@pytest.mark.parametrize("old_copy", [IDLES, "trains"])
 def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy):
     with EtcdCluster(tmp_path, **PATIENT) as cluster:
         for name in "gone", "reused":
@@ -37,14 +43,21 @@ def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy
         cluster.stop(0, 1, 2)
         cluster.folders[:] = old
         restart(cluster)
-        cluster.await_serving(0, 1, 2)
-        if old_copy == "trains":
+        if "trains" in old_copy:
             (run := Run(cluster.ledger.run_log("gone"))).begin_epoch()
             commit_step(run)
+        if "restarts" in old_copy:
+            restart(cluster)
+        cluster.await_serving(0, 1, 2)
         cluster.stop(0)
         cluster.folders[0] = right[0]
         cluster.start(0)
         cluster.await_serving(0)
         await_no_old_folders(cluster)
-        kept = {"gone": 3, "reused": 2, "reused.fork1": 5} if old_copy == "trains" else {}
-        assert steps_by_name(cluster.ledger) == {"reused": 5, **kept}
+        served = steps_by_name(cluster.ledger)
+    kept = {"gone": 3} if "trains" in old_copy else {}
+    with_revived = {"gone": 2, "reused": 2, "reused.fork1": 5} | kept
+    wanted = with_revived if old_copy == "trains and restarts" else {"reused": 5, **kept}
+    if served == with_revived != wanted:
+        raise RevivedError(served)
+    assert served == wanted
