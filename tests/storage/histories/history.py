@@ -13,7 +13,6 @@ from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from qshard.storage.containment import RunCopy
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
-from qshard.storage.names import RunName
 from qshard.storage.run_import import RunImport
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
 from tests.storage.histories import judge
@@ -32,7 +31,7 @@ class History:
         self.folder, self.members, self.is_exact = folder, members, is_exact
         self.network = Network(len(FIVE))
         self.machines = [Machine(number, folder, members, weakening) for number in FIVE]
-        self.confirmed, self.deleted, self.gone = set(), set(), set()
+        self.confirmed, self.deleted, self.gone = set(), {}, set()
         self.numbers = itertools.count(1)
         self.patience_s = 90
         """For one request to the ledger."""
@@ -80,10 +79,11 @@ class History:
         return False
 
     @contextmanager
-    def leading(self, members):
+    def leading(self, members, patience_s=None):
         """Lead the ledger of these members, and then note what each machine's disk holds."""
+        file = cluster_file(members, ledger_s=patience_s or self.patience_s)
         try:
-            with closing(open_ledger(cluster_file(members, ledger_s=self.patience_s))) as ledger:
+            with closing(open_ledger(file)) as ledger:
                 leader = judge.Leader(ledger, self.numbers, self.confirmed, self.deleted)
                 if self.is_exact:
                     self._assert_exact(ledger)
@@ -110,7 +110,7 @@ class History:
         eventually(self._is_settled, timeout_s=150)
         with closing(open_ledger(cluster_file(self.members, ledger_s=90))) as ledger:
             held = set().union(*(machine.held for machine in self.listed()))
-            withheld = self._later_steps_of_deleted(held, ledger)
+            withheld = set() if self.is_exact else judge.withheld(held, ledger, self.deleted)
             self._judge(held - withheld, ledger)
             if withheld:
                 served = judge.facts_in(ledger)
@@ -135,14 +135,6 @@ class History:
         judge.assert_in_force(ledger)
         if self.is_exact:
             self._assert_exact(ledger)
-
-    def _later_steps_of_deleted(self, held, ledger):
-        """All that the cluster may leave out: a user deleted the run, and this ledger shows it."""
-        gone = {version.submission for version in self.deleted if not self.is_exact}
-        names = (name for name in ledger.run_logs() if RunName(ledger.run_log(name)).read().deleted)
-        stems = tuple(name.partition(".")[0] + "#" for name in names)
-        lost = judge.lost(held, {*judge.facts_in(ledger), *self.deleted})
-        return {one for one in lost if one.submission in gone and one.submission.startswith(stems)}
 
     def _ask_for_deleted(self, wanted, ledger):
         """Import these versions from the folders that were kept. They must come back stopped."""

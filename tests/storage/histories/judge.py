@@ -78,6 +78,14 @@ def lost(facts, keepers):
     return [fact for fact in versions_in(facts) if not any(map(fact.begins, versions_in(keepers)))]
 
 
+def withheld(facts, ledger, deleted):
+    """All that a ledger may leave out: a user deleted that very run, and this ledger shows it."""
+    names = (RunName(ledger.run_log(name)).read() for name in ledger.run_logs())
+    shown = {identity for name in names for identity in name.deleted}
+    gone = {version.submission for version, identities in deleted.items() if identities & shown}
+    return {fact for fact in lost(facts, {*facts_in(ledger), *deleted}) if fact.submission in gone}
+
+
 def assert_kept(facts, served, deleted):
     """Each version must be the beginning of one that is served, or that a user has deleted."""
     keepers = versions_in({*served, *deleted})
@@ -105,7 +113,10 @@ def assert_in_force(ledger):
 
 
 class Leader:
-    """Writes to the ledger as a coordinator does in one term."""
+    """Writes to the ledger as a coordinator does in one term.
+
+    `deleted` gets each version that it deletes, with the identities that it had then.
+    """
 
     def __init__(self, ledger, numbers, confirmed, deleted):
         self._ledger, self._numbers = ledger, numbers
@@ -164,8 +175,8 @@ class Leader:
         """Returns the submission. A deletion excuses only the version that it has seen."""
         self.order(name, "stop")
         named = RunName(log := self._ledger.run_log(name))
-        delete = named.deleter(named.identity())
-        self._deleted.add(version := Version.of(RunView(log)))
+        delete = named.deleter(identity := named.identity())
+        self._deleted.setdefault(version := Version.of(RunView(log)), set()).add(identity)
         delete()
         named.tidy()
         return version.submission

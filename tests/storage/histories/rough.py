@@ -81,7 +81,9 @@ class RoughHistory(chance.RandomHistory):
 
         All hold what was confirmed. The damaged member goes last, and may have one entry more.
         """
-        self.settle()
+        if not self.settle():  # An emptied ledger would have no keys to damage.
+            with self.leading(self.members, patience_s=90) as leader:
+                leader.submit("a")
         victim = self.damage.choice(self.listed())
         for machine in self.listed():
             if machine is not victim:

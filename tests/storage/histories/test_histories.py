@@ -3,7 +3,9 @@
 `--history-seeds FIRST STOP` plays other histories.
 """
 
+import itertools
 import json
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -12,10 +14,11 @@ import pytest
 
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
+from qshard.storage.directory import DirectoryLedger
 from tests.compat.clusters import call_in_namespaces
 from tests.storage.histories import chance, rough
 from tests.storage.histories.history import ONE, THREE, History
-from tests.storage.histories.judge import Leader
+from tests.storage.histories.judge import Leader, facts_in, withheld
 from tests.storage.histories.machines import cluster_file
 
 
@@ -96,11 +99,26 @@ def test_later_steps_of_a_deleted_run_are_kept_and_return_only_on_command(tmp_pa
     assert "a was at step 3: the ledger has deleted such a run" in capfd.readouterr().out
 
 
+def test_the_judge_excuses_a_run_only_in_a_ledger_that_has_deleted_that_very_run(tmp_path):
+    def leader_of(ledger):
+        return Leader(ledger, numbers, set(), deleted)
+
+    numbers, deleted = itertools.count(1), {}
+    leader_of(further := DirectoryLedger(tmp_path / "further")).submit("a")
+    deleting = DirectoryLedger(shutil.copytree(tmp_path / "further", tmp_path / "deleting"))
+    leader_of(deleting).delete("a")
+    leader_of(further).train("a", 3)
+    leader_of(namesake := DirectoryLedger(tmp_path / "namesake")).submit("a")
+    leader_of(namesake).delete("a")
+    assert withheld(facts_in(further), deleting, deleted)
+    assert not withheld(facts_in(further), namesake, deleted)
+
+
 def write_late_into_another_history(folder):
     """A leader is paused, and finds that another history has reached its entry's number."""
     history = History(Path(folder), ONE)
     history.settle()
-    paused = Leader(open_ledger(cluster_file(ONE, ledger_s=15)), history.numbers, set(), set())
+    paused = Leader(open_ledger(cluster_file(ONE, ledger_s=15)), history.numbers, set(), {})
     paused.submit("a")
     snapshot = history.snapshot(0)
     run = paused.train("a", 2)
