@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from qshard.api.runs import follow
 from qshard.procedures.exact import stored_states
 from tests.cluster.test_replacing import Spot
 from tests.support.clusters import QUICK, said, steps_in
@@ -177,3 +178,15 @@ def test_the_search_of_an_interrupted_solve_ends_with_its_training(
             mocker.patch.object(connection.client, "snapshot", side_effect=qshard.QshardError)
         qshard.delete("a", cluster=connection)
         assert connection.client.cluster_status(every_run=True).runs == ()
+
+
+def test_stopping_a_directory_s_training_stops_its_search(arm, run, monkeypatch):
+    def stop_first(connection, events, on_step):
+        qshard.stop(run)
+        assert qshard.status(events.run.name).state == "stopped"
+        return follow(connection, events, on_step)
+
+    monkeypatch.setattr("qshard.api.exact_yardstick.follow", stop_first)
+    arm("rank.request", "pause", step=3, times=100)
+    found = qshard.solve(qshard.hubbard(4), run=run, states=2, steps=1, ranks=1, threads=1)
+    assert found.exact_energies is None and found.status.step == 1

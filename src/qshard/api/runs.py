@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import closing, suppress
+from pathlib import Path
 from typing import TypeAlias
 
 from qshard.api.connection import (
@@ -95,11 +96,12 @@ def search_name(run: RunRef, step: int | str) -> str:
 
 def _searches_of(connection: Connection, run: RunRef, every_run: bool) -> list[str]:
     """List the searches of all of a training's steps: those in the queue, or else every one."""
-    if connection.cluster_file:
-        with suppress(QshardError):  # The command has had its effect on the training.
-            found = connection.client.cluster_status(every_run=every_run)
-            names = found.runs if every_run else found.queue
-            return [name for name in names if name.startswith(search_name(run, ""))]
+    if not connection.cluster_file:
+        return [*map(str, Path(run.name).glob(search_name(run, "*")))]
+    with suppress(QshardError):  # The command has had its effect on the training.
+        found = connection.client.cluster_status(every_run=every_run)
+        names = found.runs if every_run else found.queue
+        return [name for name in names if name.startswith(search_name(run, ""))]
     return []
 
 
