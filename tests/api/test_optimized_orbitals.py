@@ -79,7 +79,7 @@ def test_a_circuit_and_its_orbitals_keep_the_same_symmetry(
     ansatz, is_adapted, tmp_path, cluster, monkeypatch
 ):
     """Water's orbitals gain 37 mHa if they fall out of C2v, which rounding is enough to start."""
-    monkeypatch.setattr(active_irreps, "MOST_DETERMINANTS", 0)
+    monkeypatch.setattr(active_irreps, "is_exact_quick", lambda _: False)
     field = mean_field(WATER)
     if not is_adapted:  # No active integral shows this mixture of empty orbitals.
         turn = np.linalg.qr(np.random.default_rng(0).normal(size=(6, 6)))[0]
@@ -131,7 +131,7 @@ def test_a_run_of_an_earlier_release_keeps_its_orbitals_in_their_places(
     field = mean_field(WATER, "sto-3g")
     with monkeypatch.context() as earlier:
         earlier.setattr(relaxation, "_ORDER", "unknown")
-        earlier.setattr(active_irreps, "MOST_DETERMINANTS", 0)
+        earlier.setattr(active_irreps, "is_exact_quick", lambda _: False)
         before = solve(field, (4, 4), tmp_path, cluster).energy
     assert solve(field, (4, 4), tmp_path, cluster).energy == before
 
@@ -161,9 +161,16 @@ def test_orbitals_do_not_choose_between_two_mirror_images(tmp_path, cluster):
     assert found.energy == pytest.approx(symmetric.e_tot, abs=1e-5, rel=0)
 
 
+def test_an_unasked_point_group_does_not_hold_nine_orbitals_at_a_saddle(tmp_path, cluster):
+    """The symmetric CASSCF of these 15,876 determinants bounds every circuit in its orbitals."""
+    atoms = "C 0 0 0; O 0 0 1.13"
+    found = solve(mean_field(atoms), (10, 9), tmp_path, cluster)
+    assert found.energy < casscf(mean_field(atoms, symmetry="C2v"), (10, 9)).e_tot - 0.005
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only small spaces are tested")
 def test_an_unasked_point_group_does_not_hold_a_large_space_either(tmp_path, cluster, monkeypatch):
-    monkeypatch.setattr(active_irreps, "MOST_DETERMINANTS", 0)
+    monkeypatch.setattr(active_irreps, "is_exact_quick", lambda _: False)
     found = solve(mean_field(WATER), (4, 4), tmp_path, cluster)
     assert found.energy < casscf(mean_field(WATER, symmetry=True), (4, 4)).e_tot - 0.03
 

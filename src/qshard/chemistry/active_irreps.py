@@ -10,15 +10,14 @@ from typing import Any
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.chemistry.fci import determinant_count
-from qshard.chemistry.molecule import Molecule
+from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.relaxing import kept_irreps
 from qshard.chemistry.stability import softest_direction
 from qshard.chemistry.surroundings import AllOrbitals
+from qshard.chemistry.yardsticks import is_exact_quick
 
-MOST_DETERMINANTS = 5000
 _FLAT, _LEAST_GAIN = 1e-4, 1e-5
 _MOST_EXCHANGES = 3
 
@@ -30,11 +29,12 @@ def stable_order(molecule: Molecule, found: AllOrbitals, count: int) -> list[int
     broken symmetry has a mirror image, so its dipole and forces would be arbitrary.
     """
     given = [*range(len(found.irreps))]
-    is_cheap = determinant_count(molecule) <= MOST_DETERMINANTS and has_pyscf()
+    is_cheap = is_exact_quick(molecule) and has_pyscf()
     if not is_cheap or molecule.energy_unit != 1 or len(given) == molecule.orbitals:
         return given
     if not any(irreps := kept_irreps(found, 1.0)):
         return given
+    log.info("A classical CASSCF tests whether symmetry would hold the orbitals at a saddle.")
     up, down = (np.isin(np.subtract(given, found.core), x) for x in reference_occupation(molecule))
     filling = 2 * np.less(given, found.core) + up + down
     with single_threaded_pyscf("optimised orbitals") as pyscf:
