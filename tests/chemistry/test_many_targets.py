@@ -1,5 +1,7 @@
 """`solve`, `sweep` and `FciSolver` on awkward targets, against whole matrices from PySCF."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from pyscf import fci, gto, mcscf, symm
@@ -30,6 +32,8 @@ FILES = [
     *[("C 0 0 0; H 0 1 0.4; H 0 -1 0.4", 0, 2, 2), ("N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", 1, 5, 5)],
     *[("O 0 0 0; H 0 1.7 1.3; H 0 -1.7 1.3", 0, 4, 4), ("O 0 0 0; O 0 0 1.6", 2, 8, 6)],
 ]
+NOT_OF_ISYM_1 = {("N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", 1): 2, ("O 0 0 0; O 0 0 1.6", 2): 1}
+"""The irreps of lowest states that PySCF's constant ISYM does not name, so the user must."""
 OBJECTS = [
     *[("N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", 1, 5, 3, name) for name in ("A2", "B2")],
     *[("C 0 0 0; H 0 1 0.6; H 0 -1 0.6", 0, 6, 2, name) for name in ("A1", "A2", "B1")],
@@ -116,8 +120,11 @@ def test_an_active_space_of_a_file(atoms, spin, electrons, orbitals, tmp_path):
     fcidump.from_scf(field, str(tmp_path / "FCIDUMP"))
     cas = mcscf.casci.CASCI(field, orbitals, electrons)
     wanted = lowest(*integrals_of(cas), cas.nelecas)
-    molecule = qshard.load_molecule(tmp_path / "FCIDUMP", active_space=(electrons, orbitals))
-    check(molecule, wanted, tmp_path)
+    load = partial(qshard.load_molecule, tmp_path / "FCIDUMP", active_space=(electrons, orbitals))
+    if irrep := NOT_OF_ISYM_1.get((atoms, spin)):
+        with pytest.raises(qshard.InputError, match=f"Give --irrep {irrep} for that state"):
+            qshard.solve(load(), run=tmp_path / "unclear")
+    check(load(irrep=irrep), wanted, tmp_path)
     check_solver(cas, wanted)
 
 
