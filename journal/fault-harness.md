@@ -55,6 +55,14 @@ whole script on one endless run, stops it, and only then runs a twin of that len
 - When `train` began to exit with 1 after `qshard stop`, the trials still wanted 0, and one doctored
   record (exit code 1) was no longer a lie. They now demand the code and its message.
 
+## Orders under faults
+
+The audits of 0.4.0 stopped and deleted runs under faults, but their scripts were not kept, and their checkers had been relaxed seven times. The trial `orders` now does that with this harness's own recorder.
+Its runs face the same checks as every other trial's, and none was relaxed for it. Each run has one owner, so what an order must leave behind is known exactly. Two owners of one run are left to the simulation.
+Machines are cut off by the sandbox's router and not by proxies, since that needs no second set of addresses.
+
+Its first round on each ledger, at a load near 140, had 18 faults, 282 commands and 16 runs, and broke no promise. The checker found each of the 14 kinds of planted error.
+
 ## Figures
 
 All were taken while other work kept the load at 60 to 250, on 16 cores or fewer.
