@@ -30,7 +30,7 @@ value is right. Paths are under `src/qshard`.
 | `api/exact.py` | A state mixes spins of one energy | The energy is an eigenvalue, and no spin is claimed |
 | `api/exact.py` | A residual stays above the tolerance | That residual is returned, and bounds the energy's error |
 | `chemistry/states/rivals.py` | A state of another spin or symmetry may lie lower | The state that was asked for is returned |
-| `api/relaxation.py` | Integrals break the point group | They are all kept |
+| `chemistry/relaxing.py` | Integrals break the point group | They are all kept |
 | `api/sameness.py` | A run goes on with its stored integrals | They are the same molecule's, and the stored orbitals are returned |
 | `api/warm_start.py`, `api/search_runs.py` | A warm start is poor, or is not used | It changes only where a search begins |
 
