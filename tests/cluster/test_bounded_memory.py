@@ -37,6 +37,37 @@ def test_an_idle_leader_frees_its_ended_jobs(standing):
     eventually(lambda: leader.num_threads() <= threads + 5)
 
 
+HOLES = """
+import asyncio, importlib, sys
+from types import SimpleNamespace
+
+import psutil
+
+
+async def leave_holes(*_):
+    bytearray(16 << 20)
+    before = psutil.Process().memory_info().rss
+    buffers = [b"x" * size for _ in range(16) for size in (6 << 20, 900 << 10)]
+    del buffers[::2]
+    print((psutil.Process().memory_info().rss - before) >> 20, flush=True)
+    return 0
+
+
+program = importlib.import_module(sys.argv[1])
+setattr(program, sys.argv[2], lambda _: SimpleNamespace(run=leave_holes))
+program.main(SimpleNamespace(private=False), None)
+"""
+
+
+@pytest.mark.parametrize(
+    ("module", "service"), [("coordinator.main", "CoordinatorProcess"), ("node.agent", "Agent")]
+)
+def test_large_buffers_go_back_to_the_system_though_small_ones_stay(module, service):
+    """It keeps 14 MiB, and frees 96 in between."""
+    command = [sys.executable, "-c", HOLES, f"qshard.cluster.{module}", service]
+    assert int(subprocess.check_output(command)) < 20
+
+
 @pytest.mark.parametrize(("plans", "most_at_once"), [(1, 1), (32, 8)])
 def test_waiting_requests_take_few_job_servers(plans, most_at_once):
     placing, counts = set(), []

@@ -46,4 +46,4 @@ def test_memory_and_threads_stay_flat_through_drains_resumes_and_rounds(standing
         print(f"turn {turn}: {sizes[-1][0]:.0f} MiB, {sizes[-1][1]} threads")
     early, late = np.array(sizes[WARM_UP : 2 * WARM_UP]), np.array(sizes[-WARM_UP:])
     # A launch holds copies of the integrals for a moment, so the least shows what stays.
-    assert (late.min(axis=0) - early.min(axis=0) <= [20, 2]).all(), sizes
+    assert (late.min(axis=0) - early.min(axis=0) <= [6, 2]).all(), sizes

@@ -30,6 +30,7 @@ from qshard.cluster.coordinator.supervisor_links import SupervisorLinks
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.witness import POSITION_FILE, Testimony, recall
 from qshard.cluster.node.children import keep_alive_until_hangup
+from qshard.cluster.node.heap import map_large_buffers
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.kernels import KernelHolders, KernelRequest
@@ -68,6 +69,7 @@ log = logging.getLogger(__name__)
 
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
+    map_large_buffers()
     run = asyncio.run if settings.private else run_with_many_connections
     run(CoordinatorProcess(settings).run(supervisor))
 

@@ -23,6 +23,7 @@ from qshard.cluster.etcd import witness
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
+from qshard.cluster.node.heap import map_large_buffers
 from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
@@ -55,6 +56,7 @@ log = logging.getLogger(__name__)
 
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
+    map_large_buffers()
     os._exit(asyncio.new_event_loop().run_until_complete(Agent(settings).run(supervisor)))
 
 
