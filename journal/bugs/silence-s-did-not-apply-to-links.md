@@ -14,5 +14,8 @@ unless a machine that it hears has a rank that waits for nobody (K165). So a hun
 A first version heeded only `silence_s`. An independent check by a model found that `stall_s` then ended the attempt anyway, and that a cut link was taken
 for a stall, which set a sound machine aside. A second took the lesser of the two, so both had to be raised.
 
+With `silence_s = 60`, a link's limit is thus 59 s whatever `stall_s` is, where a test had expected 7 and 29. No lower limit can bridge the outage, since a rank cannot tell it from a cut.
+That test checked only the rank's side. It now also runs the leader's wait: the link shows before a stall is declared, and a hung rank is found after exactly `stall_s`.
+
 **Test.** `tests/exchange/test_links.py::test_a_link_gets_as_long_as_a_silent_machine`, `tests/cluster/test_link_timeouts.py`, `test_silence_s_alone_decides_which_outage_ends_a_short_step` in `tests/simulation/test_cut_off_leader.py`, and the slow
 `tests/faults/test_trials.py::test_a_run_with_short_steps_outlasts_an_outage_if_silence_s_allows`.
