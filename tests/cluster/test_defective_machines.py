@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import qshard
+from qshard.cluster.client import Client
 from qshard.cluster.protocol.options import Options
 from qshard.model.problem import Problem
 from qshard.procedures.procedure import Ask, JointAnswer
@@ -37,26 +38,24 @@ def test_a_defect_that_begins_after_a_machine_s_test_is_found(standing, arm):
     spot.finish()
 
 
-ONLY_ZEROS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the first stage leaves its shard empty"
-)
+def simulate(spot, run, gates=60):
+    """Return all amplitudes of a simulation on two ranks, and what its client was told."""
+    (problem, params), heard = small_problem(gates=gates), []
+    request = Prepare(params, queries=(Amplitudes(np.arange(1024)),))
+    options = Options(ranks=2, min_ranks=2, threads=1)
+    result = spot.client.simulate(run, Problem(problem.circuit), request, options, heard.append)
+    return result.outcome.answers[0].amplitudes.tobytes(), heard
 
 
-@pytest.mark.parametrize("stages", [3, pytest.param(1, marks=ONLY_ZEROS)])
-def test_a_simulation_tests_a_machine_that_joins_it(stages, standing, arm):
-    def simulate(run):
-        (problem, params), heard = small_problem(gates=400 if stages > 1 else 60), []
-        request = Prepare(params, queries=(Amplitudes(np.arange(1024)),))
-        options = Options(ranks=2, min_ranks=2, threads=1)
-        result = spot.client.simulate(run, Problem(problem.circuit), request, options, heard.append)
-        return result.outcome.answers[0].amplitudes.tobytes(), heard
-
+@pytest.mark.parametrize(("requests", "gates"), [(1, 60), (2, 60), (3, 400), (4, 400)])
+def test_a_simulation_tests_a_machine_that_joins_it(requests, gates, standing, arm):
+    """The first request is the trial stage, so the first case loses its machine in stage 1."""
     spot = Spot(standing)
-    whole, _ = simulate("twin")
+    whole, _ = simulate(spot, "twin", gates)
     held = arm("rank.report", "pause", rank=1)
     with ThreadPoolExecutor(1) as pool:
-        simulating = pool.submit(simulate, "hit")
-        for _ in range(stages):
+        simulating = pool.submit(simulate, spot, "hit", gates)
+        for _ in range(requests):
             rank = descendant(eventually(lambda stage=held: stage.firings)[0].pid)
             held = arm("rank.report", "pause", rank=1)
             rank.resume()
@@ -65,7 +64,34 @@ def test_a_simulation_tests_a_machine_that_joins_it(stages, standing, arm):
         defect = arm("defect.angle", "damage", node=spare)
         spot.cluster.kill(int(lost[1]))
         found, heard = simulating.result()
-    assert defect.firings and found == whole and "after the first stages" in str(heard)
+    assert defect.firings and found == whole and "the trial stage's state" in str(heard)
+
+
+@pytest.mark.parametrize("has_proof", [False, True])
+def test_a_simulation_does_without_a_successor_whose_rehearsal_differs(has_proof, standing, arm):
+    spot = Spot(standing, spares=2)
+    whole, _ = simulate(spot, "twin")
+    *_, defective, sound = spot.workers
+    for name in defective, sound:
+        spot.client.drain(name)
+    defect = arm("handover.rehearsed", "damage", node=defective)  # No proof would show it.
+    held = arm("rank.report" if has_proof else "rank.pause_point", "pause", rank=0)
+    with ThreadPoolExecutor(1) as pool, Client(spot.cluster.path) as operator:
+        simulating = pool.submit(simulate, spot, "hit")
+        if has_proof:
+            rank = descendant(eventually(lambda trial=held: trial.firings)[0].pid)
+            held = arm("rank.pause_point", "pause", rank=0)
+            rank.resume()
+        (firing,) = eventually(lambda: held.firings)
+        pausing = arm("handover.order", "damage", order="PauseAt")  # It only counts.
+        operator.lift(defective)
+        operator.drain(firing.where["node"])
+        eventually(lambda: pausing.firings)
+        operator.lift(sound)
+        descendant(firing.pid).resume()
+        found, heard = simulating.result()
+    assert defect.firings and said(heard, "handed_over") and found == whole
+    assert f"This job goes on without {defective}" in str(heard)
 
 
 @pytest.mark.parametrize("states", [1, 2])

@@ -195,7 +195,7 @@ def test_a_simulation_goes_on_from_its_last_saved_stage(client, run, tmp_path, a
     whole = client.simulate(str(tmp_path / "whole"), problem, request, options)
     assert whole.bytes_sent
 
-    arm("ledger.written", "kill", number=3, of_run=1)
+    arm("ledger.written", "kill", number=4, of_run=1)  # The third is the trial stage's.
     heard = []
     resumed = client.simulate(run, problem, request, options, heard.append)
     assert len(said(heard, "started")) == 2

@@ -133,7 +133,8 @@ def test_every_kind_of_run_is_handed_over(standing, arm):
         [
             (grow, {"request": "grow", "phase": "hamiltonian"}),
             (grow, {"step": 2}),
-            (lambda run: simulate(spot.cluster, run)[0], {}),
+            (lambda run: simulate(spot.cluster, run)[0], {"request": "trial"}),
+            (lambda run: simulate(spot.cluster, run)[0], {"request": "prepare"}),
             (lambda run: len(steps_in(recur(spot.client, run))), {"step": 5}),
         ]
     ):

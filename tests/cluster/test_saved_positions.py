@@ -130,7 +130,8 @@ def test_every_kind_of_run_goes_on_from_a_position(standing, arm):
             (partial(relax, states=2), {"step": 2, "phase": "backward"}),
             (grow, {"request": "grow", "phase": "hamiltonian"}),
             (grow, {"step": 2, "phase": "hamiltonian"}),
-            (lambda run: simulate(spot.cluster, run)[0], {}),
+            (lambda run: simulate(spot.cluster, run)[0], {"request": "trial"}),
+            (lambda run: simulate(spot.cluster, run)[0], {"request": "prepare"}),
             (lambda run: bool(recur(spot.client, run)), {"step": 4}),
             (lambda run: bool(recur(spot.client, run)), {"step": 6}),
         ]

@@ -14,8 +14,9 @@ from qshard.rank import state
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Prepare
+from qshard.rank.trial_stage import kinds_in
 from qshard.rank.worker import Worker
-from tests.compiler.pinned import PROBLEMS
+from tests.compiler.pinned import PROBLEMS, ladder
 from tests.rank.test_take_over import planned, steps
 from tests.support import damage
 from tests.support.clusters import small_problem
@@ -48,20 +49,52 @@ def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(
     assert fresh == used and len(set(fresh)) == 3
 
 
-def test_a_simulation_rehearses_only_the_passes_beside_one_remap(tmp_path):
-    problem, params = small_problem(gates=400)
-    plan, stops = make_plan(Problem(problem.circuit), 2), []
-    program = Program(plan, place(plan, 2))
+def rehearsed_passes(plan, folder):
+    program, passes = Program(plan, place(plan, 2)), []
 
     def rehearse(mesh):
         pytest.MonkeyPatch().setattr(
-            state.LocalState, "_run_passes", lambda *run: stops.extend(range(*run[2:4]))
+            state.LocalState, "_run_passes", lambda *run: passes.extend(range(*run[2:4]))
         )
-        Worker(program, mesh, 1, tmp_path).rehearse(params)
-        return stops
+        Worker(program, mesh, 1, folder).rehearse(np.ones(plan.parameter_count))
+        return passes
 
-    stop = plan.phases["forward"].stops[0]
-    assert run_on_mesh(rehearse, [1, 1]) == [[stop - 1, stop]] * 2
+    first, second = run_on_mesh(rehearse, [1, 1])
+    assert first == second
+    return first
+
+
+def test_a_simulation_rehearses_one_remap_and_few_passes(tmp_path):
+    plan = make_plan(Problem(small_problem(gates=400)[0].circuit), 2)
+    before, after, *others = rehearsed_passes(plan, tmp_path)
+    assert before + 1 == after in plan.phases["forward"].stops and len(others) < 4
+
+
+@pytest.mark.parametrize("name", ["wide rotation", "fused gates", "complex sector"])
+def test_a_simulation_rehearses_each_kernel_of_its_circuit(name, tmp_path):
+    make, _, storage = PROBLEMS[name]
+    plan = make_plan(Problem(make().circuit), 2, storage=storage)
+    passes = plan.phases["forward"].passes
+    assert kinds_in(passes[at] for at in rehearsed_passes(plan, tmp_path)) == kinds_in(passes)
+
+
+def test_a_simulation_s_rehearsal_gives_gates_to_a_rank_that_is_empty_at_first(tmp_path):
+    plan = make_plan(Problem(ladder(18, 3).build()), 8, storage="full")
+    program = Program(plan, place(plan, 8))
+
+    def changes(mesh):
+        found = []
+
+        def run_and_compare(own, *arguments, run=state.LocalState._run_passes):
+            before = own.work.psi.copy()
+            run(own, *arguments)
+            found.append((own.work.psi != before).any())
+
+        pytest.MonkeyPatch().setattr(state.LocalState, "_run_passes", run_and_compare)
+        Worker(program, mesh, 1, tmp_path).rehearse(np.ones(plan.parameter_count))
+        return any(found)
+
+    assert all(run_on_mesh(changes, [4, 4]))
 
 
 @pytest.mark.parametrize("ranks", [1, 3])

@@ -174,7 +174,8 @@ class Trial:
                         raise _Detected(number) from error
                 assert report.is_intact
                 self._gather(None)  # A leader commits nothing if another rank fails.
-                reports.append(msgspec.structs.replace(report, seconds={}, bytes_sent=0))
+                sent = 0 if self._mesh.ranks > 1 else report.bytes_sent  # It varies over TCP.
+                reports.append(msgspec.structs.replace(report, seconds={}, bytes_sent=sent))
                 if wanted and codec.encode(reports[-1]) != wanted[number][self._mesh.rank]:
                     raise _Missed
         return [*map(codec.encode, reports)]

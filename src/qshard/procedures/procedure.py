@@ -108,6 +108,8 @@ class Procedure:
     """Whether its result is the answers to that command's queries, so that `resume` is refused."""
     loads_vectors: ClassVar[bool] = False
     """Whether it goes on from its stored vectors. It must also go on when they are lost."""
+    proves_a_sample: ClassVar[bool] = False
+    """Whether its proof may lack a kernel that a rehearsal runs, and so cannot overrule that."""
     makes_plans: ClassVar[bool] = False
     """Whether its ranks are sent the problem, and plan it again."""
 

@@ -12,15 +12,11 @@ from qshard.storage.advance import Advance
 from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
 from qshard.storage.state import StoredState
 
-_PROOF_STAGES = 3
-"""The first leaves all but one shard empty. After two remaps, most circuits have filled them."""
-
 
 class EarlyState(Struct, frozen=True):
-    """A simulation's data: what its first machines got from the first passes of a plan."""
+    """A simulation's data: what its first machines got from the trial stage of a plan."""
 
     plan: str = field(name="plan")
-    passes: int = field(name="passes")
     digest: int = field(name="digest")
 
 
@@ -28,7 +24,7 @@ class StagedSimulation(Procedure):
     """The job of `simulate --run`. Its position is the number of passes that are saved."""
 
     command = "simulate"
-    needs_client = loads_vectors = True
+    needs_client = loads_vectors = proves_a_sample = True
 
     @property
     def is_complete(self) -> bool:
@@ -36,15 +32,11 @@ class StagedSimulation(Procedure):
 
     @property
     def own_rehearsal(self) -> tuple[Floats, float] | None:
-        return self.entry.spec.initial_params, 0.0  # It has only two passes.
+        return self.entry.spec.initial_params, 0.0  # It has only a few passes.
 
     def proof(self, plan: bytes) -> Ask | None:
-        early = codec.decode(self.entry.data, EarlyState) if self.entry.data else None
-        if not early or early.plan != self.entry.spec.plan or self.is_complete:
-            return None
-        request = Prepare(self.entry.spec.initial_params, stop_pass=early.passes)
-        subject = "the state after the first stages"
-        return Ask(request, digests={PSI: early.digest}, subject=subject, is_interlude=True)
+        trial = self._trial
+        return self._ask_trial({PSI: trial.digest}) if trial and not self.is_complete else None
 
     def later_asks(self, stops: Sequence[int]) -> list[Ask]:
         done = self._passes_saved(stops)
@@ -59,20 +51,26 @@ class StagedSimulation(Procedure):
             assert isinstance(restored.request, Prepare)
             done, start = restored.request.start_pass, None
         is_finished = start is not None and done == end
-        early = None
+        if len(stops) > 1 and not (self._trial or restored or self.is_complete):
+            digest = (yield self._ask_trial({})).vectors[PSI].digest
+            yield Commit(Advance(data=codec.encode(EarlyState(self.entry.spec.plan, digest))))
         for stop in _stages_after(done, stops):
             is_saved = (stop is None or self.can_afford_a_save) and not is_finished
             ask = restored or self._ask(done, stop, start, is_saved)
             answer: JointAnswer = yield ask
-            state = answer.vectors[PSI]
-            if stop and stop in stops[:_PROOF_STAGES]:
-                early = codec.encode(EarlyState(self.entry.spec.plan, stop, state.digest))
             if ask.saves:
-                vectors = {PSI: SavedState(0, params, state, stop)}
-                yield Commit(Advance(position=stop or CIRCUIT_END, data=early, vectors=vectors))
-            elif stop in stops[:-1][:_PROOF_STAGES][-1:]:
-                yield Commit(Advance(data=early))
+                vectors = {PSI: SavedState(0, params, answer.vectors[PSI], stop)}
+                yield Commit(Advance(position=stop or CIRCUIT_END, vectors=vectors))
             done, start, restored = stop or end, None, None
+
+    @property
+    def _trial(self) -> EarlyState | None:
+        trial = codec.decode(self.entry.data, EarlyState) if self.entry.data else None
+        return trial if trial and trial.plan == self.entry.spec.plan else None
+
+    def _ask_trial(self, digests: dict[str, int]) -> Ask:
+        request = Prepare(self.entry.spec.initial_params, repeats="stage")
+        return Ask(request, digests=digests, subject="the trial stage's state", is_interlude=True)
 
     def _passes_saved(self, stops: Sequence[int]) -> int:
         has_files = self.entry.saved and not self.files_are_damaged

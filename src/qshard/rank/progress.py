@@ -100,7 +100,7 @@ class ProgressEstimator:
 
     def end(self) -> None:
         request, self._request = self._request, None
-        if request and self._forward_span(request) == (0, 1):
+        if request and self._forward_span(request) == (0, 1) and not _is_trial_stage(request):
             moments = [*self._timeline.entered, ("", self._timeline.now())]
             self._measured |= {name: b.since(a) for (name, a), (_, b) in pairwise(moments)}
 
@@ -153,6 +153,8 @@ class ProgressEstimator:
     def _phases_of(self, request: Request) -> list[str]:
         plan, relaxes = self._program.plan, bool(self._program.plan.relaxation)
         saves = ["save"] if isinstance(request, Step | Prepare) and request.save_as else []
+        if _is_trial_stage(request):
+            return []
         if isinstance(request, Prepare) and not request.repeats:
             measures = any(isinstance(q, Expectations | DensityMatrices) for q in request.queries)
             return ["forward", *saves, *plan.analysis * measures]
@@ -218,3 +220,8 @@ def _exchange_left_s(
     left += sum(each.bytes_sent for each in expected[index + 1 :])
     seconds, sent = whole.exchange_s + trust * all_s, whole.bytes_sent + trust * all_bytes
     return float(left and left * seconds / sent)
+
+
+def _is_trial_stage(request: Request) -> bool:
+    """It is no share of the simulation, and its time says nothing of the whole circuit's."""
+    return isinstance(request, Prepare) and request.repeats == "stage"

@@ -1,7 +1,7 @@
 """A test of one machine that needs no other machine.
 
 Its ranks run their part of a step's sweeps on made-up amplitudes, with the remaps and the digest.
-A search for eigenstates only applies H, and a simulation runs one remap and two passes.
+A search for eigenstates only applies H, and a simulation runs one remap and a pass of each kind.
 Two machines that hold the same ranks in turn must get the same bits.
 """
 
@@ -24,6 +24,7 @@ from qshard.rank.eigen.starts import rest
 from qshard.rank.eigen.trips import LAM, PSI, VectorTrip
 from qshard.rank.evaluation import chain_rule_terms
 from qshard.rank.state import AnyInstruction, LocalState
+from qshard.rank.trial_stage import kinds_in, trial_stage
 
 
 def rehearse(state: LocalState, params: Floats) -> int:
@@ -67,7 +68,7 @@ def _sweeps(state: LocalState) -> Iterator[tuple[str, Sequence[AnyInstruction]]]
         yield "hamiltonian", state.instructions("hamiltonian", None, None)
         return
     if "hamiltonian" not in plan.phases:
-        yield "forward", _around_first_stop(plan.phases["forward"], placed["forward"].actions)
+        yield "forward", _sample_of(plan.phases["forward"], placed["forward"].actions)
         return
     for phase in "forward", "basis":
         yield phase, state.instructions(phase, None, None)
@@ -79,9 +80,23 @@ def _sweeps(state: LocalState) -> Iterator[tuple[str, Sequence[AnyInstruction]]]
         yield "hamiltonian", state.instructions("hamiltonian", None, None)
 
 
-def _around_first_stop(phase: Phase, actions: Sequence[Action]) -> list[Action]:
-    """List the first stage's last pass, and all up to the next. A stage may outlast a notice."""
-    stop, chosen = next(iter(phase.stops), len(phase.passes)), list[Action]()
+def _sample_of(phase: Phase, actions: Sequence[Action]) -> list[Action]:
+    """Choose a remap, and a pass with each kernel. A whole stage may outlast a notice.
+
+    They are late ones, since early passes skip the tiles that the circuit has not filled yet.
+    """
+    runs = (action for action in actions if isinstance(action, PassRange))
+    chosen, kinds = _around(trial_stage(phase).start, phase, actions), set[type]()
+    for one in reversed([one for run in runs for one in single_passes(run, phase)]):
+        if not (own := kinds_in([phase.passes[one.start]])) <= kinds:
+            chosen.append(one)
+            kinds |= own
+    return chosen
+
+
+def _around(stop: int, phase: Phase, actions: Sequence[Action]) -> list[Action]:
+    """List the pass before a stop, and all up to the one after it."""
+    chosen = list[Action]()
     for action in actions:
         if chosen and isinstance(action, PassRange):
             return [*chosen, next(iter(single_passes(action, phase)))]

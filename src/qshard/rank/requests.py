@@ -78,8 +78,9 @@ class Prepare(Struct, frozen=True, tag=True):
     """It is loaded in place of the circuit's state."""
     applies_h: bool = False
     """For the plan of a search: whether the outcome has the state's energy and variance."""
-    repeats: Literal["energy", "gradient"] | None = None
-    """For the test of a new machine: what is measured afterwards, as a step measures it."""
+    repeats: Literal["energy", "gradient", "stage"] | None = None
+    """For the test of a new machine: what is measured afterwards, as a step measures it.
+    With "stage" only a simulation's trial stage is run, on made-up amplitudes."""
     orbitals: RelaxedOrbitals | None = None
     """Those that the repeated step relaxed to."""
 
@@ -225,7 +226,7 @@ class Report(Struct, frozen=True):
     writer: str = ""
     """The node that wrote the files. The rank may have moved since."""
     checksum: int = 0
-    """Of all but the costs, taken before the rank's last checks. The leader compares it."""
+    """Of all but the times, taken before the rank's last checks. The leader compares it."""
 
     def with_checksum(self) -> "Report":
         return replace(self, checksum=hash_on_arrival(self._results))
@@ -236,7 +237,7 @@ class Report(Struct, frozen=True):
 
     @property
     def _results(self) -> "Report":
-        return replace(self, bytes_sent=0, seconds={}, checksum=0)
+        return replace(self, seconds={}, checksum=0)
 
 
 class PositionReply(Struct, frozen=True):

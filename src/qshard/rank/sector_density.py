@@ -1,26 +1,34 @@
 """Density matrices of a sector, of psi or between lam and psi, bit-identical in any placement."""
 
 import math
-from functools import partial
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
+from qshard.compiler.sector.density import plan_density
 from qshard.errors import CorruptionError
 from qshard.kernels.sector.density import LOWER_BITS, SQUARE_BITS, UPPER_BITS, add_squares
+from qshard.kernels.team import Team, allocate
 from qshard.numerics.bit_tables import deposit_bits
+from qshard.numerics.exact import zero_sums
+from qshard.optimizers.method import Total, alone, weighted_sum
+from qshard.placement.dealing import deal
 from qshard.rank.heavy_cores import heavy_cores
 from qshard.rank.state import LocalState
-from qshard.state.layout import members_of
+from qshard.state.layout import Shape, members_of
+from qshard.state.sector import Sector
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.density_totals import DensityTotals, StringScales, check_added
-from qshard.sweeps.sector.density import sides_of
+from qshard.sweeps.sector.density import SectorDensitySweep, sides_of
+from qshard.sweeps.workspace import Workspace
 
 _LEAST_SQUARE = 1 << (SQUARE_BITS - 36)
 """Added to each string's. It covers rounding, and keeps products on the totals' grid."""
+_TEST_ANSWER, _TEST_TOLERANCE = 0.4024161913653094, 1e-12
 
 
 class SpinDensities(NamedTuple):
@@ -46,26 +54,61 @@ def measure_densities(
     `neglected_share` of psi's weight they are estimates, which take far less time.
     """
     plan, work = state.program.plan, state.work
+    if not abs((found := _test_answer()) - _TEST_ANSWER) <= _TEST_TOLERANCE:
+        message = f"a test of density matrices gave {found!r} for {_TEST_ANSWER!r}"
+        raise CorruptionError(f"{message}. Its CPU is faulty", (state.mesh.rank,))
     vectors, bounds = [work.psi], [1.0]
     if plan.phases[phase].vectors == 2:
         assert work.lam is not None
         vectors, bounds = [work.lam, work.psi], [math.ldexp(1.0, math.frexp(lam_bound)[1]), 1.0]
-    leading, orbitals = (len(vectors), 1 if plan.shape.real else 2), (plan.qubits // 2,) * 2
     measure = partial(state.replay.result_of, list[tuple[Ints, Ints]], _string_squares, state)
     squares = list(map(measure, vectors, bounds))
-    work.densities = totals = DensityTotals(
+    work.densities = totals = _empty_totals(plan.shape, squares, bounds, neglected_share)
+    state.keep("scales of a density matrix", (totals.bounds, totals.scales, totals.cores))
+    state.run(phase, "hamiltonian")
+    work.densities = None
+    return _matrices(totals, state.mesh.all_reduce)
+
+
+@cache
+def _test_answer() -> float:
+    """Measure between two small made-up vectors, and add up the elements with weights.
+
+    The test of a new machine measures no pool, and nothing else would show a wrong one.
+    """
+    rows, columns, known = 0xF0, 0x0F, strings(4, 2)
+    shape = Shape(8, True, 0, Sector(rows, columns, ((2, 2),)))
+    psi, lam = allocate(64), allocate(64)
+    psi[:36], lam[:36] = (np.arange(36) ** power % 37 / 37 / 6 - 1 / 13 for power in (2, 5))
+    squares = np.full(len(known), 1 << (SQUARE_BITS - 2))
+    totals = _empty_totals(shape, [[(known, squares), (known << 4, squares)]] * 2, [1.0, 1.0], 0.0)
+    work = Workspace(Team(1), psi, lam, 0, psi[:0], zero_sums(0), zero_sums(), _no_stream)
+    work.densities, binding = totals, Binding(tuple(range(8)), shape, deal(shape, 1))
+    SectorDensitySweep(plan_density(4, shape, 0), binding).run(work)
+    return weighted_sum(np.append(*_matrices(totals, alone)), 1.0, 0, alone)
+
+
+def _no_stream(*_: object, **__: object) -> None:
+    raise AssertionError("a density pass reads no other rank's amplitudes")
+
+
+def _empty_totals(
+    shape: Shape, squares: list[list[tuple[Ints, Ints]]], bounds: list[float], neglected: float
+) -> DensityTotals:
+    leading, orbitals = (len(bounds), 1 if shape.real else 2), (shape.qubits // 2,) * 2
+    return DensityTotals(
         bounds,
         list(map(_string_scales, squares, bounds)),
         np.zeros((*leading, 2, *orbitals, 2), np.int64),
         np.zeros((*leading, 3, *orbitals, *orbitals, 2), np.int64),
         np.zeros(1, np.int64),
-        [heavy_cores(*side, neglected_share) for side in squares[-1]] if neglected_share else None,
+        [heavy_cores(*side, neglected) for side in squares[-1]] if neglected else None,
     )
-    state.keep("scales of a density matrix", (totals.bounds, totals.scales, totals.cores))
-    state.run(phase, "hamiltonian")
-    work.densities = None
-    one = _with_adjoints(state.mesh.all_reduce(totals.one), (1, 0), bounds[0])
-    down, up, mixed = _with_adjoints(state.mesh.all_reduce(totals.two), (1, 0, 3, 2), bounds[0])
+
+
+def _matrices(totals: DensityTotals, over_ranks: Total) -> SpinDensities:
+    one = _with_adjoints(over_ranks(totals.one), (1, 0), totals.bounds[0])
+    down, up, mixed = _with_adjoints(over_ranks(totals.two), (1, 0, 3, 2), totals.bounds[0])
     check_added(totals.added, totals.one, totals.two)
     two = _antisymmetric(up), mixed, _antisymmetric(down)
     return SpinDensities(one[::-1].transpose(0, 2, 1).copy(), np.stack(two))

@@ -20,6 +20,7 @@ from qshard.numerics.custody import ValueSeal, hash_of_value, hash_on_arrival
 from qshard.numerics.seals import check_used_tables, hash_of
 from qshard.optimizers.method import Move, length_of, weighted_sum
 from qshard.optimizers.noise import refined
+from qshard.optimizers.self_test import check_optimizer
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState, as_reported, block_of
 from qshard.optimizers.update import initial_state, retreated, steepest_for, update
@@ -72,6 +73,7 @@ from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.screening import Screened, has_few_amplitudes, neglected_share_after, screen
 from qshard.rank.state import Digest, LocalState
 from qshard.rank.transition import answer_between
+from qshard.rank.trial_stage import run_trial_stage
 from qshard.state.ownership import even_bounds
 from qshard.storage.manifest import CIRCUIT_END, PSI
 from qshard.storage.state import ShardRecord
@@ -310,6 +312,9 @@ class Worker:
                 outcome = self._step(request)
             case Evaluate():
                 outcome = self._evaluate(request)
+            case Prepare(repeats="stage"):
+                self._begin(request.params)
+                outcome = self._record(None, run_trial_stage(self._state))
             case Prepare(repeats=str()):
                 take_orbitals(self._state, request.orbitals)
                 outcome, _ = self._measure(
@@ -343,6 +348,7 @@ class Worker:
         self._mesh.step = request.step
         assert self._optimizer is not None
         settings, summed = request.optimizer, partial(total, self._state)
+        check_optimizer(settings, self._mesh.rank)
         block, point = self._within_domain(settings, self._optimizer)
         outcome, found = self._measure(point, needs_gradient(settings), request.save_as)
         outcome = replace(outcome, point=None if point is self._point else point)
@@ -574,11 +580,11 @@ class Worker:
             found = evaluate_energy(state, self._prepared, relax)
         return outcome, found
 
-    def _record(self, save_as: str | None) -> Outcome:
+    def _record(self, save_as: str | None, norm: float = 1.0) -> Outcome:
         """Digest the state as it is now, and save it if asked."""
         check_padding(self._state)
         self._prepared = digest = self._state.digest_after_gates()
-        expect(self._plan, "its norm", digest.norm, 1.0)
+        expect(self._plan, "its norm", digest.norm, norm)
         self._shards = self._shard_records(digest, save_as)
         return self._describe_psi()
 

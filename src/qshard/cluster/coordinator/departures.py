@@ -293,9 +293,11 @@ class Departures:
         is_alike = is_tested or await self._handover.vouch(succession)
         if is_alike:
             succession.spare.channel.post(orders.Vouch(0, job=self._group.job))
+        elif is_alike is not None:
+            self._group.doubted.add(succession.spare.hello.instance)
         del self._vouching[succession.leaver]
         self._release([succession.leaver])
-        return is_alike
+        return bool(is_alike)
 
 
 def _drop_outcome(future: asyncio.Future[None]) -> None:

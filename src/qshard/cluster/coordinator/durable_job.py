@@ -13,7 +13,7 @@ from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
 from qshard.cluster.coordinator.positions import Positions, has_files_from_before_a_loss
-from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks
+from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
 from qshard.cluster.protocol import orders, records
@@ -60,6 +60,7 @@ class DurableJob(RunJob):
         self._next_save_at = 0.0
         self._proven: set[str] = set()
         """The nodes that have reproduced a committed state, by instance."""
+        self._doubted: set[str] = set()
         self._rehearsal: KnownRehearsal | None = None
         self._next_rehearsal_at = -math.inf
         self.positions = Positions(self)
@@ -116,7 +117,7 @@ class DurableJob(RunJob):
         return needs_ranks
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
-        self._begun, self.result = deque(), None
+        self._begun, self.result, group.doubted = deque(), None, self._doubted
         started = self._next_save_at = clock.now()
         if not await self._prove(group):
             return Reason.NEW_PLAN
@@ -278,7 +279,7 @@ class DurableJob(RunJob):
         instances = {machine.hello.instance for machine in _first_machines(group)}
         plan_hash, detour, departed = self.procedure.proof_plan, self._detour, set[str]()
         if plan_hash == self.load.plan_hash:
-            if instances - self._proven and (ask := self.procedure.proof(self.load.plan)):
+            if (new := instances - self._proven) and (ask := self._proof_for(new, group)):
                 await self._test_new_machines(group, ask)
             departed = instances - {machine.hello.instance for machine in _first_machines(group)}
             self._proven |= instances - departed  # Their successors may have done all the work.
@@ -296,6 +297,19 @@ class DurableJob(RunJob):
                 ranks = max(group.ranks, self.options.min_ranks)
                 self._detour = _Detour(load, ranks, instances, self.most_wanted)
         return not self._detour
+
+    def _proof_for(self, instances: set[str], group: RankGroup) -> Ask | None:
+        """Choose their proof. The job does without a doubted machine that no proof can clear."""
+        ask, doubted = self.procedure.proof(self.load.plan), instances & self._doubted
+        if doubted and (not ask or self.procedure.proves_a_sample):
+            names = tuple(each.name for each in group.counts if each.hello.instance in doubted)
+            raise Failure(
+                "limit",
+                f"{listing(names) or 'a machine'} computed a test otherwise than the machine whose "
+                "ranks it took. One has a faulty CPU, and the run has stored nothing to tell which",
+                names,
+            )
+        return ask
 
     async def _test_new_machines(self, group: RankGroup, proof: Ask) -> None:
         """Have them repeat a trusted rehearsal. Failing that, all ranks compute the proof."""
@@ -319,7 +333,8 @@ class DurableJob(RunJob):
         while group.newcomers:
             verdicts, group.newcomers = group.newcomers, {}
             untested = {new for new, verdict in verdicts.items() if not (verdict and await verdict)}
-            if untested and (ask := self.procedure.proof(self.load.plan)):
+            instances = {machine.hello.instance for machine in untested}
+            if untested and (ask := self._proof_for(instances, group)):
                 is_in_the_way = self._begun or self.procedure.loads_vectors
                 if is_in_the_way or self.procedure.proof_plan != self.load.plan_hash:
                     raise RestartOnOtherRanks

@@ -109,13 +109,16 @@ class Handover:
             orders.GoOn(group.paused_work.ticket, job=group.job), group.counts
         )
 
-    async def vouch(self, succession: Succession) -> bool:
-        """Tell whether the machine that has left gets the bits of its successor's rehearsal."""
+    async def vouch(self, succession: Succession) -> bool | None:
+        """Tell whether the machine that has left gets the bits of its successor's rehearsal.
+
+        None if either has not rehearsed.
+        """
         with suppress(SparesFailed):
             if succession.rehearsal:
                 (answer,) = await self._ask_spares([succession.leaver], succession.rehearsal)
                 return bool(answer.by_rank == succession.rehearsed)
-        return False
+        return None
 
     def _send(
         self,

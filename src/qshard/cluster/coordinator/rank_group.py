@@ -91,6 +91,8 @@ class RankGroup:
         self.last_request_s = 0.0
         self.newcomers: dict[Machine, asyncio.Task[bool] | None] = {}
         """Those that took ranks over and are not yet trusted, with any verdict of a rehearsal."""
+        self.doubted: set[str] = set()
+        """The instances whose rehearsal differed from their predecessor's. A job may share it."""
         self.staging = asyncio.Lock()
         """Held by whoever pauses the ranks or gives them a stage, since they take one at a time."""
         self.should_restart: Callable[[], bool] = lambda: False
