@@ -8,6 +8,7 @@ State: fixed
 
 **Cause.** The snapshot that keeps `found[k]` at its step was a field, which only the command line left out.
 
-**Fix.** It is kept beside the fields, and in pickles.
+**Fix.** It is kept beside the fields of the result's `status`, and in pickles. The first fix kept it beside the result's own fields. An independent test
+showed that `copy.copy` and `replace` then dropped it, and `found[k]` followed the run in silence.
 
 **Test.** `test_a_result_keeps_its_step_outside_its_fields` in `tests/api/test_one_step.py`

@@ -1,6 +1,7 @@
 """A call that reads a run answers for one step of it, whatever happens between its reads."""
 
 import contextlib
+import copy
 import io
 import itertools
 import pickle
@@ -9,6 +10,7 @@ import shutil
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import qshard
 from qshard.api import exact_yardstick
@@ -189,7 +191,8 @@ def test_a_result_keeps_its_step_outside_its_fields(cluster, tmp_path, kind):
     call = qshard.exact if kind == "search" else qshard.solve
     found = call(LIH, run=tmp_path / "run", cluster=cluster, **KINDS[kind] | {"steps": 2})
     assert "snapshot" not in found.__struct_fields__
-    for each in found, pickle.loads(pickle.dumps(found)):
+    copies = (make(found) for make in (copy.copy, copy.deepcopy, replace))
+    for each in found, pickle.loads(pickle.dumps(found)), *copies:
         assert each.snapshot.entry.steps.length == found.status.step
 
 

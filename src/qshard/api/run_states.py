@@ -7,7 +7,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import asdict, astuple, replace
 
 from qshard.api.connection import Cluster, Connection, RunLike, connected, run_ref
 from qshard.api.runs import circuit_of
@@ -37,20 +37,31 @@ class RunState:
     state: int = 0
 
 
-class ResultAtStep(Struct, frozen=True, eq=False, dict=True):
-    """A result that keeps its run's snapshot apart from its fields, which are those of `--json`."""
+class ResultAtStep(Struct, frozen=True, eq=False):
+    """A result that keeps its run's snapshot apart from its fields, which are those of `--json`.
+
+    Its `status` carries that, so that copies which take only the fields have it too.
+    """
 
     @property
     def snapshot(self) -> RunSnapshot | None:
         """The run at this step, where `result[k]` stays whatever becomes of the run."""
-        return vars(self).get("_snapshot")
+        return self._beside_status.get("snapshot")
+
+    @property
+    def _beside_status(self) -> dict[str, RunSnapshot | None]:
+        status: object = asdict(self)["status"]
+        return vars(status)
 
     def _at(self, run: RunSnapshot) -> Self:
-        vars(self)["_snapshot"] = run
+        self._beside_status["snapshot"] = run
         return self
 
     def __reduce__(self) -> tuple[object, ...]:
-        return type(self), astuple(self), vars(self)
+        return type(self), astuple(self), self._beside_status
+
+    def __setstate__(self, state: dict[str, RunSnapshot | None]) -> None:
+        self._beside_status.update(state)
 
 
 class StateSource(NamedTuple):

@@ -74,7 +74,7 @@ class Notice(Struct, frozen=True, tag=True):
 Event: TypeAlias = Committed | Notice
 
 
-class RunStatus(Struct, frozen=True, eq=False):
+class RunStatus(Struct, frozen=True, eq=False, dict=True):
     """Where a run stands, and its result so far."""
 
     state: JobState
