@@ -256,7 +256,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         """The same state over rotated orbitals, such as natural ones. PySCF calls this."""
         if isinstance(fcivec, list | tuple):
             return [self.transform_ci_for_orbital_rotation(ci, norb, nelec, u) for ci in fcivec]
-        if (state := state_of(fcivec)) is None or np.shape(u) != (norb, norb):
+        if (state := state_of(fcivec)) is None or not _is_rotation(np.asarray(u), norb):
             return super().transform_ci_for_orbital_rotation(fcivec, norb, nelec, u)
         old = state.molecule
         one, two = (transform_indices(each[0], u) for each in (old.one_body, old.two_body))
@@ -336,6 +336,12 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
 def _ordered(one: Numbers, two: Numbers, reorder: bool) -> tuple[Any, Any]:
     """Apply PySCF's `reorder`: <p†q r†s> has one more term than <p†r† s q>."""
     return one, two if reorder else two + np.einsum("qr,sp->pqrs", np.eye(len(one)), one)
+
+
+def _is_rotation(u: Numbers, orbitals: int) -> bool:
+    """Tell whether gates can apply it. The overlaps of two geometries' orbitals are none."""
+    is_square = u.shape == (orbitals, orbitals) and np.isrealobj(u)
+    return is_square and bool(abs(u.T @ u - np.eye(orbitals)).max() < 100 * _ROUNDING)
 
 
 def _lowered(matrix: Numbers, norb: int, alpha: int, beta: int) -> Numbers:
