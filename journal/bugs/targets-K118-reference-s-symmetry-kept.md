@@ -10,5 +10,6 @@ State: partly fixed
 
 **Fix.** The symmetry that is estimated lowest is trained, which was wrong once, by 1.6 mHa. Asking also for a lower variational bound was wrong twice. An estimate can still err, and only an exact energy then shows it for sure.
 No cheaper test can: a selected CI bounds each symmetry from above, and ranking them needs a bound from below, for which every determinant counts.
+A sure ranking would also solve full CI: put any Hamiltonian in one symmetry and a known level in another, and bisect on that level.
 
 **Test.** `tests/api/test_asked_states.py::test_beyond_full_ci_the_lowest_symmetry_is_trained`, and the expected failure `tests/api/test_asked_states.py::test_beyond_full_ci_a_symmetry_that_is_estimated_too_high_is_found`
