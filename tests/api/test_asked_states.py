@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from numpy.testing import assert_allclose
-from pyscf import gto, mcscf
+from pyscf import fci, gto, mcscf
 
 import qshard
 from qshard.adapters.pyscf import FciSolver
@@ -448,6 +448,28 @@ def test_a_residual_has_the_true_part_of_a_broken_symmetry(options, where):
     found = qshard.exact(molecule, **options, **where)
     variance = qshard.analyze(variance=True, **where).variance
     assert found.residuals[0] == pytest.approx(variance**0.5, abs=1e-10, rel=0)
+
+
+@pytest.mark.parametrize("u", [1.6, 1.6055])
+def test_a_triplet_that_the_penalty_lifts_to_a_singlet_does_not_stay_in_it(u, where):
+    chain = qshard.load_molecule(f"hubbard 4 u={u}", multiplicity=1)
+    found = qshard.exact(chain, states=2, vectors=8, **where)
+    space = DenseSpace(0, chain.one_body[0], chain.two_body[0], chain.electrons)
+    for k in range(2):
+        true = space.moments(qshard.ci_matrix(state=k, **where))[1]
+        assert max(true, found.residuals[k]) < 2e-10
+
+
+@pytest.mark.parametrize("change", [1e-9, 0.1, 0.1j])
+def test_a_solver_s_state_in_orbitals_that_are_no_rotation_of_its_own(change):
+    cas = mcscf.CASCI(gto.M(atom="H 0 0 0; H 0 0 1; H 0 0 2; H 0 0 3", verbose=0).RHF().run(), 4, 4)
+    overlaps = np.eye(4)[[1, 0, 2, 3]] + change * np.arange(16).reshape(4, 4) / 4
+    with FciSolver() as cas.fcisolver:
+        found = cas.fcisolver.transform_ci_for_orbital_rotation(cas.run().ci, 4, (2, 2), overlaps)
+    wanted = fci.direct_spin1.FCI().transform_ci_for_orbital_rotation(
+        np.array(cas.ci), 4, (2, 2), overlaps
+    )
+    assert_allclose(found, wanted, atol=1e-10, rtol=0)
 
 
 def test_an_irrep_that_only_a_triple_excitation_has_is_found(where):

@@ -24,13 +24,12 @@ from qshard.rank.queries import Expectations, Values
 def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -> list[Eigenvalue]:
     """List what a search has found, and any bound on its next state.
 
-    The solver's residuals lack the terms that leave its span. Up to release 0.4.0, those of rough
-    states were also only bounds. Where either could show, saved states are measured.
+    The solver's residuals lack the terms that leave its span. Up to release 0.4.0, they were also
+    those of H plus the penalty, or only bounds. Where that could show, saved states are measured.
     """
     problem, roots = connection.client.problem(run), ExactSearch(run.entry, 0).roots
     assert problem.search
-    leaving = unseen_weight(problem)
-    unseen, is_old = problem.search.resolution, not SearchRecord.of(run.entry).polishes
+    leaving, unseen = unseen_weight(problem), problem.search.resolution
 
     def measured(index: int) -> Eigenvalue:
         old, source = roots[index], state_of(connection, options, run, index)
@@ -38,7 +37,9 @@ def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -
         energy = new.energy if abs(new.energy - old.energy) > unseen / 10 else old.energy
         return replace(old, energy=energy, residual=new.residual)
 
-    if stored_states(run.entry) and max(leaving, is_old * problem.search.tolerances[0]) > unseen:
+    is_rough = problem.search.penalty or problem.search.tolerances[0] > unseen
+    is_old = not SearchRecord.of(run.entry).polishes
+    if stored_states(run.entry) and (leaving or (is_old and is_rough)):
         with suppress(RefusedError):  # All symmetries that H joins may not fit.
             return [*map(measured, range(len(roots)))]
     return [replace(root, residual=root.residual + leaving) for root in roots]

@@ -179,13 +179,28 @@ class _SearchStep:
         if (self._operators.mean("penalty") or 0.0) < max(
             _IMPURITY, estimate.residual / self._search.unit / 10
         ):
-            self._keep(attempt, estimate, is_in_psi=True)
+            self._keep(attempt, self._without_lifted(attempt, estimate), is_in_psi=True)
             return
         if attempt.penalty_weight > 2 * self._state.program.operator_weights["hamiltonian"]:
             raise self._too_few_states()
         raised = _PENALTY_GROWTH * attempt.penalty_weight
         self._progress.penalty_weight = raised or _FIRST_PENALTY * self._search.unit
         self._begin(attempt.start)
+
+    def _without_lifted(self, attempt: Attempt, estimate: Eigenvalue) -> Eigenvalue:
+        """Rid psi of other spins that the penalty lifts to its energy, and so hides.
+
+        Any other such state's part is added to the residual, which is then measured at the end.
+        """
+        if not (self._polishes and attempt.penalty_weight):
+            return estimate
+        limit = max(estimate.residual, self._search.resolution) / attempt.penalty_weight
+        spread = self._operators.mean_and_spread("penalty")[1]
+        if spread > limit and "spin" in self._state.program.plan.phases:
+            make_pure(self._operators, limit / 10)
+            spread = self._operators.mean_and_spread("penalty")[1]
+        hidden = attempt.penalty_weight * spread * (spread > limit)
+        return replace(estimate, residual=estimate.residual + hidden)
 
     def _keep(self, attempt: Attempt, root: Eigenvalue, *, is_in_psi: bool) -> None:
         progress, root = self._progress, replace(root)

@@ -11,7 +11,7 @@ _PURE = 1e-5
 """The spread of S^2 up to which its mean is right to 1e-10."""
 
 
-def make_pure(operators: Operators) -> bool:
+def make_pure(operators: Operators, most_spread: float = _PURE) -> bool:
     """Remove the spin farthest from psi's mean until one is left. Tell whether psi has changed."""
     plan = operators.state.program.plan
     assert plan.search and plan.space
@@ -21,7 +21,7 @@ def make_pure(operators: Operators) -> bool:
     left = [*squares]
     while len(left) > 1:
         mean, spread = operators.mean_and_spread("spin")
-        if spread < _PURE:
+        if spread < most_spread:
             break
         left.remove(farthest := left[0] if mean - left[0] > left[-1] - mean else left[-1])
         trip = operators.trip()
