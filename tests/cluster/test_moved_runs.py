@@ -209,6 +209,29 @@ def delete_on_a_full_disk(folder):
         assert not [*Path(folder).rglob("*.shard")] and not cluster.client.cluster_status().runs
 
 
+def delete_on_a_full_disk_that_has_only_the_ledger(folder):
+    (ledger := Path(folder, "ledger")).mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", ledger], check=True)
+
+    def is_stuck():
+        """The leader's own log gives up its older copies, and that room is taken too."""
+        has_no_reserve = len([*ledger.glob("cluster/position/log/*.copy")]) <= 1
+        with suppress(OSError), (ledger / "filler").open("ab", buffering=0) as filler:
+            while True:
+                filler.write(bytes(4096))
+        return has_no_reserve
+
+    with closing(StandingCluster(Path(folder))) as cluster:
+        cluster.start(0)
+        for name in "a", "b":
+            list(train(cluster.client, name, 2, ranks=1))
+        spared = [*ledger.glob("runs/b/run-*/objects/*.copy")]
+        eventually(is_stuck)
+        cluster.client.delete("a")
+        assert cluster.client.cluster_status().runs == ("b",)
+        assert spared and all(map(Path.exists, spared))
+
+
 def work_beside_forbidden_runs(folder, mode=0):
     """Without the right to override a file's mode."""
     with closing(StandingCluster(Path(folder))) as cluster:
@@ -281,6 +304,7 @@ def work_beside_read_only_runs(folder):
     [
         (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
+        (delete_on_a_full_disk_that_has_only_the_ledger, ["--map-root-user", "--mount"]),
         (lose_the_leader_after_a_save_that_fills_the_disk, ["--map-root-user", "--mount"]),
         (stop_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
         (clear_beside_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),

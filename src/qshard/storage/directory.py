@@ -6,6 +6,7 @@ import re
 import secrets
 import shutil
 import weakref
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -178,6 +179,12 @@ class DirectoryLog:
 
     def discard_objects(self) -> None:
         _remove_folder(self._objects)
+
+    def drop_copies(self) -> None:
+        """Make room on a full disk, in a log that is about to be deleted."""
+        with disk_access("remove copies in", self._folder):
+            drop_older_copies(self._entries)
+            _drop_copies(self._objects.glob("*.copy"))
 
     def nested(self, identity: str) -> "DirectoryLog":
         name = checked_name(NESTED + identity)
@@ -360,7 +367,11 @@ class DirectoryLedger:
 
 def drop_older_copies(entries: Path) -> None:
     """Make room on a full disk: leave a second copy only to the newest entry in a log's folder."""
-    for copy in sorted(entries.glob("*.copy"))[:-1]:
+    _drop_copies(sorted(entries.glob("*.copy"))[:-1])
+
+
+def _drop_copies(copies: Iterable[Path]) -> None:
+    for copy in copies:
         if _read(copy) == _read(copy.with_suffix("")):
             copy.unlink(missing_ok=True)
 

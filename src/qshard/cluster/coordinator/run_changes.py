@@ -19,6 +19,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.procedures.kinds import procedure_at
+from qshard.storage.directory import DirectoryLog
 from qshard.storage.disk import is_full_disk
 from qshard.storage.history import Receipt, StoredEvent
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
@@ -242,7 +243,7 @@ class RunChanges:
                         await asyncio.to_thread(delete)
                     except UnavailableError as error:
                         if is_full_disk(error.__cause__):  # The client asks again.
-                            await self._remove_amplitudes(run)
+                            await self._make_room_to_delete(run)
                         raise
                     fault_point("run.deleted")
                 deleted = (await asyncio.to_thread(name.read)).deleted
@@ -258,14 +259,17 @@ class RunChanges:
         answers = filter(None, pruning.answers.values())
         return calls.Done(tuple(sorted({path for answer in answers for path in answer.spared})))
 
-    async def _remove_amplitudes(self, ref: RunRef) -> None:
-        """They may be what leaves no room to delete their run. A later epoch's files stay."""
+    async def _make_room_to_delete(self, ref: RunRef) -> None:
+        """Remove a resting run's amplitudes and second copies. A later epoch's files stay."""
         with suppress(InputError, DamagedError):
             run = await self._runs.existing(Run, ref)
             if not records.is_unfinished(run.entry):
                 retention = Retention(run.retention().runs, (), (run.epoch + 1, 0))
                 pruning = self._context.store.prune(ref.name, retention, saved=run.saved)
                 await pruning.wait(self._context.ledger_s)
+                for each in run.log, self._runs.log_of(ref.name):
+                    if isinstance(each, DirectoryLog):
+                        await asyncio.to_thread(each.drop_copies)
 
     async def keep_removing_deleted(self) -> None:
         """From the disks of machines that missed a deletion, or the replacement of a state."""
