@@ -16,7 +16,7 @@ from qshard.placement.placement import place
 from qshard.rank.eigen.progress import SearchProgress
 from qshard.rank.program import Program
 from qshard.rank.queries import DensityMatrices, Expectations, Largest
-from qshard.rank.requests import Evaluate, Prepare, Report, RequestSeries, Step
+from qshard.rank.requests import Evaluate, Prepare, RequestSeries, Step
 from tests.rank import test_eigen, test_relaxation, test_take_over
 from tests.support import damage
 from tests.support.resting import strike_each_number
@@ -112,11 +112,6 @@ def test_no_number_rests_in_a_rank_without_a_seal(kind, moves, ranks, tmp_path):
 @pytest.mark.parametrize(("kind", "moves"), CASES)
 def test_a_sample_of_the_numbers_on_two_machines(kind, moves, tmp_path):
     strike(kind, 2, moves, tmp_path, slice(CASES.index((kind, moves)) % 23, None, 23))
-
-
-def test_a_report_s_seal_covers_the_bytes_that_were_sent():
-    report = Report(0, 4096, {}).with_checksum()
-    assert report.is_intact and not replace(report, bytes_sent=4097).is_intact
 
 
 @pytest.mark.parametrize("number", [0, 1])

@@ -226,7 +226,7 @@ class Report(Struct, frozen=True):
     writer: str = ""
     """The node that wrote the files. The rank may have moved since."""
     checksum: int = 0
-    """Of all but the times, taken before the rank's last checks. The leader compares it."""
+    """Of all but the costs, taken before the rank's last checks. The leader compares it."""
 
     def with_checksum(self) -> "Report":
         return replace(self, checksum=hash_on_arrival(self._results))
@@ -237,7 +237,7 @@ class Report(Struct, frozen=True):
 
     @property
     def _results(self) -> "Report":
-        return replace(self, seconds={}, checksum=0)
+        return replace(self, bytes_sent=0, seconds={}, checksum=0)
 
 
 class PositionReply(Struct, frozen=True):
