@@ -10,4 +10,4 @@ State: cannot be fixed here
 
 **Fix.** The old command cannot be changed. The manual says to import with the cluster's release.
 
-**Test.** None, since it needs both releases.
+**Test.** `tests/storage/etcd/test_disk_use.py::test_release_0_4_0_finds_no_deleted_run_in_a_later_backup`, which is expected to fail. It shows this release's half: the backup holds a folder that 0.4.0 would read. The old command itself is not run.

@@ -1,7 +1,11 @@
 """Room that the ledger keeps for safety. Each is a known issue."""
 
+from msgspec.structs import replace
+
+from qshard.cluster.admin.backups import import_folders
 from qshard.cluster.etcd import importing
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.wire.cluster_file import SharedDirectory
 from tests.storage.etcd.test_generations import restart
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_traceless_faults import known_issue
@@ -44,3 +48,18 @@ def test_a_member_that_joins_anew_leaves_no_old_files(tmp_path):
         cluster.start(2)
         cluster.await_serving(2)
         assert not any(disk.folder.glob("superseded*"))
+
+
+@known_issue("the imported folder stays until the next generation")
+def test_release_0_4_0_finds_no_deleted_run_in_a_later_backup(tmp_path):
+    """Its `cluster import` reads every folder that has etcd's files, and starts their runs."""
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        commit_steps(cluster, 1)
+        restart(cluster)
+        cluster.await_serving(0)
+        await_no_old_folders(cluster)
+        delete_run(cluster.ledger.run_log("run"))
+    (folder := tmp_path / "elsewhere").mkdir()
+    elsewhere = replace(cluster.file, ledger=SharedDirectory(str(folder)))
+    found = [snap.parents[1] for snap in cluster.folders[0].glob("**/member/snap")]
+    assert not [run for data in found for run in import_folders(elsewhere, [data]).runs]
