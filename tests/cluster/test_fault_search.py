@@ -4,10 +4,13 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+import qshard
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job_runner import MAX_RETRIES
 from qshard.cluster.coordinator.node_health import NodeHealth
+from tests.support.clusters import ENDLESS, QUICK, assert_matches_reference_run, train, until
 
 MACHINES = {f"n{index}" for index in range(8)}
 
@@ -110,6 +113,40 @@ def test_a_job_with_spares_does_not_keep_failing_on_a_suspect():
             else:
                 health.succeeded(group, 0, "a")
         assert failures <= MAX_RETRIES and health.quarantined(0).keys() <= faulty
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_job_with_spares_goes_back_to_its_suspects(standing, arm, rank):
+    """It could go on without both of its first machines."""
+    cluster = standing(timeouts=replace(QUICK, silence_s=600, set_aside_s=3600, settle_s=0.1))
+    cluster.start(*range(4))
+    qshard.cluster_status(cluster.path, wait_for=4)
+    events = train(cluster.client, "a", ENDLESS, ranks=2, min_ranks=2)
+    seen = until(events, lambda event: event.step)
+    faulty = cluster.client.status("a").ranks[rank].host
+    arm("memory.amplitude", "damage", times=1000, node=faulty)
+    seen += until(events, lambda event: "left out in turn" in getattr(event, "message", ""))
+    last = seen[-1].step + 100
+    seen += until(events, lambda e: "is set aside" in getattr(e, "message", "") or e.step > last)
+    assert [n.name for n in cluster.client.cluster_status().nodes if n.set_aside] == [faulty]
+    cluster.client.stop("a")
+    assert_matches_reference_run(cluster.client, "a", [*seen, *events], planned_ranks=2)
+
+
+@pytest.mark.parametrize(("machines", "count"), [(8, 2), (32, 1)])
+def test_a_search_tries_no_group_twice_and_goes_on_after_a_resume(machines, count):
+    """So no other order of trials could be sure to end sooner."""
+    names = {f"n{index}" for index in range(machines)}
+    for faulty in map(set, combinations(sorted(names), count)):
+        health, tried = NodeHealth(set_aside_s=1000), []
+        while not tried or tried[-1] & faulty:
+            job = str(len(tried) // (MAX_RETRIES + 1))
+            health.forget(str(int(job) - 1))
+            left_out = next(each for each in health.exclusions(0, job) if len(each) <= count)
+            assert not left_out or names - left_out not in tried
+            assert left_out or len(tried) < 3
+            tried.append(names - left_out)
+            health.failed(Failure("corruption", "the norm is wrong"), tried[-1], 0, job)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="28 pairs to try in 21 attempts")

@@ -250,7 +250,7 @@ class _AllocationPass:
     def _spread(self, claim: Claim, demand: Demand, room: Ints) -> dict[str, int]:
         """Choose machines with few strikes that are not slow: its own, empty, large or quick ones.
 
-        A job's saved files outweigh all that.
+        A job's saved files outweigh all that, and so does its search for a faulty machine.
         """
         if claim.home.total() == demand.ranks and not demand.shares:
             possible = dict(zip(self._names, self._ranks_in(demand, room).tolist(), strict=True))
@@ -262,9 +262,9 @@ class _AllocationPass:
         steps = np.trunc(self._log_slowness / math.log(_SPEED_STEP))
         lacks_position = ~np.isin(self._names, list(claim.position_holders))
         is_cold = ~np.isin(self._names, list(claim.ready_spares))
-        order = np.lexsort(
-            (steps, -self._cores, in_use, is_cold, is_new, slow, self._strikes, lacks_position)
-        )
+        is_unsuspected = ~np.isin(self._names, list(claim.suspects))
+        drawbacks = steps, -self._cores, in_use, is_cold, is_new, slow, self._strikes
+        order = np.lexsort((*drawbacks, is_unsuspected, lacks_position))
         if demand.shares:
             at_home = sorted(order, key=lambda index: self._names[index] not in claim.home)
             return self._matched(demand, room, np.array(at_home))

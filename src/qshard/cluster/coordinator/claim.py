@@ -118,6 +118,8 @@ class Claim:
     seating: Seating = field(default_factory=Seating)
     position_holders: set[str] = field(default_factory=set)
     """The machines that have its saved position. It takes them even if they are slow."""
+    suspects: set[str] = field(default_factory=set)
+    """The machines that its search for a faulty one must try. It takes them after those."""
     ready_spares: set[str] = field(default_factory=set)
     """The idle machines that have its tables. It takes them before any others."""
 

@@ -26,6 +26,11 @@ class FaultSearch:
         self._failures_in_a_row = self._quiet = 0
         """The second counts the successes since the last failure, or change of the suspects."""
 
+    @property
+    def suspects(self) -> set[str]:
+        """The job must take those that it does not leave out, or a spare would hide them."""
+        return set(self._suspects)
+
     def exclusions(self) -> Iterator[set[str]]:
         """From the most machines to none. Each failure in a row halves the suspects on trial."""
         suspects = self._suspects

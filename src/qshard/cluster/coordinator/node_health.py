@@ -107,6 +107,10 @@ class NodeHealth:
             for back in range(len(quarantined) + 1):
                 yield {*quarantined[back:], *suspects}
 
+    def suspects(self, now: float, job: str) -> set[str]:
+        """Name the machines that the job's search has still to try."""
+        return search.suspects if (search := self._search_of(job, now)) else set()
+
     def failed(
         self,
         failure: Failure,

@@ -52,6 +52,7 @@ class Reservation:
         claim = self.claim
         claim.home, claim.seating = Counter(job.home), job.seating
         claim.position_holders = set(job.saved_position.machines if job.saved_position else ())
+        claim.suspects = self._sizer.suspects(job)
         while True:
             try:
                 whole = await self._sizer.for_cluster(job)

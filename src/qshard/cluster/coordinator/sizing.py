@@ -85,6 +85,9 @@ class Sizer:
         quarantined = self._health.quarantined(clock.now())
         return [each for each in self._membership.having("ready") if each.name not in quarantined]
 
+    def suspects(self, job: Job) -> set[str]:
+        return self._health.suspects(clock.now(), job.key)
+
     async def for_cluster(self, job: Job) -> Sizing:
         """Raises `RefusedError` once it is clear that no more machines are about to join."""
         await self._await_file_holders(job)
