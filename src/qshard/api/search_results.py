@@ -3,9 +3,11 @@
 import math
 from collections.abc import Iterator
 from contextlib import suppress
+from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from qshard.api.analysis import analyze
 from qshard.api.connection import Connection
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource, state_of
@@ -18,7 +20,6 @@ from qshard.model.problem import Problem
 from qshard.model.search import LANCZOS_VECTORS
 from qshard.procedures.exact import ExactSearch, SearchRecord, stored_states
 from qshard.rank.eigen.progress import Eigenvalue
-from qshard.rank.queries import Expectations, Values
 
 
 def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -> list[Eigenvalue]:
@@ -79,17 +80,11 @@ def wanted_states(
     if not meter:
         yield from range(count)
         return
-    options = replace(options, storage=None, layout=None)
+    own = [meter.operator(ChemistryNotes.of(connection.client.problem(run)).spin_order)]
+    resources: Any = asdict(options) | {"cluster": connection, "storage": None, "layout": None}
     for index in range(count):
-        source = state_of(connection, options, run, index)
-        stored = source.problem
-        assert stored.space
-        operator = meter.operator(ChemistryNotes.of(stored).spin_order)
-        problem = Problem(stored.circuit, None, (operator,), space=replace(stored.space, vectors=1))
-        session = connection.session(problem, options, source.shape)
-        (means,) = session.request(source.request(Expectations())).outcome.answers
-        assert isinstance(means, Values)
-        if meter.is_wanted(squared := float(means.values[0])):
+        found = analyze(run=run, state=index, observables=own, largest=0, **resources)
+        if meter.is_wanted(squared := found.observables[0]):
             yield index
         elif not (meter.is_another(squared) and count > question.states):
             return

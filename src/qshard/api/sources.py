@@ -9,12 +9,12 @@ from typing import Any
 from msgspec.structs import replace
 
 from qshard import chemistry, formats
-from qshard.api.wanted import needs_averaged_orbitals
 from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
 from qshard.chemistry.axial import wanted_momentum
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
 from qshard.chemistry.molecule import Averaging, log
+from qshard.chemistry.states.momenta import needs_averaged_orbitals
 from qshard.chemistry.states.pyscf_labels import has_chosen_wfnsym
 from qshard.errors import InputError
 from qshard.formats.fcidump import fcidump_molecule, is_fcidump

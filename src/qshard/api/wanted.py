@@ -98,15 +98,6 @@ def resolve(
     return Question(molecule, count, bool(chosen))
 
 
-def needs_averaged_orbitals(molecule: Molecule) -> bool:
-    """Tell whether Hartree-Fock's orbitals fail a linear molecule's lowest wanted state."""
-    (alpha, beta), momentum = molecule.electrons, wanted_momentum(molecule)
-    molecule = with_exact_axis(with_multiplicity(molecule, abs(alpha - beta) + 1))
-    if momentum is None or axial_momentum(molecule):
-        return False
-    return momentum > 1 or first_intruder(molecule, 1) is not None
-
-
 def _with_momentum_held(molecule: Molecule, count: int, is_search: bool) -> Molecule:
     """Make sure that a penalty can hold Lz, or that no state of another is among the lowest."""
     strict, is_delta = with_exact_axis(molecule), (wanted_momentum(molecule) or 0) > 1

@@ -1,12 +1,18 @@
 """Tells whether a linear molecule's target needs something to hold its angular momentum."""
 
-from qshard.chemistry.axial import momentum_meter, wanted_momentum, with_any_momentum
+from qshard.chemistry.axial import (
+    axial_momentum,
+    momentum_meter,
+    wanted_momentum,
+    with_any_momentum,
+    with_exact_axis,
+)
 from qshard.chemistry.axis_rotation import quarter_turned
 from qshard.chemistry.molecule import LARGEST_ROUNDING, Molecule
 from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.point_groups import momentum_of
 from qshard.chemistry.states.guesses import lowest_guesses
-from qshard.chemistry.states.survey import lowest_levels, momentum_squared
+from qshard.chemistry.states.survey import lowest_levels, momentum_squared, with_multiplicity
 from qshard.chemistry.symmetry import symmetry_labels
 from qshard.errors import InputError
 from qshard.units import CHEMICAL_ACCURACY
@@ -36,6 +42,15 @@ def first_intruder(molecule: Molecule, count: int, by_guesses: bool = False) -> 
         return 0
     wanted = momenta_by_energy(molecule, count)[:count] if by_guesses or count > 1 else []
     return wanted.index(False) if False in wanted else None
+
+
+def needs_averaged_orbitals(molecule: Molecule) -> bool:
+    """Tell whether Hartree-Fock's orbitals fail a linear molecule's lowest wanted state."""
+    (alpha, beta), momentum = molecule.electrons, wanted_momentum(molecule)
+    molecule = with_exact_axis(with_multiplicity(molecule, abs(alpha - beta) + 1))
+    if momentum is None or axial_momentum(molecule):
+        return False
+    return momentum > 1 or first_intruder(molecule, 1) is not None
 
 
 def has_skipped_states(molecule: Molecule, count: int, ceiling: float, has_labels: bool) -> bool:
