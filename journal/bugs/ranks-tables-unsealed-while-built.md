@@ -1,6 +1,6 @@
 # Damage to the plan or a table while the others were built was sealed in
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the ranks' seals, by a model.
 
@@ -10,6 +10,6 @@ State: partly fixed
 
 **Fix.** The plan is sealed first, and each phase's tables when they are finished. The encoded plan is compared with its hash afterwards, also by ranks that were kept. Each phase's tables are built twice and compared, but for the few that hold addresses. For 22 plans of up to 32 qubits, that adds 0.01 to 0.17 s to a start.
 
-**What remains.** The angles' tape, and the tables that a cache holds or a step refits, are built once, and are unchecked until they are finished.
+The angles' tape and every table that a cache holds are built twice as well. We had feared that builds would differ, by addresses or by unset entries. Those of 44 caches did not, with the first build kept alive and fresh memory filled with other bytes for each. A table that serves a single pass belongs to [the damage that no check sees](ranks-K111-damage-that-no-check-sees.md).
 
-**Test.** `tests/rank/test_resting_values.py::test_damage_to_a_weight_while_tables_are_built_is_detected`. For what remains, `tests/rank/test_unseen_damage.py::test_damage_to_a_cached_table_while_it_is_built_is_detected` is expected to fail.
+**Test.** The three tests of `tests/rank/test_resting_values.py` that damage a table while it is built.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
+from qshard.model.tape import AngleTape
 from qshard.numerics.seals import arrays_in
 from qshard.optimizers.first_gradient import first_gradient
 from qshard.optimizers.settings import OptimizerSettings
@@ -17,8 +18,10 @@ from qshard.rank.eigen.progress import SearchProgress
 from qshard.rank.program import Program
 from qshard.rank.queries import DensityMatrices, Expectations, Largest
 from qshard.rank.requests import Evaluate, Prepare, RequestSeries, Step
-from tests.rank import test_eigen, test_relaxation, test_take_over
+from qshard.rank.state import LocalState
+from tests.rank import test_eigen, test_relaxation, test_screening, test_take_over
 from tests.support import damage
+from tests.support.ranks import outcome_of
 from tests.support.resting import strike_each_number
 from tests.support.searches import application, begun_by, random_operator, run_search, search_plan
 
@@ -36,6 +39,8 @@ MOVABLE = (
     *("first gradient", "stages"),
 )
 UNMOVABLE = "reading", "transition", "transition's matrices", "sector's transition"
+UNMOVED = "trial stage", "pool's densities"
+"""Their moves are those of "stages" and "growth"."""
 
 
 def steps(settings, params):
@@ -81,6 +86,14 @@ def job(kind, ranks=1):
         case "stages":
             _, plan, params = test_take_over.planned("wide rotation")
             return plan, test_take_over.stages(None, params)[:3]
+        case "trial stage":
+            _, plan, params = test_take_over.planned("wide rotation")
+            return plan, [Prepare(params, repeats="stage")]
+        case "pool's densities":
+            problem = test_screening.molecular("fermionic")
+            plan = make_plan(problem, ranks, storage="sector")
+            assert plan.phases["pool"].kind == "density"
+            return plan, test_take_over.growth(problem, np.ones(plan.parameter_count) / 9)
     requests = {
         "series": RequestSeries((Evaluate(params, True, True), Evaluate(params / 2))),
         "analysis": Prepare(params, "a", (Expectations(), DensityMatrices())),
@@ -91,6 +104,7 @@ def job(kind, ranks=1):
 
 SLOW = pytest.mark.slow, pytest.mark.timeout(7200)
 CASES = [*product(MOVABLE + UNMOVABLE, [None]), *product(MOVABLE, ["handover", "position"])]
+CASES += product(UNMOVED, [None])
 CASES += product(EARLIER_SEARCHES, [None, "handover", "position"])
 
 
@@ -127,5 +141,35 @@ def test_damage_to_a_weight_while_tables_are_built_is_detected(building, number,
         return sweep
 
     monkeypatch.setattr(Program, "sweep_of", build_then_damage)
+    with pytest.raises(CorruptionError):
+        Program(plan, place(plan, 1))
+
+
+def damaging_one(number, build, damage_it):
+    """Wrap a function so that the result of its call with this number is damaged."""
+    calls = count()
+
+    def build_then_damage(*arguments):
+        built = build(*arguments)
+        if next(calls) == number:
+            damage_it(built)
+        return built
+
+    return build_then_damage
+
+
+@pytest.mark.parametrize("number", [0, 1])
+def test_damage_to_a_cached_table_while_it_is_built_is_detected(number, monkeypatch):
+    find = damaging_one(number, LocalState._find_offsets, lambda start: start[1].fill(-1))
+    monkeypatch.setattr(LocalState, "_find_offsets", find)
+    with pytest.raises(CorruptionError, match="cached tables"):
+        outcome_of(job("reading")[0], 1, Prepare(damage.PARAMS))
+
+
+@pytest.mark.parametrize("number", [0, 2])
+def test_damage_to_the_angles_tape_while_it_is_built_is_detected(number, monkeypatch):
+    plan, _ = job("adam")
+    make = damaging_one(number, AngleTape, lambda tape: tape._roots.fill(0))
+    monkeypatch.setattr("qshard.rank.program.AngleTape", make)
     with pytest.raises(CorruptionError):
         Program(plan, place(plan, 1))

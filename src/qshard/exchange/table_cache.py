@@ -20,7 +20,7 @@ class TableCache(Generic[T]):
 
     def get(self, key: Hashable, make: Callable[[], T]) -> T:
         if (cached := self._tables.get(key)) is None:
-            cached = CachedTables(table := make())
-            if (size := self._bytes_of(table) + 1024) <= self._room:
+            cached = CachedTables(make)
+            if (size := self._bytes_of(cached.use()) + 1024) <= self._room:
                 self._tables[key], self._room = cached, self._room - size
         return cached.use()

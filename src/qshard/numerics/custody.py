@@ -12,10 +12,9 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 import xxhash
-from numpy.typing import NDArray
 
 from qshard.errors import CorruptionError
-from qshard.numerics.seals import Seal, hash_of
+from qshard.numerics.seals import Seal, TablesWithAddresses, hash_of
 
 T = TypeVar("T")
 
@@ -29,10 +28,6 @@ def hash_on_arrival(message: msgspec.Struct) -> int:
     """Return the hash that a message has once it is decoded, which may turn a 1 into 1.0."""
     arrived = _outline_decoder(type(message)).decode(_outline(message))
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(arrived, enc_hook=np.ndarray.tolist))
-
-
-class TablesWithAddresses(dict[int, NDArray[Any]]):
-    """Tables that point to others, and so differ between two builds."""
 
 
 def numbers_in(*roots: object, skipped: type = int) -> list[object]:

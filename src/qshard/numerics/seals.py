@@ -6,7 +6,7 @@ A seal is made as soon as its values exist, and is checked after their last use 
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from functools import lru_cache, wraps
+from functools import lru_cache, partial, wraps
 from typing import Any, Generic, ParamSpec, TypeVar
 
 import numpy as np
@@ -43,13 +43,17 @@ class Seal:
             raise CorruptionError(f"the {self._what} are damaged in memory")
 
 
-def arrays_in(*roots: object) -> list[NDArray[Any]]:
+class TablesWithAddresses(dict[int, NDArray[Any]]):
+    """Tables that point to others, and so differ between two builds."""
+
+
+def arrays_in(*roots: object, skipped: type = int) -> list[NDArray[Any]]:
     """Those that containers and qshard's objects hold, each once, but for parts of a plan."""
     seen: dict[int, object] = {}
     waiting = list(roots)
     while waiting:
         each = waiting.pop()
-        if isinstance(each, int | float | Struct) or id(each) in seen:
+        if isinstance(each, (int, float, Struct, skipped)) or id(each) in seen:
             continue
         seen[id(each)] = each
         if isinstance(each, tuple | list | dict):
@@ -81,15 +85,27 @@ _evicted: list[weakref.ref[Any]] = []
 
 
 class CachedTables(Generic[T]):
-    """What a cache holds. Each use notes it for the next check."""
+    """What a cache holds. Each use notes it for the next check.
 
-    def __init__(self, tables: T) -> None:
-        self._tables, self._seal = tables, Seal("cached tables", arrays_in(tables))
+    It is built twice, since a seal would vouch for any damage from before it was taken.
+    """
+
+    def __init__(self, build: Callable[[], T]) -> None:
+        wanted = _hashes_in(build())
+        self._tables = tables = build()
+        self._seal = Seal("cached tables", arrays_in(tables))
+        if _hashes_in(tables) != wanted:
+            raise CorruptionError("the cached tables are damaged in memory")
         _free_evicted()
 
     def use(self) -> T:
         _used[weakref.ref(self, _evicted.append)] = self._seal
         return self._tables
+
+
+def _hashes_in(tables: object) -> set[int]:
+    """Hash each array. Other caches may make two equal ones the same."""
+    return {hash_of([each]) for each in arrays_in(tables, skipped=TablesWithAddresses)}
 
 
 def _free_evicted() -> None:
@@ -106,7 +122,7 @@ def sealed_cache(size: int | None = None) -> Callable[[Callable[P, T]], Callable
     def decorate(build: Callable[P, T]) -> Callable[P, T]:
         @lru_cache(size)
         def cached(*arguments: Any, **options: Any) -> CachedTables[T]:
-            return CachedTables(build(*arguments, **options))
+            return CachedTables(partial(build, *arguments, **options))
 
         @wraps(build)
         def use(*arguments: P.args, **options: P.kwargs) -> T:

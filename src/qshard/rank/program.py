@@ -38,10 +38,9 @@ class Program:
         self.placement = placement
         finished = Custody()  # Each part rests while the later ones are built.
         finished.keep(_WHAT, plan)
-        self.tape = AngleTape(plan.angles, plan.parameter_count)
-        self.combinations = AngleCombinations(plan.combinations, len(plan.angles))
-        self.global_phase = AngleTape([plan.global_phase], plan.parameter_count)
-        self.drift = DriftCheck(plan.drift, plan.parameter_count) if plan.drift else None
+        self.tape, self.combinations, self.global_phase, self.drift = finished.build_twice(
+            _WHAT, partial(_tapes_of, plan)
+        )
         self.checks = HamiltonianChecks(plan)
         self.operator_weights = {
             name: weight_of(phase.passes) or 1.0
@@ -116,6 +115,15 @@ class Program:
             passes = for_one_shard(passes, self.plan.qubits // 2, shape)
         shape = shape.oriented(passes[0].transposed)
         return bind(passes, Binding(run.layout, shape, ownership, phase.kind == "adjoint"))
+
+
+def _tapes_of(plan: Plan) -> tuple[AngleTape, AngleCombinations, AngleTape, DriftCheck | None]:
+    return (
+        AngleTape(plan.angles, plan.parameter_count),
+        AngleCombinations(plan.combinations, len(plan.angles)),
+        AngleTape([plan.global_phase], plan.parameter_count),
+        DriftCheck(plan.drift, plan.parameter_count) if plan.drift else None,
+    )
 
 
 def _layouts_after(phase: Phase, run: PassRange) -> list[Layout]:

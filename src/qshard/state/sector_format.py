@@ -231,9 +231,12 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
 
     @cached_property
     def _shard_of_prefix(self) -> CachedTables[Ints]:
-        shards = np.full(1 << self.global_bits, -1)
-        shards[list(self.prefixes)] = np.arange(len(self.prefixes))
-        return CachedTables(shards)
+        def build() -> Ints:
+            shards = np.full(1 << self.global_bits, -1)
+            shards[list(self.prefixes)] = np.arange(len(self.prefixes))
+            return shards
+
+        return CachedTables(build)
 
     @cached_property
     def _starts(self) -> tuple[int, ...]:

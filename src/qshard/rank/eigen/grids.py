@@ -54,7 +54,7 @@ def restore_row_order(state: LocalState) -> None:
 def _cached(state: LocalState, key: Hashable, build: Callable[[], T]) -> T:
     own = _tables.setdefault(state, {})
     if key not in own:
-        own[key] = CachedTables(build())
+        own[key] = CachedTables(build)
     found: T = own[key].use()
     return found
 

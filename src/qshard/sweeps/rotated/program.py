@@ -9,8 +9,7 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.trips import run_trips
 from qshard.kernels.vector import LANES
-from qshard.numerics.custody import TablesWithAddresses
-from qshard.numerics.seals import Seal, sealed_cache
+from qshard.numerics.seals import Seal, TablesWithAddresses, sealed_cache
 from qshard.sweeps.rotated.steps import PanelStep, Word
 from qshard.sweeps.workspace import Workspace
 
