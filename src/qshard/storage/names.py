@@ -124,11 +124,16 @@ def store_name(register: Register[RunEntry | Name], name: Name) -> None:
             register.store(name)
 
 
+def deleted_under(log: Log) -> set[str]:
+    """List the identities that a name's log shows as deleted. A damaged one shows none."""
+    with suppress(DamagedError, InputError):
+        return set(RunName(log).read().deleted)
+    return set()
+
+
 def has_deleted(log: Log, spec: RunSpec) -> bool:
     """Tell whether a name's log shows that this very run was deleted."""
-    with suppress(DamagedError, InputError):
-        return not {spec.identity, identity_of(spec)}.isdisjoint(RunName(log).read().deleted)
-    return False
+    return not deleted_under(log).isdisjoint({spec.identity, identity_of(spec)})
 
 
 def is_taken(log: Log) -> bool:

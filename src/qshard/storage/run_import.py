@@ -21,7 +21,7 @@ from qshard.storage.envelope import put_blob, seal, unseal
 from qshard.storage.history import StoredEvent, page_name
 from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log
 from qshard.storage.manifest import Activity, Name, RunEntry, identity_of
-from qshard.storage.names import RunName, has_deleted
+from qshard.storage.names import RunName, deleted_under, has_deleted
 from qshard.storage.view import NoSuchRunError, entries_in
 
 ImportOutcome: TypeAlias = Literal["present", "copied", "advanced", "mended", "forked", "deleted"]
@@ -66,7 +66,8 @@ class ImportedRun(NamedTuple):
 class RunImport:
     """Imports runs into `ledger`. `source` says in their notices where they came from.
 
-    `end_term` makes the leader stop committing for a moment.
+    `end_term` makes the leader stop committing for a moment. `deleted_in_source` gives the
+    identities that the source itself has deleted under a name.
     """
 
     def __init__(
@@ -75,9 +76,10 @@ class RunImport:
         source: str,
         deletions: Deletions = "kept",
         end_term: Callable[[], None] = lambda: None,
+        deleted_in_source: Callable[[str], set[str]] = lambda _: set(),
     ) -> None:
         self._ledger, self._source, self._deletions = ledger, source, deletions
-        self._end_term = end_term
+        self._end_term, self._deleted_in_source = end_term, deleted_in_source
         self._names: defaultdict[str, set[str]] = defaultdict(set)
         for name in ledger.run_logs():
             self._names[_stem(name)].add(name)
@@ -106,15 +108,19 @@ class RunImport:
                 outcome = self._create(name, old, free_name, vacant, was_deleted)
 
     def _was_deleted(self, name: str, old: RunCopy, is_fork: bool) -> bool:
-        """Tell whether the ledger has deleted this run, or a fork that was made of it."""
+        """Tell whether the ledger has deleted this run, or a fork that was made of it.
+
+        A fork whose deletion the source shows too does not count, since the run has outlived it.
+        """
         if has_deleted(self._ledger.run_log(name), old.spec):
             return True
         mark = "" if self._deletions == "kept by name" else _origin_mark(old)
         for candidate in self._names[_stem(name)] if is_fork or mark else [name]:
-            with suppress(DamagedError, InputError):
-                deleted = RunName(self._ledger.run_log(candidate)).read().deleted
-                if any(identity.startswith(mark) for identity in deleted):
-                    return True
+            deleted = deleted_under(self._ledger.run_log(candidate))
+            if mark and deleted:
+                deleted -= self._deleted_in_source(candidate)
+            if any(identity.startswith(mark) for identity in deleted):
+                return True
         return False
 
     def _kin(self, name: str) -> dict[str, RunCopy]:

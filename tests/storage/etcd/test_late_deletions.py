@@ -4,7 +4,10 @@ import shutil
 
 import pytest
 
+from qshard.storage.containment import RunCopy
+from qshard.storage.directory import DirectoryLedger
 from qshard.storage.run import Run
+from qshard.storage.run_import import RunImport
 from tests.storage.etcd.test_damaged_members import await_applied
 from tests.storage.etcd.test_generations import restart
 from tests.storage.etcd.test_identity import PATIENT
@@ -61,3 +64,44 @@ def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy
     if served == with_revived != wanted:
         raise RevivedError(served)
     assert served == wanted
+
+
+@pytest.mark.parametrize("deleted", ["an earlier import", "a fork"])
+def test_a_deletion_that_a_run_has_outlived_does_not_bar_it(tmp_path, deleted):
+    """The copy was made after the deletion, and lacks what the run has done since."""
+    train(backup := DirectoryLedger(tmp_path / "backup"), "a", 2)
+
+    def bring_back():
+        return RunImport(cluster.ledger, "", "undone").add("a", RunCopy(backup.run_log("a")))
+
+    def go_on(order, steps, ledger):
+        (run := Run(ledger.run_log("a"))).begin_epoch()
+        run.acknowledge(order)
+        for _ in range(steps):
+            commit_step(run)
+
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        bring_back()
+        if deleted == "a fork":
+            go_on("one order", 1, cluster.ledger)
+            go_on("another", 1, backup)
+        else:
+            delete_run(cluster.ledger.run_log("a"))
+        delete_run(cluster.ledger.run_log(bring_back().kept_as))
+        cluster.stop(0)
+        right, spare = cluster.folders[0], shutil.ignore_patterns("*.tmp")
+        old = shutil.copytree(right, tmp_path / "old", ignore=spare)
+        restart(cluster)
+        if deleted != "a fork":
+            bring_back()
+        go_on("the right order", 5, cluster.ledger)
+        cluster.stop(0)
+        cluster.folders[0] = old
+        restart(cluster)
+        if deleted == "a fork":
+            go_on("the wrong order", 1, cluster.ledger)
+        cluster.await_serving(0)
+        (right / "data").rename(old / "sealed.late")
+        await_no_old_folders(cluster)
+        wanted = {"a": 4, "a.fork1": 8} if deleted == "a fork" else {"a": 7}
+        assert steps_by_name(cluster.ledger) == wanted

@@ -23,7 +23,7 @@ from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.etcd.read_back import missing_runs
 from qshard.storage.ledger import DamagedError, FencedError, Ledger
 from qshard.storage.manifest import RunEntry
-from qshard.storage.names import has_deleted
+from qshard.storage.names import deleted_under, has_deleted
 from qshard.storage.register import Register
 from qshard.storage.run_import import Deletions, ImportedRun, RunImport
 from qshard.storage.view import NoSuchRunError, RunView
@@ -76,7 +76,13 @@ def import_ledger(
     The ledger is then read back. Raises `MissingRunsError` if a run cannot be got into it.
     """
     report = ImportReport([], {}, [])
-    runs = RunImport(ledger, old.folder, deletions, partial(_end_term, ledger))
+    runs = RunImport(
+        ledger,
+        old.folder,
+        deletions,
+        partial(_end_term, ledger),
+        lambda name: deleted_under(old.agreed.run_log(name)),
+    )
     for name in old.names() if names is None else names:
         copies = [*readable_copies(old, name)]
         imported = [runs.add(name, run) for run in copies]
