@@ -152,13 +152,16 @@ def test_nobody_is_named_for_noise_or_congestion(machines):
     assert not watch.blamed and not watch.meter.slow_pairs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two slow samples are enough")
-@pytest.mark.parametrize("times", [1, 4])
-def test_among_links_that_lose_packets_only_a_slow_one_is_named(times):
+LASTING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a slow link")
+
+
+@pytest.mark.parametrize(("times", "lasts_s"), [(1, 1), (4, 1), pytest.param(1, 5, marks=LASTING)])
+def test_among_links_that_lose_packets_only_a_slow_one_is_named(times, lasts_s):
     """Real ones of 10 Mbit/s changed by a factor of about two from one second to the next."""
     rng, detector, named = np.random.default_rng(0), StragglerDetector("abcd"), {}
     for second in range(1000):
-        links = rng.lognormal(0, 0.65, 4) * [1, times, 1, 1]
+        if second % lasts_s == 0:
+            links = rng.lognormal(0, 0.65, 4) * [1, times, 1, 1]
         sample = Sample(np.ones(4), np.array([np.ones(4), links]), np.array([[0.0] * 4, [1.0] * 4]))
         for each in detector.observe(sample):
             if each.is_proven(2, caution=1):

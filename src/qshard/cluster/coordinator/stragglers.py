@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
@@ -37,6 +38,9 @@ _SPREADS, _FEWEST_FOR_A_SPREAD = 4, 8
 """Among so many machines or more, a slow one lies so many standard deviations from the median."""
 _DEVIATION_PER_MEDIAN = 1.4826
 _AVERAGED_SAMPLES = 30
+_STANDARD_ERRORS = 5
+"""Where links waver from sample to sample, a slow one is slow by so many errors of its mean."""
+_DEVIATION_PER_CHANGE = math.sqrt(math.pi) / 2
 _LEAST_GAIN = 0.1
 """The share of a step that is worth a notice, a new epoch, or a new start."""
 _COST_OF_UNEVEN_RANKS = 1.35
@@ -127,13 +131,14 @@ class _Spell:
         is_over = (better >= _RECOVERED_SAMPLES) | (timed_s < self.least * due_s)
         self._sums[:, is_over | (count == 0)] = 0
 
-    @property
-    def slowness(self) -> Floats:
-        """0 where the evidence is short."""
+    def slowness(self, link_deviation: float) -> Floats:
+        """0 where the evidence is short. `link_deviation` is that of a sound link's logarithm."""
         count, _, timed_s, due_s, *_ = self._sums
         is_known = count >= self.evidence.samples
         is_known[0] &= self.evidence.counts_for_arithmetic
         found = np.divide(timed_s, due_s, out=np.zeros_like(due_s), where=is_known)
+        by_chance = np.exp(_STANDARD_ERRORS * link_deviation / np.sqrt(count[1].clip(1)))
+        found[1, found[1] < by_chance] = 0
         return np.where(found >= _TOLERANCE * self.evidence.slowness, found, 0.0)
 
     def delay_and_seconds(self, part: int, machine: int, excess: float) -> tuple[float, float]:
@@ -150,6 +155,9 @@ class StragglerDetector:
         self._spells = [_Spell(each, len(names)) for each in _EVIDENCE]
         self._means, self._counts = np.zeros((2, 2, len(names)))
         """Of the logarithm of each slowness, and the samples in them."""
+        self._last_links = np.full(len(names), np.nan)
+        self._link_changes, self._change_counts = np.zeros((2, len(names)))
+        """The mean size of each link's changes between samples, as logarithms, and their number."""
 
     def observe(self, sample: Sample) -> list[Straggler]:
         """The worst first. A machine is listed for each kind of evidence that it has given."""
@@ -160,7 +168,8 @@ class StragglerDetector:
         usual_busy_s = median_of_others(sample.busy_s[0])
         for spell in self._spells:
             spell.add(sample, usual_busy_s)
-        slowness = np.array([spell.slowness for spell in self._spells])
+        link_deviation = self._link_deviation_after(np.log(sample.slowness[1]))
+        slowness = np.array([spell.slowness(link_deviation) for spell in self._spells])
         slowness[slowness < self._ordinary_limit()] = 0
         # Without the slow machines, the slowest of the others would set the pace.
         others = np.where(slowness.any(axis=0), 0.0, self._means * (self._counts > 1))
@@ -174,6 +183,16 @@ class StragglerDetector:
                 name = self._names[machine]
                 found.append(Straggler(name, _PARTS[part], own, delay, seconds, spell.evidence))
         return sorted(found, key=lambda each: -each.delay)
+
+    def _link_deviation_after(self, links: Floats) -> float:
+        """Take in a sample, and estimate how far most links waver. Lost packets make them."""
+        changes = abs(links - self._last_links)
+        np.copyto(self._last_links, links, where=~np.isnan(links))
+        counts = np.minimum(self._change_counts + np.isfinite(changes), _AVERAGED_SAMPLES)
+        excess = np.where(np.isfinite(changes), changes - self._link_changes, 0.0)
+        self._link_changes += excess / np.maximum(counts, 1)
+        self._change_counts, known = counts, self._link_changes[counts > 0]
+        return _DEVIATION_PER_CHANGE * float(median_low(known.tolist() or [0.0]))
 
     def _ordinary_limit(self) -> Floats:
         """For each part, the slowness up to which a machine is only the tail of the spread."""
