@@ -1,18 +1,22 @@
 """A simulation goes on from the state that it saved on the nodes' own disks."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from qshard.cluster.protocol.options import Options
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Prepare
-from tests.support.clusters import said, small_problem
+from tests.support.clusters import QUICK, descendant, said, small_problem
+from tests.support.etcd import eventually
 
 
-def simulate(cluster, run, ranks=2):
+def simulate(cluster, run, ranks=2, min_ranks=None):
     problem, params = small_problem()
     request, heard = Prepare(params, queries=(Amplitudes(np.array([0, 5, 1023])),)), []
-    options = Options(ranks=ranks, min_ranks=ranks, threads=1)
+    options = Options(ranks=ranks, min_ranks=min_ranks or ranks, threads=1)
     result = cluster.client.simulate(run, problem, request, options, heard.append)
     return result.outcome.answers[0].amplitudes.tobytes(), heard
 
@@ -40,8 +44,36 @@ def test_ranks_return_to_their_files_though_the_nodes_joined_in_another_order(st
     assert found == whole and not said(heard, "damaged")
 
 
+def test_a_simulation_that_gets_more_machines_keeps_its_saved_stage(standing, arm):
+    cluster = standing(timeouts=replace(QUICK, silence_s=600, pause_s=600, stall_s=600))
+    cluster.start(0, 1)
+    saving = arm("shard.writing", "pause", rank=0)
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(simulate, cluster, "run", 4, 2)
+        rank = descendant(eventually(lambda: saving.firings)[0].pid)
+        next_stage = arm("rank.request", "pause", rank=0)
+        eventually(lambda: rank.status() == "stopped")
+        rank.resume()
+        eventually(lambda: next_stage.firings)
+        cluster.start(2, 3)
+        found, heard = running.result()
+    assert said(heard, "started")[-1].startswith("4 ranks")
+    assert not said(heard, "damaged") and found == simulate(cluster, "twin", 4, 2)[0]
+
+
+def test_fewer_ranks_go_to_the_machines_that_have_the_files(standing):
+    cluster = standing()
+    cluster.start(0, 1, slots=2)
+    for run, away in ("a", "n0"), ("b", "n1"):
+        cluster.client.drain(away)
+        whole, _ = simulate(cluster, run)
+        cluster.client.lift(away)
+        found, heard = simulate(cluster, run, ranks=1)
+        assert found == whole and not said(heard, "damaged")
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rank reads shard files only from its own node"
+    strict=True, raises=AssertionError, reason="only ranks read files, and one machine has none"
 )
 def test_another_rank_count_goes_on_from_the_saved_state(standing):
     cluster = standing()

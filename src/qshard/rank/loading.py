@@ -20,8 +20,7 @@ def read_at_rest(state: LocalState, folder: Path, stored: StoredState) -> None:
     resting, shape = state.program.placement.resting_layout, state.program.plan.shape
     state.layout = resting
     state.scan(clear, state.work.psi)  # Where padding lies depends on the layout.
-    is_here = bytes((folder / str(record.file)).exists() for record in stored.records())
-    reach = state.mesh.all_gather(is_here)
+    reach = _reach(state, folder, stored)
     is_shared, own, theirs = len(set(reach)) == 1, shape.sector, stored.shape.sector
     if is_shared and own and theirs and own.row_axes == theirs.row_axes:
         grids = [
@@ -35,10 +34,51 @@ def read_at_rest(state: LocalState, folder: Path, stored: StoredState) -> None:
         for part in state.work.ranges():
             read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
         return state.execute(moves_between(stored.layout, resting, state.ownership.shard_bits))
+    return _deal_out(state, _batches(folder, stored, _own_part(state, folder, stored, reach)))
+
+
+def read_between_passes(state: LocalState, folder: Path, stored: StoredState) -> None:
+    """Make psi a vector that the same plan has stored, in `state.layout`.
+
+    Each rank reads what it needs. If some of that is only on other ranks' disks, they send it.
+    """
+    lacks_files = False
+    try:
+        _read_own_amplitudes(state, folder, stored)
+    except ShardsDamagedError as error:
+        if not (lacks_files := all(fault.kind == "missing" for fault in error.faults)):
+            raise
+    if any(state.mesh.all_gather(b"lacks" * lacks_files)):
+        shards = _own_part(state, folder, stored, _reach(state, folder, stored))
+        state.scan(clear, state.work.psi)
+        _deal_out(state, _batches(folder, stored, shards, with_negative_zeros=True))
+
+
+def _read_own_amplitudes(state: LocalState, folder: Path, stored: StoredState) -> None:
+    if stored.ownership.sector:
+        own = (grid for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout))
+        grids = [grid.relabelled(state.layout) for grid in own]
+        state.scan(clear, state.work.psi)  # Where padding lies depends on the layout.
+        read_grids(folder, stored, grids, state.work.psi, state.note_file_progress)
+    else:
+        for part in state.work.ranges():
+            read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
+
+
+def _reach(state: LocalState, folder: Path, stored: StoredState) -> list[bytes]:
+    """Tell, for each rank and each file, whether the rank has it."""
+    is_here = bytes((folder / str(record.file)).exists() for record in stored.records())
+    return state.mesh.all_gather(is_here)
+
+
+def _own_part(
+    state: LocalState, folder: Path, stored: StoredState, reach: list[bytes]
+) -> list[int]:
+    """Choose the shards that this rank reads for all, and check their files."""
     shards = [shard for shard in range(stored.shards) if _reader(reach, shard) == state.mesh.rank]
     if faults := verify_shards(folder, stored, shards, state.note_file_progress):
         raise ShardsDamagedError(faults)
-    return _deal_out(state, _batches(folder, stored, shards))
+    return shards
 
 
 def _reader(reach: list[bytes], shard: int) -> int:
@@ -48,12 +88,13 @@ def _reader(reach: list[bytes], shard: int) -> int:
 
 
 def _batches(
-    folder: Path, stored: StoredState, shards: Iterable[int]
+    folder: Path, stored: StoredState, shards: Iterable[int], with_negative_zeros: bool = False
 ) -> Iterator[tuple[Ints, Floats]]:
     for shard in shards:
         with (folder / str(stored.record(shard).file)).open("rb", buffering=0) as file:
             for rows, columns, values in amplitudes_in_file(file, stored, shard):
-                yield (rows[:, None] | columns)[values != 0], values[values != 0]
+                is_sent = (values.view(np.int64) if with_negative_zeros else values) != 0
+                yield (rows[:, None] | columns)[is_sent], values[is_sent]
 
 
 def _deal_out(state: LocalState, batches: Iterator[tuple[Ints, Floats]]) -> None:

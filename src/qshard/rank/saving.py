@@ -3,14 +3,13 @@
 from pathlib import Path
 
 from qshard.faults import fault_context
-from qshard.kernels.state.sums import clear
 from qshard.placement.moves import PassRange, moves_between
-from qshard.rank.loading import read_at_rest
+from qshard.rank.loading import read_at_rest, read_between_passes
 from qshard.rank.state import LocalState
 from qshard.state.layout import Layout
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import CIRCUIT_END
-from qshard.storage.shard_files import read_grids, read_range, write_shards
+from qshard.storage.shard_files import write_shards
 from qshard.storage.state import ShardRecord, StoredState
 
 
@@ -43,14 +42,10 @@ def _load(state: LocalState, folder: Path, stored: StoredState, start_pass: int)
         state.layout = [program.placement.start_layout, *program.layouts_after["forward"]][
             start_pass
         ]
-        own = (grid for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout))
-        grids = [grid.relabelled(state.layout) for grid in own]
-        state.scan(clear, state.work.psi)  # Where padding lies depends on the layout.
-        read_grids(folder, stored, grids, state.work.psi, state.note_file_progress)
+        read_between_passes(state, folder, stored)
     else:
         state.layout = stored.layout
-        for part in state.work.ranges():
-            read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
+        read_between_passes(state, folder, stored)
     if state.whole_digest(state.adopt()) != stored.digest:
         raise DamagedError("the state that was loaded does not have its manifest's digest")
     return state.layout

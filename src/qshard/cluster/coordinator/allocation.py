@@ -264,7 +264,8 @@ class _AllocationPass:
         is_cold = ~np.isin(self._names, list(claim.ready_spares))
         is_unsuspected = ~np.isin(self._names, list(claim.suspects))
         drawbacks = steps, -self._cores, in_use, is_cold, is_new, slow, self._strikes
-        order = np.lexsort((*drawbacks, is_unsuspected, lacks_position))
+        lacks_files = ~np.isin(self._names, list(claim.home))
+        order = np.lexsort((*drawbacks, is_unsuspected, lacks_files, lacks_position))
         if demand.shares:
             at_home = sorted(order, key=lambda index: self._names[index] not in claim.home)
             return self._matched(demand, room, np.array(at_home))
