@@ -5,7 +5,7 @@ State: not reproduced
 **Found by** a model, which tried a known limit on the real system.
 
 **How it showed.** It did not. Independent testing forked 14,196 times, and 314 more forks were made beside threads that
-dialled a cluster and ended.
+dialled a cluster and ended. Nor did any of 1,991 children hang that were forked right after a thread had shaken hands and been joined, with OpenSSL 3.0.19 (K151).
 
 **Cause.** OpenSSL takes a lock when a thread that used it ends, after Python has let go of that thread. No hook of
 Python's can wait for that.

@@ -10,4 +10,5 @@ State: open
 
 **Fix.** None. It would take a second model, of the planner itself. Nodes of a standing cluster are not affected.
 
-**Test.** None. One was tried, but that client stayed within what `plan` gives a machine for the same search. No case is known in which it does not.
+**Test.** An expected failure in `tests/cluster/test_stated_limits.py`. A first test did not fail, since the wide search's machines need as much as its client.
+A small active space of many orbitals shows it: `plan` gave 512 MiB, and the client took 3,112 for an FCIDUMP of 80 orbitals, and 791 for N2 in aug-cc-pVQZ. A circuit of 100,000 gates took 292.

@@ -16,4 +16,10 @@ The repetition saves nothing before its end, so a failure starts it again.
 
 **Test.** `tests/cluster/test_unread_states.py`, and `test_a_request_gets_the_machine_that_holds_its_state_if_that_is_soon_back` in `tests/cluster/test_exact_runs.py`.
 That the search is repeated although its files are intact (K148) is open: `test_intact_files_on_a_drained_machine_are_read_without_a_new_search` is expected to fail.
-No fix was tried. Ranks on a drained machine would break the drain, so it would take a new path for files between agents.
+We weighed three fixes, and built none.
+
+- Ranks on the drained machine would break the drain, and a full one has no room for them.
+- Agents could copy the files. That is a new protocol, with a second copy of the state on disks that no forecast has made room for, and it cannot help if the machine is away.
+- The repetition could save on the way. But only its last step can be checked against the ledger, and each save would replace intact files by unchecked ones.
+
+It costs time only, the result has the same bits, and a shard folder avoids it.

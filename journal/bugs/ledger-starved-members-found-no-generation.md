@@ -22,3 +22,5 @@ The test is `test_a_member_is_reached_if_its_handshakes_fit_in_connect_s`.
 
 **Beyond `connect_s` (K140)** a cold start still waits, which has an expected failure in `tests/cluster/test_stated_limits.py`. [At a load of 200](cluster-K138-audit-on-starved-cores.md) five members
 founded nothing in four minutes, and served 3 s after the load had ended. A longer limit would gain nothing there, since members that were running already did not serve either.
+Nor would it help where only handshakes are slow. Agents give theirs up after half of `connect_s`, and clients after a quarter, so nobody could reach a leader of that generation.
+Lifting all those limits would let callers without the secret hold a port for longer. A higher `connect_s` does that for those who need it, and the members' message names it.

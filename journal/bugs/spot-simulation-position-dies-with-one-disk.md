@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** A procedure lists all asks at whose position new ranks may begin. For a simulation those are all its remaining stages.
 
+The case that first showed it later gave no verdict three times, at loads near 300. It allows 120 s until the ranks start, and planning its 20,000 gates takes 62 s of processor time, then as now. On quieter cores it passes.
+
 **Test.** `tests/cluster/test_waiting_simulations.py::test_a_position_after_an_unsaved_stage_outlives_a_disk`

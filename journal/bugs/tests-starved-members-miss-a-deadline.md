@@ -14,4 +14,7 @@ In `test_three_of_five_vouch_for_a_copy`, a member that had been paused did not 
 **Fix.** None. The tests are unchanged.
 
 [At a load of 200](cluster-K138-audit-on-starved-cores.md) members did not serve, and did so within seconds once the load had ended (K139). So nothing stays stuck, and the ledger waits for as long as it gets too little processor time.
-No limit on that time can be promised, so there is no expected failure for it.
+On a tenth of a core, a paused member served after 17 and 27 s with probes of 15 s, against 76 and 86 s, and a founding gained nothing clear. Patience that is earned, as for handshakes, took 95 s.
+But a supervisor does nothing else during a probe, so with long ones it would be late to restart a member that hangs, or is in the wrong generation. So they stay at 1 s.
+
+**Test.** `test_a_member_whose_etcd_takes_three_seconds_to_answer_counts_as_serving` in `tests/cluster/test_stated_limits.py`, which is expected to fail.

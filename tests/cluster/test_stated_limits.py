@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 from base64 import b64decode
 from functools import partial
 from pathlib import Path
@@ -17,9 +19,10 @@ from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.etcd import member_status
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.ledger import OWN_PREFIX
+from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import Timeouts
 from tests.support.clusters import train
-from tests.support.etcd import EtcdCluster, stored_values
+from tests.support.etcd import EtcdCluster, eventually, stored_values
 from tests.support.runs import begun_run
 
 limit = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -40,6 +43,43 @@ def test_a_member_is_reached_if_its_handshakes_take_twice_connect_s(monkeypatch)
 
     monkeypatch.setattr(member_status, "connect_to_supervisor", slow)
     asyncio.run(keep_dialling())
+
+
+@limit(reason="its supervisor waits 1 s for each answer")
+def test_a_member_whose_etcd_takes_three_seconds_to_answer_counts_as_serving(tmp_path, monkeypatch):
+    def starved(member, method, request, timeout_s):
+        if timeout_s < 3:
+            raise UnavailableError("timed out")
+        return call_member(member, method, request, timeout_s)
+
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        supervisor = cluster.members[0]
+        eventually(lambda: supervisor._probe() == "serving")
+        call_member = supervisor._client.call_member
+        monkeypatch.setattr(supervisor._client, "call_member", starved)
+        assert "serving" in {supervisor._probe() for _ in range(20)}
+
+
+PLANNING = """
+import re, sys
+from pathlib import Path
+
+import qshard
+
+molecule = qshard.load_molecule(sys.argv[1], active_space=(2, 2))
+print(qshard.plan(molecule, exact=True, ranks=1).memory_per_machine_bytes >> 10)
+print(re.search(r"VmHWM:\\s*(\\d+)", Path("/proc/self/status").read_text())[1])
+"""
+
+
+@limit(reason="the client holds the integrals of all orbitals, and no forecast counts that")
+def test_the_planned_memory_of_a_machine_is_enough_for_the_client(tmp_path):
+    rows = (f"0.5 {p} {p} {p} {p}\n{p - 2}.0 {p} {p} 0 0\n" for p in range(1, 61))
+    path = tmp_path / "wide.fcidump"
+    path.write_text(f"&FCI NORB=60,NELEC=2,MS2=0,\n&END\n{''.join(rows)}0.1 1 2 1 2\n0.0 0 0 0 0\n")
+    output = subprocess.check_output([sys.executable, "-c", PLANNING, path])
+    planned_kib, peak_kib = map(int, output.split())
+    assert peak_kib <= planned_kib
 
 
 @limit(reason="what is stored is neither encrypted nor signed")
