@@ -29,6 +29,10 @@ So where all parameters start at 0, on a basis state, `optimizers/first_gradient
 
 ADAPT-VQE now drops the noise of its pool's slopes too. With limits of 0 it had added generators for it.
 
-**What remains.** From any other start, a true derivative near epsilon has its rounding magnified, and one below the limit moves no angle. Runs of 0.4.0 keep their noise.
+**What remains.** From any other start, a true derivative near epsilon has its rounding magnified, and one below the limit moves no angle. Runs of 0.4.0 keep their noise, since they must keep their bits.
+
+No program in doubles can end the first. At a minimum of 18 singles, with derivatives up to 1.5e-9, we changed only the last bit of the Hamiltonian's coefficients. By the NumPy reference, Adam's first move then changed by 1.2e-10 at the default learning rate, and by 1.2e-9 at 0.1. Giving up rotated bases does not help enough either: in the expected failure's case, it takes the error from 4.6e-9 to 1.4e-9.
+
+For the second, one might judge each derivative by only the terms in its gate's light cone. But the others leave their rounding in it. With `ry` on six qubits and the operator Z0, 60% of the derivatives outside that cone were not 0, and they reached 4.9e-17. That limit would call them true.
 
 **Test.** `tests/optimizers/test_first_gradient.py` and `tests/rank/test_noise.py`, which has an expected failure for each of those three.

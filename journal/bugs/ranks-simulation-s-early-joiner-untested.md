@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed.** A machine with wrong angles replaced a lost one after the first stage. It passed its proof, and the amplitudes were wrong.
 
-**Cause.** The proof repeated the circuit's first stages, which leave most shards empty. The rehearsal ran the two passes beside the first remap, and those skip the tiles that are still empty. So it could run no gate at all on a late rank, and it left out every kernel that only later passes use.
+**Cause.** The proof repeated the circuit's first stages, which leave most shards empty. The rehearsal ran the two passes beside the first remap, and so left out every kernel that only other passes use. We guessed that those two might also skip all tiles of a late rank, but a test of that passed without the fix.
 
 **Fix.** A simulation of several stages first runs one late stage on made-up amplitudes, and commits the digest. That is its proof from then on. The amplitudes follow from their logical indices, so any number of ranks gives the same digest. They are zero where the plan counts on zeros, and their seed is a hash of the start and of all angles. A rehearsal runs the remap before that stage, and the last pass with each kernel.
 

@@ -12,11 +12,11 @@ from qshard.arithmetic.plan import Plan
 from qshard.model.problem import Problem
 from qshard.procedures.exact import SearchRecord
 from qshard.procedures.kinds import KINDS
-from qshard.procedures.simulation import EarlyState
+from qshard.procedures.simulation import Trial
 from qshard.storage.manifest import RunEntry
 from tests.compat import clusters, runs
 
-ROOTS = Plan, Problem, RunEntry, SearchRecord, EarlyState
+ROOTS = Plan, Problem, RunEntry, SearchRecord, Trial
 NEVER_STORED = """
     Activity.coordinator Activity.ranks Correlators DensityPass Phase.spin_order Plan.analysis
     Problem.bra Problem.density_matrices Problem.is_transition Problem.observables
@@ -36,7 +36,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 SINCE_THE_LAST_RELEASE = """
     Activity.machines
-    EarlyState Manifest.gradient_sum OptimizerState.drops_noise RunSpec.first_gradient
+    Trial Manifest.gradient_sum OptimizerState.drops_noise RunSpec.first_gradient
     SearchRecord.bound SearchRecord.polishes
 """
 """Only a release stores runs, so the next one must store some with these."""

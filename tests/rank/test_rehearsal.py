@@ -16,7 +16,7 @@ from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Prepare
 from qshard.rank.trial_stage import kinds_in
 from qshard.rank.worker import Worker
-from tests.compiler.pinned import PROBLEMS, ladder
+from tests.compiler.pinned import PROBLEMS
 from tests.rank.test_take_over import planned, steps
 from tests.support import damage
 from tests.support.clusters import small_problem
@@ -76,25 +76,6 @@ def test_a_simulation_rehearses_each_kernel_of_its_circuit(name, tmp_path):
     plan = make_plan(Problem(make().circuit), 2, storage=storage)
     passes = plan.phases["forward"].passes
     assert kinds_in(passes[at] for at in rehearsed_passes(plan, tmp_path)) == kinds_in(passes)
-
-
-def test_a_simulation_s_rehearsal_gives_gates_to_a_rank_that_is_empty_at_first(tmp_path):
-    plan = make_plan(Problem(ladder(18, 3).build()), 8, storage="full")
-    program = Program(plan, place(plan, 8))
-
-    def changes(mesh):
-        found = []
-
-        def run_and_compare(own, *arguments, run=state.LocalState._run_passes):
-            before = own.work.psi.copy()
-            run(own, *arguments)
-            found.append((own.work.psi != before).any())
-
-        pytest.MonkeyPatch().setattr(state.LocalState, "_run_passes", run_and_compare)
-        Worker(program, mesh, 1, tmp_path).rehearse(np.ones(plan.parameter_count))
-        return any(found)
-
-    assert all(run_on_mesh(changes, [4, 4]))
 
 
 @pytest.mark.parametrize("ranks", [1, 3])

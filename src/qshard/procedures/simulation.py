@@ -13,7 +13,7 @@ from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
 from qshard.storage.state import StoredState
 
 
-class EarlyState(Struct, frozen=True):
+class Trial(Struct, frozen=True):
     """A simulation's data: what its first machines got from the trial stage of a plan."""
 
     plan: str = field(name="plan")
@@ -53,7 +53,7 @@ class StagedSimulation(Procedure):
         is_finished = start is not None and done == end
         if len(stops) > 1 and not (self._trial or restored or self.is_complete):
             digest = (yield self._ask_trial({})).vectors[PSI].digest
-            yield Commit(Advance(data=codec.encode(EarlyState(self.entry.spec.plan, digest))))
+            yield Commit(Advance(data=codec.encode(Trial(self.entry.spec.plan, digest))))
         for stop in _stages_after(done, stops):
             is_saved = (stop is None or self.can_afford_a_save) and not is_finished
             ask = restored or self._ask(done, stop, start, is_saved)
@@ -64,8 +64,8 @@ class StagedSimulation(Procedure):
             done, start, restored = stop or end, None, None
 
     @property
-    def _trial(self) -> EarlyState | None:
-        trial = codec.decode(self.entry.data, EarlyState) if self.entry.data else None
+    def _trial(self) -> Trial | None:
+        trial = codec.decode(self.entry.data, Trial) if self.entry.data else None
         return trial if trial and trial.plan == self.entry.spec.plan else None
 
     def _ask_trial(self, digests: dict[str, int]) -> Ask:
