@@ -14,3 +14,6 @@ Our first rule knew a layout only as whole numbers or `0:2`. Independent testing
 A further test found places that count from the end unread, and an optimizer's settings taken for a layout.
 
 **Test.** `tests/formats/test_nothing_skipped.py::test_an_entry_that_puts_params_in_doubt`, `tests/formats/test_written_tables.py::test_parameters`
+
+A list of known keys for places then let `param_index`, `slot` and `order` pass, as independent testing showed. Under any other key, numbers now count as places if their
+values look like places.

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Mapping
+from itertools import filterfalse
 from typing import Any
 
 import numpy as np
@@ -110,6 +111,7 @@ def _words_in(value: Any) -> list[str]:
 
 def _laid_out(layout: Mapping[str, Any]) -> list[str]:
     """Order an object's keys by their places or slices. Those with sizes keep their order."""
+    layout = next(_columns_of_places(layout), layout)
     if not all(map(_may_be_places, layout.values())):
         return []
     starts = {key: _first_place(each) for key, each in layout.items()}
@@ -119,6 +121,18 @@ def _laid_out(layout: Mapping[str, Any]) -> list[str]:
     if min(firsts, default=0) > 0 and not _are_places(firsts):
         return [*starts]
     return sorted(starts, key=lambda key: (starts[key] < 0, starts[key]))
+
+
+def _columns_of_places(layout: Mapping[str, Any]) -> Iterator[dict[str, Any]]:
+    """Yield what the objects of a layout have under one key, if only its values show places."""
+    entries = [*layout.values()]
+    if entries and all(isinstance(each, Mapping) for each in entries):
+        for key in filterfalse(_KEY_OF_EXTENT.match, entries[0]):
+            column = [each.get(key) for each in entries]
+            if all(map(_may_be_places, column)):
+                firsts = [*map(_first_place, column)]
+                if firsts.count(0) == 1 or _are_places(firsts):
+                    yield dict(zip(layout, column, strict=True))
 
 
 def _may_be_places(value: Any) -> bool:
