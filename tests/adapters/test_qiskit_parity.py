@@ -16,6 +16,7 @@ from qiskit.quantum_info import (
     Statevector,
     random_unitary,
 )
+from qiskit.synthesis import LieTrotter, QDrift
 from qiskit_algorithms.gradients import DerivativeType, LinCombEstimatorGradient
 
 from qshard.adapters.qiskit import Estimator, EstimatorGradient, Sampler, to_circuit
@@ -408,3 +409,22 @@ def test_a_deep_angle_with_a_large_offset():
     pub = circuit, SparsePauliOp("Z"), values
     ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
     close(ours.data.evs, theirs.data.evs)
+
+
+def test_commuting_terms_that_are_drawn_at_random_have_two_readings():
+    terms = SparsePauliOp(["IZZ", "ZZI"], [1, 0.3])
+    circuit = after_a_layer(library.PauliEvolutionGate(terms, 0.9, synthesis=QDrift(seed=1)))
+    with pytest.raises(InputError, match="drawn at random"):
+        to_circuit(circuit)
+    close(reference.state(to_circuit(drawn := circuit.decompose())), Statevector(drawn).data)
+    assert_same_estimates(circuit)
+
+
+def test_commuting_terms_with_a_synthesis_of_ones_own_are_exact():
+    class Idle(LieTrotter):
+        def synthesize(self, evolution):
+            return QuantumCircuit(evolution.num_qubits)
+
+    terms = SparsePauliOp(["IZZ", "ZZI"], [1, 0.3])
+    circuit = after_a_layer(library.PauliEvolutionGate(terms, 0.9, synthesis=Idle()))
+    close(reference.state(to_circuit(circuit)), Statevector(circuit).data)

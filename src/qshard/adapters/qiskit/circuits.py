@@ -7,7 +7,13 @@ import numpy as np
 from qiskit import circuit as qk
 from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Operator
-from qiskit.synthesis import synth_permutation_basic
+from qiskit.synthesis import (
+    LieTrotter,
+    MatrixExponential,
+    QDrift,
+    SuzukiTrotter,
+    synth_permutation_basic,
+)
 
 from qshard.adapters.qiskit.angles import AngleConversion, UnboundParameterError
 from qshard.adapters.qiskit.controls import is_base_under_controls
@@ -19,6 +25,7 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES, modified
 
 _RENAMED = {"c3sx": "c3sqrtx", "rcccx": "rc3x", "global_phase": "gphase"}
+_EXACT_IF_TERMS_COMMUTE = LieTrotter, SuzukiTrotter, MatrixExponential
 _STANDARD: Any = qk.library.get_standard_gate_name_mapping()
 
 
@@ -141,18 +148,21 @@ class CircuitConversion:
         return unitary_gates(Operator(op).data, qubits, repr(op.name))
 
     def _pauli_evolution(self, op: Any, qubits: tuple[int, ...]) -> list[Gate]:
-        if self._as_statevector:
-            gates = exact_evolution(op.operator, self._angles.convert(op.time), qubits)
-            for gate in gates:
-                self._act_on(gate.qubits, op.name)
-            return gates
-        if not terms_commute(op.operator):
-            raise InputError(
-                "the terms of a PauliEvolutionGate do not commute, so it may mean its product "
-                "formula or, as in Qiskit's Statevector, the exact exponential. decompose() it for "
-                "the formula, or use a HamiltonianGate for the exponential"
-            )
-        return self._body(op.definition, qubits, [])
+        if not self._as_statevector:
+            is_random = isinstance(op.synthesis, QDrift)
+            if is_random or not terms_commute(op.operator):
+                cause = "are drawn at random" if is_random else "do not commute"
+                raise InputError(
+                    f"the terms of a PauliEvolutionGate {cause}, so it may mean its product "
+                    "formula or, as in Qiskit's Statevector, the exact exponential. decompose() it "
+                    "for the formula, or use a HamiltonianGate for the exponential"
+                )
+            if type(op.synthesis) in _EXACT_IF_TERMS_COMMUTE:
+                return self._body(op.definition, qubits, [])
+        gates = exact_evolution(op.operator, self._angles.convert(op.time), qubits)
+        for gate in gates:
+            self._act_on(gate.qubits, op.name)
+        return gates
 
     def _reset(self, qubit: int) -> list[Gate]:
         """A swap with a new qubit, which is never read, gives the mean over both outcomes."""
