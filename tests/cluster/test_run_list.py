@@ -5,11 +5,14 @@ import errno
 import os
 import shutil
 import threading
+from unittest.mock import MagicMock
 
 import pytest
 
 from qshard.cli.clusters import _show, status
 from qshard.cluster.coordinator.run_list import RunList
+from qshard.cluster.coordinator.survey import Surveyor
+from qshard.cluster.protocol.calls import Survey
 from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus
 from qshard.storage.directory import DirectoryLedger
@@ -94,11 +97,12 @@ def test_an_imported_run_is_found_though_the_last_listing_was_slow(tmp_path, mon
     monkeypatch.setattr("qshard.cluster.coordinator.run_list._LONGEST_LISTING_S", 600)
 
     async def check():
-        runs = RunList(ledger := DirectoryLedger(tmp_path))
-        assert await steps_of(runs) == {}
+        ledger, cluster = DirectoryLedger(tmp_path), MagicMock()
+        surveyor = Surveyor(cluster, ledger, cluster, cluster, cluster, lambda: ({}, ""))
+        assert await steps_of(surveyor.runs) == {}
         begun_run(ledger.run_log("a"))
-        await runs.list_afresh()
-        assert await steps_of(runs) == {"a": 0}
+        assert (await surveyor.survey(Survey(every_run=True))).runs == ("a",)
+        assert await steps_of(surveyor.runs) == {"a": 0}
 
     asyncio.run(check())
 
