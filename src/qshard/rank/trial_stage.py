@@ -10,7 +10,6 @@ from itertools import pairwise
 
 import numpy as np
 
-from qshard.arithmetic.gate_passes import TilePass
 from qshard.arithmetic.plan import Phase
 from qshard.arrays import Ints
 from qshard.faults import fault_context
@@ -18,6 +17,7 @@ from qshard.kernels.state.making_up import make_up_grid
 from qshard.kernels.state.sums import clear
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.seals import hash_of
+from qshard.placement.passes.table import row_of
 from qshard.rank.saving import run_forward_between
 from qshard.rank.state import LocalState
 from qshard.state.layout import Parities, Pass
@@ -27,7 +27,7 @@ def kinds_in(passes: Iterable[Pass]) -> set[type]:
     """Collect the types of the passes and of their steps, each of which has its own kernel."""
     kinds = set[type]()
     for each in passes:
-        kinds |= {type(each), *map(type, each.steps if isinstance(each, TilePass) else ())}
+        kinds |= {type(each), *row_of(each).step_kinds(each)}
     return kinds
 
 

@@ -71,6 +71,7 @@ ROWS: list[Row[Any]] = [
         sent=sends_nothing,
         scratch_doubles=usual_scratch,
         coupled_bits=tile_bits,
+        step_kinds=lambda each: map(type, each.steps),
         kernels=("qshard.kernels.gates.passes:run_passes",),
     ),
     Row(

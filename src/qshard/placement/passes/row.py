@@ -161,6 +161,8 @@ class Row(Generic[P]):
     """Those that no slice may fix. With a global one among them the pass is not sliced at all."""
     kernels: tuple[str, ...]
     """As "module:function", those that take so long to compile that other jobs skip them."""
+    step_kinds: Callable[[P], Iterable[type]] = lambda _: ()
+    """Of the steps within a pass, if each kind has code of its own."""
     lane_bits: int = 0
     """A slice leaves so many other bits free as well, or the kernel's lanes would stay empty."""
     lanes_share_labels: bool = False
