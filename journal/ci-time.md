@@ -136,6 +136,18 @@ No test compiles more than a few kernels again. Planning `scramble` at 38 qubits
 Under a load of several times the cores, `tests/cluster` failed 4 of 751 tests, and a later run a fifth. Two were races in the product
 ([one](bugs/cluster-down-kills-a-node-that-obeyed.md), [two](bugs/heartbeat-overtakes-a-late-report.md)). Two counted fallbacks on the real clock, and now use a clock that runs only while their event loop is idle.
 In `test_a_slow_machine_is_named_and_a_spare_takes_its_place`, a rank that should have been ten times slower than the other was 1.8 times slower, and was not replaced. That test still judges by speed.
+[Its stops were too short](bugs/tests-short-stops-slow-nothing.md). With longer ones both of its cases passed three runs of three, two of them at a load of 90 to 290.
+
+[Two tests of etcd's members](bugs/tests-starved-members-miss-a-deadline.md) have missed a wait of 90 s on starved cores. A model gave each test a tenth to a seventh of one core, and timed those waits.
+
+| Wait | Probes of 1 and 2 s, as now | Probes of 15 s | Four times the recent answers' time |
+| --- | --- | --- | --- |
+| The paused one of five members serves again | 76 and 86 s | 17 and 27 s | 95 s |
+| The first of five serves, at their founding | 27 and 31 s | 16 and 65 s | 205 s |
+| Sealed folders are given up, in the other test | 29 s, for 3.5 processor-seconds | Not tried | Not tried |
+
+So the short probes cause most of the first wait: many time out, and each timeout drops the connections to that member. Patience that is earned by answers did not help. A long fixed limit would slow every decision beside a member that hangs, and was not taken.
+In the third wait hardly a probe timed out. It is plain work, which would pass 90 s below a twenty-fifth of a core. Neither test was changed.
 
 ## Wrong guesses, and what was left
 
