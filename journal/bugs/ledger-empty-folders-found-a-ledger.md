@@ -10,6 +10,8 @@ State: partly fixed
 
 **Fix.** Every start finds the cluster file, so each member notes beside it the folder and mount point on which it has served runs. If all members are empty and one's note names another place, they wait.
 That covers a wrong `--name` or `--data-folder`, and a disk that is not mounted.
+A later test made the same mistake twice, first before any run. The files of that first ledger hid the note, so such a folder is now marked `unused` and counts as empty.
+Comparing the ledgers' identities would also have stopped two real ledgers that share a cluster file.
 
 Empty folders at the noted place still found a ledger, since 0.4.0's manual says to start afresh by removing them. A permit that the first start uses up would break that, and would not reach the other machines.
 There is no note on a new machine, or where the cluster file's folder is read-only. New coordinators that reach only a copy of a site's etcd likewise have nothing to compare it with.

@@ -48,6 +48,23 @@ def test_a_start_on_the_wrong_empty_folder_founds_no_ledger(stopped, tmp_path, c
         assert stopped.client.status("a").step == 1
 
 
+def test_a_ledger_that_never_had_a_run_does_not_hide_the_real_one(standing, tmp_path, capfd):
+    cluster, wrong = standing(1, "etcd"), tmp_path / "wrong"
+    cluster.start(0, data_folder=str(wrong))
+    eventually((wrong / "n0/etcd/unused").exists)
+    cluster.kill(0)
+    cluster.start(0, slots=4)
+    list(train(cluster.client, "a", 1))
+    eventually(lambda: any(cluster.folder.glob("cluster.toml.folders/*.copy")))
+    eventually(lambda: not (tmp_path / "nodes/n0/etcd/unused").exists())
+    cluster.kill(0)
+    cluster.start(0, data_folder=str(wrong))
+    advice = r"kept them in \S+/nodes/n0/etcd.*To begin an empty ledger, create (\S+)"
+    Path(eventually(lambda: re.search(advice, capfd.readouterr().err))[1]).touch()
+    assert not runs_of(cluster)
+    eventually(lambda: not (wrong / "n0/etcd/unused").exists())
+
+
 def test_removing_every_nodes_folder_starts_afresh(stopped, tmp_path):
     shutil.rmtree(tmp_path / "nodes")
     stopped.start(0)

@@ -18,6 +18,7 @@ from qshard.wire.keys import derive
 
 _ANY_RUN = {**keys_under(f"{OWN_PREFIX}/next/runs"), "keys_only": True, "limit": 1}
 _PROBE_S = 1.0
+_UNUSED_FILE = "unused"
 
 
 class _Place(Struct, frozen=True):
@@ -40,12 +41,22 @@ class FormerFolder:
         if noted and not self._is_noted:
             self.elsewhere = f"{noted.folder}, on a disk mounted at {noted.mount}"
 
+    @property
+    def is_unused(self) -> bool:
+        """Whether the present folder's ledger is older than any note, and has never had a run."""
+        return os.path.exists(self._folder / _UNUSED_FILE)  # noqa: PTH110
+
     def note_serving(self, client: EtcdClient) -> None:
         """Note the present place once the ledger has a run, if the cluster file's folder allows."""
         with suppress(UnavailableError, OSError):
             if not self._is_noted and self._has_run(client):
                 self._is_noted, self.elsewhere = True, ""
                 write_label(self._path, _place_of(self._folder))
+            if not (self._is_noted or self.elsewhere):
+                (self._folder / _UNUSED_FILE).touch()
+        if self._is_noted or self.elsewhere:
+            with suppress(OSError):
+                (self._folder / _UNUSED_FILE).unlink(missing_ok=True)
 
     def _has_run(self, client: EtcdClient) -> bool:
         return "kvs" in client.call_member(self._index, "kv/range", _ANY_RUN, _PROBE_S)

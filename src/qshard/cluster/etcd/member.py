@@ -490,6 +490,7 @@ class EtcdMember:
             failure=". ".join(filter(None, troubles)),
             waiting=self._waiting or keeper.waiting,
             former_folder=self._former.elsewhere if self._former else "",
+            is_unused=bool(self._former and self._former.is_unused),
         )
 
     async def _quorum(self, statuses: Statuses) -> Quorum | None:

@@ -82,6 +82,8 @@ class MemberStatus(Struct, frozen=True):
     """False if its supervisor could not look. It then counts as missing, and says only why."""
     former_folder: str = ""
     """For people: where it last served runs, if that is not where it is now."""
+    is_unused: bool = False
+    """Its files are of a ledger that has never had a run."""
 
     @property
     def state(self) -> str:

@@ -64,7 +64,8 @@ def obstacle_to_founding(statuses: Statuses, size: int) -> MemberAction | None:
     """Why these members may not go on by themselves, as one of `DEADLOCKS`."""
     if has_word(statuses) and len(statuses) >= majority(size):
         return None
-    if not folders_of(statuses) and any(status.former_folder for status in statuses.values()):
+    are_empty = all(status.is_unused or not status.folders for status in statuses.values())
+    if are_empty and any(status.former_folder for status in statuses.values()):
         return MemberAction.AWAIT_FOLDER
     if len(ledgers_in(folders_of(statuses))) > 1:
         return MemberAction.AWAIT_ONE_LEDGER
