@@ -15,3 +15,5 @@ State: partly fixed
 **What remains.** Rank 0 alone chooses from the pool and moves the orbitals, and no test covers that.
 
 **Test.** `tests/rank/test_self_tests.py`, which has an expected failure for the choice from the pool.
+
+The first version sized the density matrices by the stored shape, which is padded for two orbitals. They came out 3 by 3, and `tests/api/test_sameness.py` failed.

@@ -63,7 +63,9 @@ def measure_densities(
         vectors, bounds = [work.lam, work.psi], [math.ldexp(1.0, math.frexp(lam_bound)[1]), 1.0]
     measure = partial(state.replay.result_of, list[tuple[Ints, Ints]], _string_squares, state)
     squares = list(map(measure, vectors, bounds))
-    work.densities = totals = _empty_totals(plan.shape, squares, bounds, neglected_share)
+    work.densities = totals = _empty_totals(
+        plan.qubits, plan.shape.real, squares, bounds, neglected_share
+    )
     state.keep("scales of a density matrix", (totals.bounds, totals.scales, totals.cores))
     state.run(phase, "hamiltonian")
     work.densities = None
@@ -81,7 +83,9 @@ def _test_answer() -> float:
     psi, lam = allocate(64), allocate(64)
     psi[:36], lam[:36] = (np.arange(36) ** power % 37 / 37 / 6 - 1 / 13 for power in (2, 5))
     squares = np.full(len(known), 1 << (SQUARE_BITS - 2))
-    totals = _empty_totals(shape, [[(known, squares), (known << 4, squares)]] * 2, [1.0, 1.0], 0.0)
+    totals = _empty_totals(
+        8, True, [[(known, squares), (known << 4, squares)]] * 2, [1.0, 1.0], 0.0
+    )
     work = Workspace(Team(1), psi, lam, 0, psi[:0], zero_sums(0), zero_sums(), _no_stream)
     work.densities, binding = totals, Binding(tuple(range(8)), shape, deal(shape, 1))
     SectorDensitySweep(plan_density(4, shape, 0), binding).run(work)
@@ -93,9 +97,13 @@ def _no_stream(*_: object, **__: object) -> None:
 
 
 def _empty_totals(
-    shape: Shape, squares: list[list[tuple[Ints, Ints]]], bounds: list[float], neglected: float
+    qubits: int,
+    is_real: bool,
+    squares: list[list[tuple[Ints, Ints]]],
+    bounds: list[float],
+    neglected: float,
 ) -> DensityTotals:
-    leading, orbitals = (len(bounds), 1 if shape.real else 2), (shape.qubits // 2,) * 2
+    leading, orbitals = (len(bounds), 1 if is_real else 2), (qubits // 2,) * 2
     return DensityTotals(
         bounds,
         list(map(_string_scales, squares, bounds)),
