@@ -16,3 +16,6 @@ But clients had given up by then.
 A ledger that gets next to no processor time still waits, and the probes of etcd keep their fixed 1 s (K139).
 
 **Test.** `tests/cluster/test_starved_cluster.py`, whose test with real load is slow
+
+Independent testing then showed that `resume` without `--steps`, and `FciSolver` on a cluster, still gave up after twice `ledger_s`: each asked outside the scope
+that waits. Both are now in `test_no_job_gives_up_on_the_ledger_as_soon_as_a_question_does`.

@@ -10,8 +10,11 @@ from itertools import count
 
 import pytest
 from msgspec.structs import replace
+from pyscf import gto
 
 import qshard
+from qshard.adapters.pyscf import FciSolver
+from qshard.cli.app import build_app
 from qshard.cluster.client.leader import Leader
 from qshard.wire.cluster_file import Timeouts, write_cluster_file
 from tests.support.clusters import StandingCluster, reference_run, small_problem
@@ -77,6 +80,19 @@ def analyze_search(_, **where):
     return qshard.analyze(run="search", variance=True, **where).variance
 
 
+def resume_command(_, cluster, threads):
+    with pytest.raises(SystemExit, match="0"):
+        build_app("resume")(
+            ["resume", "train", "--cluster", str(cluster), "--threads", str(threads)]
+        )
+
+
+def pyscf_solver(_, **where):
+    cas = gto.M(atom="H 0 0 0; H 0 0 0.8", verbose=0).RHF().run().CASCI(2, 2)
+    with FciSolver(**where) as cas.fcisolver:
+        assert cas.run().converged
+
+
 KINDS = train, search, simulate, evaluate, analyze_training, analyze_search
 
 
@@ -94,7 +110,7 @@ def test_no_job_gives_up_on_the_ledger_as_soon_as_a_question_does(standing, tmp_
     timeouts = replace(cluster.file.timeouts, ledger_s=0.01)
     write_cluster_file(hasty, replace(cluster.file, timeouts=timeouts))
     monkeypatch.setattr(Leader, "exchange", exchange)
-    for kind in KINDS:
+    for kind in *KINDS, resume_command, pyscf_solver:
         first_asked, outage_s = {}, 0.2
         kind(kind.__name__, cluster=hasty, threads=1)
     first_asked, outage_s = {}, 60

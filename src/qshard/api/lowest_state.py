@@ -12,7 +12,7 @@ import numpy as np
 
 from qshard.api.analysis import Analysis, analyze
 from qshard.api.choices import Fields
-from qshard.api.connection import Connection, Resources, log, options_of
+from qshard.api.connection import Connection, Resources, log, started
 from qshard.api.evaluation import evaluate
 from qshard.api.in_process.analysis import analysed
 from qshard.api.in_process.sector import SmallSector, mean_of
@@ -294,8 +294,8 @@ class StateSearch:
         problem = with_pool(problem, pool, limits, optimizer) if pool else problem
         if sector := self._small_sector(start.circuit, [objective], pool):
             return trained_here(sector, problem, start.params, optimizer, steps)
-        client, options = self.connection.client, options_of(self.resources)
-        with self._temporary_run() as run:
+        client = self.connection.client
+        with started(self.resources) as (_, options), self._temporary_run() as run:
             events = client.train(run, problem, start.params, optimizer, steps, "never", options)
             follow(self.connection, events, None)
             result, params = client.result(client.snapshot(events.run))

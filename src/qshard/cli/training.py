@@ -90,7 +90,10 @@ def resume(
     resources: ResourceOptions,
 ) -> None:
     """Go on from a run's last saved step, or extend it."""
-    total = steps or qshard.status(run, cluster=resources.cluster).steps
+    from qshard.cluster.client.trouble import as_part_of_work
+
+    with as_part_of_work():
+        total = steps or qshard.status(run, cluster=resources.cluster).steps
     with following(run, total, resources.cluster, json) as display:
         outcome = qshard.resume(
             run,
