@@ -71,7 +71,7 @@ class PositionSaver:
             return False
         group, left_s, notice_s = self._group, self._left_s, self._notice_s(stranded)
         unsaved_s, save_s = self._positions.unsaved_s(group), self._positions.save_s(group)
-        if unsaved_s < save_s or not group.is_worth_saving(unsaved_s):
+        if unsaved_s + self._positions.earlier_s < save_s or not group.is_worth_saving(unsaved_s):
             return False
         is_in_doubt = left_s + _ESTIMATE_ERROR * save_s < notice_s < _ESTIMATE_ERROR * left_s
         return is_in_doubt or notice_s < left_s + _ESTIMATE_ERROR * self._tick_s

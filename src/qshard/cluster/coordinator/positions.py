@@ -86,6 +86,8 @@ class Positions:
         self._reached_in = -1
         """The last epoch whose ranks have come to the saved position's request."""
         self._failed_saves, self._next_save_at = 0, -math.inf
+        self.earlier_s = 0.0
+        """The work of earlier requests, whose vectors a machine that leaves would take with it."""
 
     def note_failure(self, cause: orders.Cause) -> None:
         if cause in _LOSSES:
@@ -121,6 +123,10 @@ class Positions:
             yield
         finally:
             self._awaited, self._restored_s = None, 0.0
+            if ask.saves and self._job.context.store.is_shared:
+                self.earlier_s = 0.0
+            elif self._job.procedure.loads_vectors:
+                self.earlier_s += clock.now() - round_.began_at
 
     def save_s(self, group: RankGroup) -> float:
         """Return how long the last save took, or forecast the first."""
@@ -159,7 +165,7 @@ class Positions:
             return job.keep_position(job.saved_position, group.work_s)
         awaited.saved_s += began_at - awaited.unsaved_since
         awaited.unsaved_since, self._save_s = now, now - began_at
-        self._uses, self._failed_saves, self._reached_in = 0, 0, job.epoch
+        self._uses, self._failed_saves, self._reached_in, self.earlier_s = 0, 0, job.epoch, 0.0
         saved = SavedPosition(
             folder=order.folder,
             inputs=inputs_of(awaited.ask, job.procedure, awaited.held),
