@@ -10,11 +10,12 @@ import pytest
 from msgspec.structs import replace
 from pyscf import gto, qmmm
 from pyscf.mcscf import avas
-from scipy.linalg import expm
+from scipy.linalg import block_diag, expm
 
 import qshard
 from qshard.api.inputs import load_operator
 from qshard.chemistry import qubit_map
+from qshard.chemistry.axis_rotation import quarter_turned
 from qshard.chemistry.equivalent_orbitals import in_equivalent_orbitals
 from qshard.chemistry.hamiltonian_parts import mean_field_of, repulsion_of
 from qshard.cli.molecules import MoleculeOptions
@@ -333,6 +334,69 @@ def test_a_command_with_avas_goes_on_on_another_processor(cluster, tmp_path, moc
     if command is not sweep_of_one:
         with pytest.raises(qshard.InputError, match="another Hamiltonian"):
             energy("run", 3, bond=1.10000001)
+
+
+def in_other_axes(molecule, move):
+    """Turn a molecule's orbitals in space. It has only s and p shells, and its atoms stay."""
+    own = molecule.orbital_basis
+    mole = gto.M(**own.mole, verbose=0)
+    turn = block_diag(*(move if mole.bas_angular(k) else 1 for k in range(mole.nbas)))
+    dipole = replace(own.dipole, integrals=np.tensordot(move, own.dipole.integrals, 1))
+    return replace(
+        molecule, orbital_basis=replace(own, mo_coeff=turn @ own.mo_coeff, dipole=dipole)
+    )
+
+
+@pytest.mark.parametrize(
+    "command",
+    [qshard.solve, partial(qshard.solve, optimize_orbitals=True), qshard.exact],
+    ids=["solve", "orbitals", "exact"],
+)
+@pytest.mark.parametrize(
+    ("atoms", "spin", "space", "move"),
+    [
+        ("O 0 0 0; H 0 0 0.97", 1, (5, 6), np.eye(3)[[1, 0, 2]]),
+        ("C 0 0 0", 2, (4, 4), np.eye(3)[[1, 2, 0]]),
+        ("O 0 0 0; H 0.3 0.4 0.8", 1, (5, 6), expm(np.cross(np.eye(3), [0.3, 0.4, 0.8]))),
+    ],
+    ids=["linear", "atom", "tilted"],
+)
+def test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level(
+    atoms, spin, space, move, command, cluster, tmp_path
+):
+    molecule = qshard.load_molecule(atoms, spin=spin, basis="6-31g", active_space=space)
+    image = in_other_axes(molecule, move)
+    twin = command(molecule, run=tmp_path / "twin", steps=2, cluster=cluster)
+    command(molecule, run=tmp_path / "run", steps=1, cluster=cluster)
+    found = command(image, run=tmp_path / "run", steps=2, cluster=cluster)
+    assert found.status.energy == twin.status.energy
+    with pytest.raises(qshard.InputError, match="mirror image"):
+        command(replace(image, is_from_geometry=False), run=tmp_path / "run", cluster=cluster)
+
+
+def test_a_field_tells_the_axes_of_a_geometry_apart():
+    molecule = qshard.load_molecule("O 0 0 0; H 0 0 0.97", spin=1)
+    own, field = molecule.orbital_basis, 1e-8 * molecule.orbital_basis.dipole.integrals[0]
+    stored = in_other_axes(molecule, np.eye(3)[[1, 0, 2]]).orbital_basis
+    assert in_equivalent_orbitals(molecule, stored).orbital_basis is not own
+    in_field = replace(molecule, one_body=molecule.one_body + field)
+    assert in_equivalent_orbitals(in_field, stored).orbital_basis is own
+
+
+@pytest.mark.parametrize(
+    ("options", "angle"),
+    [
+        (MoleculeOptions("C 0 0 0; O 0.3 0.4 1.0", active_space="6,6"), 0.56),
+        (MoleculeOptions("N 0 0 0; N 0 0 1.1", avas="N 2p", irrep="E1ux"), np.pi / 2),
+    ],
+)
+def test_a_command_s_pairs_may_be_turned_about_the_axis(options, angle):
+    molecule = options.load()
+    own, is_pi = molecule.orbital_basis, np.isin(molecule.point_group.orbitals, [2, 3, 6, 7])
+    turned = np.cos(angle) * own.active + np.sin(angle) * quarter_turned(own).active
+    active = np.where(is_pi, turned, own.active) * (-1) ** np.arange(molecule.orbitals)
+    found = in_equivalent_orbitals(molecule, replace(own, mo_coeff=np.hstack([own.core, active])))
+    assert is_pi.any() and abs(found.orbital_basis.active - active).max() < 1e-12
 
 
 def test_the_irreps_follow_a_degenerate_pair_that_has_changed_places():

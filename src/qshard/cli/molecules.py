@@ -94,10 +94,10 @@ class MoleculeOptions:
         return self.unseen(load_system(self.molecule, **self.keywords))
 
     def unseen(self, system: _System) -> _System:
-        """Let AVAS's orbitals, whose signs depend on the processor, take those of a stored run."""
+        """Let new orbitals, whose signs depend on the processor, take those of a stored run."""
         from qshard.chemistry import Molecule
 
-        if self.avas and isinstance(system, Molecule):
+        if isinstance(system, Molecule) and (self.avas or system.is_from_geometry):
             return replace(system, is_unseen=True)
         return system
 
