@@ -11,7 +11,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Deleted runs returned when the right folders came back in turn](ledger-right-folders-revive-deleted-runs.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
-- [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 - [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
 - [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 
@@ -19,7 +18,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 - [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
-- [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
@@ -30,14 +28,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
-- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
 - [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
 - [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
 - [A machine that always computed H psi wrongly could pass the test of a new machine](ranks-defect-in-h-psi-passes-rehearsal.md)
+- [The test of a new machine left out the optimizer, density matrices and the pool](ranks-optimizer-and-densities-untested.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
-- [Damage to the plan or a table while the others were built was sealed in](ranks-tables-unsealed-while-built.md)
-- [An FCIDUMP with other `ORBSYM` got the run of the old labels](runs-irrep-of-other-labels-got-the-old-run.md)
+- [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 - [Beyond full CI, `solve` kept the reference's symmetry against its estimates](targets-K118-reference-s-symmetry-kept.md)
 - [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
 - [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
@@ -69,6 +66,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A job that crashes everywhere keeps machines in quarantine, and a low priority starves (K21)](cluster-K21-crashing-job-and-low-priority.md)
 - [Sound machines can be set aside as slow, and some slow ones are never found (K31)](cluster-K31-slow-machines-misjudged.md)
 - [Some conserving circuits lose their sector (K28)](compiler-K28-conserving-circuit-loses-sector.md)
+- [A nearly degenerate lattice had not converged after 1,000 steps](exact-few-vectors-in-a-crowded-level.md)
 - [A running node keeps its shard folder's file system from being unmounted](leader-idle-node-keeps-shard-mount-busy.md)
 - [Run folders, metrics and a site's etcd are open without the secret (K154, K155)](security-K155-open-without-the-secret.md)
 - [A site's etcd is open to its clients, rank links lack forward secrecy, and a killed `--offline` leaves a copy (K27)](security-K27-stated-limits.md)
@@ -95,6 +93,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
+- [A transform of a PennyLane device was left out, or missed most gates](adapters-transform-of-the-device-missed.md)
 - [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
 - [A spreadsheet's strength was read as another in silence](bond-strengths-were-misread.md)
@@ -216,6 +215,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`Superposition` and a sparse `StatePrep` failed under `jax.jit`](clients-superposition-crashes-under-jit.md)
 - [A point that was added to a sweep took the first point's run](clients-sweep-added-point-takes-the-run.md)
 - [A sweep reported a failed point at step 0](clients-sweep-failed-point-at-step-zero.md)
+- [A new point of a sweep failed on the run of a dropped one](clients-sweep-point-takes-a-dropped-name.md)
 - [In OpenQASM, a `default` before the matching `case` won](clients-switch-default-before-case.md)
 - [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
 - [`train` did not store the spin order of a qubit operator](clients-train-forgets-spin-order.md)
@@ -226,11 +226,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A started simulation was refused when its workers left (K145)](cluster-K145-started-simulation-refused.md)
 - [A repeated drain or lift took effect twice after 256 others (K30)](cluster-K30-late-drain-applied-twice.md)
 - [A run without `--ranks` stayed on one rank after its machines had returned](cluster-auto-ranks-never-grow-back.md)
+- [On a cluster, a damaged run could be neither deleted nor mended by its command](cluster-damage-does-not-reach-the-client.md)
 - [`cluster down` could kill a node that had just obeyed it](cluster-down-kills-a-node-that-obeyed.md)
 - [`cluster down` left a node running whose agent was just being restarted](cluster-down-misses-a-restarting-agent.md)
 - [`cluster down` left a cluster running whose coordinator was just being restarted](cluster-down-misses-a-restarting-coordinator.md)
 - [`cluster down` exited 0 though it had told no node on another machine](cluster-down-succeeds-with-nobody-told.md)
 - [Machines that were drained and withdrawn stayed in the lease for ever](cluster-drained-names-grow-the-lease.md)
+- [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
 - [`cluster status --json` left runs out under a new leader](cluster-status-json-left-runs-out.md)
 - [`cluster status` listed a search at step "27 of 1099511627776"](cluster-status-showed-an-endless-length.md)
@@ -305,6 +307,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A model in meV had "no singlet"](exact-large-units-no-singlet.md)
 - [`exact` ended on a mixture of nearly equal states](exact-mixed-nearly-equal-states.md)
 - [An energy that was no eigenvalue had a residual of 2e-16](exact-nearly-symmetric-false-residual.md)
+- [A penalty hid a part of another spin from the residual of `exact`](exact-penalty-hides-another-spin.md)
 - [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
 - [An unfinished search's upper bound lay 331 mHa too low](exact-quick-estimate-of-another-spin.md)
 - [`exact` refused a CAS object with several roots](exact-refuses-averaged-cas.md)
@@ -381,6 +384,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A model in small units was called converged far above its ground state](inputs-small-units-fcisolver-and-fcidump-converged.md)
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [Tables with one reading were refused](inputs-tables-with-one-reading-refused.md)
+- [Two whole-number parameters in a CSV row were refused](inputs-whole-parameters-between-commas-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
 - [ASE's charges and magnetic moments were dropped](inputs-xyz-ase-charges-dropped.md)
@@ -414,6 +418,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
 - [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
 - [A dead coordinator's objection kept a new one from leading the right ledger](ledger-dead-coordinators-objection-stays.md)
+- [A deleted fork kept the later steps of a live run out of an import](ledger-deleted-fork-bars-its-live-original.md)
 - [A deleted fork came back running](ledger-deleted-fork-returns-running.md)
 - [A deleted run came back, and went on](ledger-deleted-run-returns.md)
 - [An earlier folder made a member with a damaged log count as sound](ledger-earlier-folder-speaks-for-damaged-log.md)
@@ -459,7 +464,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One damaged copy was imported alone, in place of two sound ones](ledger-one-damaged-copy-imported-alone.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
+- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [The check of an import blocked every cold start](ledger-read-back-blocks-every-cold-start.md)
+- [One read error gave a ledger folder a new identity](ledger-read-error-changes-identity.md)
 - [A failed ext4 showed a step that was not on the disk](ledger-read-only-disk-shows-unsaved-step.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
 - [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
@@ -582,7 +589,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
 - [A state without a CI matrix did not follow into natural orbitals](pyscf-natorb-without-ci-matrix.md)
+- [Qiskit's rotation about the identity lost its phase](qiskit-identity-rotation-loses-its-phase.md)
 - [Each CX of Qiskit's self-contained export became a controlled iX](qiskit-own-cx-gets-a-phase.md)
+- [`to_circuit` took QDrift's random formula if the terms commuted](qiskit-qdrift-of-commuting-terms.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
@@ -593,6 +602,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Damaged integrals of optimised orbitals passed a handover, or the first sweep of new ranks](ranks-damaged-integrals-survive-handover.md)
 - [Damage during a handover or a position was acted on before it was checked](ranks-damaged-record-played-before-its-check.md)
 - [Damage to the sums of the derivatives was missed while they were added up](ranks-derivative-sums-unchecked.md)
+- [A successor whose rehearsal differed was trusted if the run had no proof](ranks-differing-rehearsal-trusted.md)
 - [A healthy handover over TCP was reported as damaged memory](ranks-healthy-handover-called-damaged.md)
 - [A high-spin sector took many times the memory that `plan` and admission allowed](ranks-high-spin-sector-exceeds-plan.md)
 - [Ranks that share a sweep mix their schedules of panels](ranks-in-threads-mix-their-panel-schedules.md)
@@ -604,8 +614,10 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The ranks of `exact` could not be handed over if H psi borrowed rotated rows](ranks-rehearsal-of-exact-divides-by-zero.md)
 - [A flipped sign of H psi passed while ADAPT-VQE measured its pool](ranks-sign-of-h-psi-in-screening.md)
 - [`simulate` refused a small sector that has a frozen core](ranks-simulate-refuses-frozen-core.md)
+- [A defective machine that joined a simulation early gave wrong amplitudes](ranks-simulation-s-early-joiner-untested.md)
 - [Elements between a state of `exact` and a circuit left out the circuit's global phase](ranks-stored-vector-takes-other-phase.md)
 - [Two values of H psi could change places unnoticed in a pass through rotated bases](ranks-swap-in-rotated-basis-unseen.md)
+- [Damage to the plan or a table while the others were built was sealed in](ranks-tables-unsealed-while-built.md)
 - [Transition density matrices of a real run with tapered storage were only their symmetric part](ranks-tapered-transition-matrices-symmetric.md)
 - [Many small ranks that talk by TCP took up to 20% more memory than was reserved](ranks-tcp-small-ranks-exceed-plan.md)
 - [Counting the noise of rebuilding cost a transpiled Trotter circuit its sector](ranks-transpiled-trotter-loses-sector.md)
@@ -658,13 +670,16 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A result's `found[k]` could later name another state](review-result-names-another-state.md)
 - [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
 - [The same command with `--avas` is refused on another CPU](runs-avas-refused-on-another-cpu.md)
+- [An FCIDUMP with other `ORBSYM` got the run of the old labels](runs-irrep-of-other-labels-got-the-old-run.md)
 - [A Hubbard lattice without `--multiplicity` got the run of its singlet](runs-lattice-of-any-spin-got-the-singlet.md)
 - [With optimised orbitals, a `Mole` without symmetry got the symmetric run](runs-mole-without-symmetry-got-the-symmetric-run.md)
 - [An active space with the other of two degenerate orbitals got the old run](runs-other-degenerate-orbital-got-the-old-run.md)
+- [The same command for a radical or an atom was refused on another CPU](runs-radical-refused-on-another-cpu.md)
 - [A run of spinors was refused on another CPU](runs-spinors-refused-on-another-cpu.md)
 - [The same `train` failed once its warm start had been deleted](runs-train-needed-its-deleted-warm-start.md)
 - [A weak field across a molecule got the relaxed run without it](runs-weak-field-got-the-relaxed-run.md)
 - [The allowance for X2C hid a changed field](runs-x2c-hid-a-changed-field.md)
+- [The search for a faulty machine ended without it if the job had a spare](search-for-a-faulty-machine-ended-without-it.md)
 - [A second stop signal could end a node with a traceback](second-signal-broke-a-node-s-wait.md)
 - [Any client could run code on a new node (K153)](security-K153-kernels-shared-by-default.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
@@ -683,6 +698,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The SLURM script missed its time limit while it waited for its nodes](slurm-time-limit-missed-while-starting.md)
 - [The notice that `plan` asks for was too short for two withdrawals in one step (K166)](spot-K166-notice-too-short-for-two-withdrawals.md)
 - [No position was saved after a handover and a change of leader in one step](spot-no-position-after-handover-and-new-leader.md)
+- [A notice early in a stage saved no position, though earlier stages were at stake](spot-notice-early-in-a-stage-saved-nothing.md)
 - [Beside another run, a run did not wait for the ranks of its position](spot-position-dropped-beside-another-run.md)
 - [A position that adopted ranks had saved was thrown away](spot-position-useless-after-adoption.md)
 - [With a large placement, only one spare got ready](spot-ready-spares-wait-for-replaced-order.md)
@@ -713,6 +729,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A nuclear gradient included the slope of a slight penalty](targets-K116-gradient-under-a-slight-penalty.md)
 - [An atom in a linear group had no axis](targets-atom-in-dooh-gets-nan.md)
 - [A state of another Lz at the same energy got no penalty](targets-degenerate-rival-got-no-penalty.md)
+- [Orbitals that changed places lost the irrep that was asked for](targets-exchanged-orbitals-lose-the-irrep.md)
 - [An irrep that needs a triple excitation was refused](targets-irrep-of-a-triple-excitation-refused.md)
 - [Several states of a small lattice stopped at a saddle](targets-lattice-states-stop-at-a-saddle.md)
 - [Where S exceeded Sz, `FciSolver`'s CI matrix had another energy than it reported](targets-lowered-state-has-another-energy.md)
@@ -722,6 +739,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Rounding decided whether optimised orbitals left the point group](targets-orbitals-left-symmetry-by-chance.md)
 - [Right runs of 0.4.0 were refused](targets-right-old-runs-refused.md)
 - [The search of an interrupted `solve` outlived `stop` and `delete`](targets-search-outlives-its-solve.md)
+- [`FciSolver` took any square matrix for a rotation of the orbitals](targets-solver-takes-any-matrix-for-a-rotation.md)
 - [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
