@@ -412,6 +412,28 @@ def test_one_runs_folder_that_goes_back_alone_is_not_served(standing):
     assert fingerprint(cluster.client, "a") == reference_run(3)
 
 
+def test_a_folder_that_goes_back_to_a_deleted_run_is_refused_until_it_is_deleted(standing):
+    cluster = standing()
+    cluster.start(A, slots=4)
+    train_to(cluster, 1)
+    run, snapshot = cluster.folder / "ledger/runs/a", cluster.folder / "snapshot"
+    cluster.kill(A)
+    shutil.copytree(run, snapshot)
+    cluster.start(A, slots=4)
+    cluster.client.delete("a")
+    train_to(cluster, 2)
+    cluster.kill(A)
+    shutil.rmtree(run)
+    snapshot.rename(run)
+    cluster.start(A, slots=4)
+    for request in commit_times, lambda cluster: train_to(cluster, 3):
+        with pytest.raises(QshardError, match="has gone back"):
+            request(cluster)
+    cluster.client.delete("a")
+    train_to(cluster, 3)
+    assert fingerprint(cluster.client, "a") == reference_run(3)
+
+
 def test_a_node_learns_of_entries_that_no_client_has_asked_about(standing, capfd):
     cluster = standing()
     ledger, snapshot = cluster.folder / "ledger", cluster.folder / "snapshot"
