@@ -14,3 +14,6 @@ operation, and hides a sum's terms, before the transform sees them.
 qshard's device also adds the adjoint method's stages, and was then refused.
 
 **Test.** `tests/adapters/test_transformed_devices.py`, and `test_a_transform_of_the_device_counts` in `test_converted_qnodes.py`
+
+The fix then failed on a device with `qml.compile` or `merge_rotations`, which PennyLane itself cannot trace. Independent testing found that. Transforms that keep every
+value are left out again.

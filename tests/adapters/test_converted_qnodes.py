@@ -66,6 +66,20 @@ def test_a_transform_of_the_device_counts(device, transform):
     assert_same_function(qml.QNode(node().func, transform(qml.device(device, wires=2))))
 
 
+@pytest.mark.parametrize(
+    "rewrite", [qml.compile, qml.transforms.merge_rotations, qml.transforms.split_non_commuting]
+)
+def test_a_device_may_rewrite_the_circuit_in_a_way_that_cannot_be_traced(rewrite):
+    def energy(x, y):
+        qml.RY(0.3, 0)
+        return node(observable=lambda _: qml.Z(0) + qml.X(0) @ qml.Z(1)).func(x, y)
+
+    device = qml.device("default.qubit", wires=2)
+    assert_same_function(qml.QNode(energy, rewrite(device)))
+    with pytest.raises(InputError, match="transform"):
+        convert(rewrite(qml.QNode(energy, device)), 0.3, 0.8)
+
+
 @pytest.mark.parametrize("function", [abs, lambda mean: mean**2, lambda mean: min(mean, 50)])
 def test_a_transform_that_is_not_linear_is_refused(function):
     with pytest.raises(InputError, match="transform"):

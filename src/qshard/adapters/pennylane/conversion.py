@@ -30,6 +30,11 @@ from qshard.model.pauli import PauliSum
 _CHECKS = (1, 1e-2), (-1, 1e-2), (0, 1), (0, 10)
 """Each multiplies the parameters by a factor, and adds noise of a spread."""
 _SHORTER_MOVES = (-1, 1 / 8, -1 / 8, 1 / 64, -1 / 64)
+_REWRITINGS = (
+    *(qml.compile, qml.transforms.merge_rotations, qml.transforms.single_qubit_fusion),
+    *(qml.transforms.split_non_commuting, qml.transforms.split_to_single_terms),
+)
+"""They keep every value, and some cannot be traced or make several circuits."""
 
 
 class Converted(NamedTuple):
@@ -85,11 +90,14 @@ def convert(qnode: Any, *args: Any, **kwargs: Any) -> Converted:
     try:
         with refusing_plain_values():
             circuit, hamiltonian = translated(start, is_traced=True)
-    except (TypeError, AttributeError) as error:
+    except InputError:
+        raise
+    except (TypeError, AttributeError, ValueError) as error:
         translated(start)  # If this fails too, the fault is the QNode's own.
         raise InputError(
             "an argument of the QNode is used as something other than an angle, such as a "
-            "basis state or an operator's coefficient. Give it as a keyword, which fixes it"
+            "basis state or an operator's coefficient. Give it as a keyword, which fixes it. "
+            "Or a transform such as merge_rotations cannot be traced: leave it out"
         ) from error
     circuit.parameters = names
 
@@ -215,10 +223,20 @@ def _translated(
 def _transformed(qnode: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Any, Any]:
     """Return the tapes and their postprocessing, after the transforms of QNode and device."""
     tapes, of_qnode = qml.workflow.construct_batch(qnode, level="user")(*args, **kwargs)
-    if not is_transformed(qnode.device):
+    if not _may_change_values(qnode.device):
         return tapes, of_qnode
     tapes, of_device = qnode.device.preprocess_transforms()(tapes)
     return tapes, lambda results: of_qnode(of_device(results))
+
+
+def _may_change_values(device: Any) -> bool:
+    """Tell whether a device has a transform other than those that only rewrite a circuit."""
+    return is_transformed(device) and (
+        device.transform not in _REWRITINGS
+        or "pipeline" in device.tkwargs
+        or bool(device.targs)
+        or _may_change_values(device.original_device)
+    )
 
 
 def _as_sum_of_means(
