@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The nearest line that names the parts gives their order. A remark in brackets names no column. At first, a phrase such as "imaginary and real parts of the
 coefficients" was still read as real first. It may or may not give the order, so it is refused where the order matters. A second test added `imagpart,realpart`,
-polar forms, and `# interleaved signs`, which was skipped as a comment.
+polar forms, and `# interleaved signs`, which was skipped as a comment. A third added such words in brackets, and "imaginary part after real part".
 
 **Test.** `test_a_header_tells_the_real_part_from_the_imaginary` in `tests/formats/test_nothing_skipped.py`

@@ -40,7 +40,11 @@ _PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?|mag\w*|abs|modulus|psi|ve
 _COLUMN = re.compile(r"(?i)det(?:erminant)?|coef(?:f(?:icient)?)?|amplitude")
 _IMAGINARY = re.compile(r"(?i:(?<![a-z])im(?:ag(?!inary.time)|(?![a-z])))|[a-z]Im(?:ag|\b)")
 _REAL = re.compile(r"(?i:(?<![a-z])re(?:al)?(?:part)?(?![a-z]))|[a-z]Re(?:al)?\b")
-_IMAGINARY_FIRST = re.compile(r"(?i)\bim\w*(?: parts?| ones?)?(?: comes?)? first")
+_OTHER_ORDER = re.compile(
+    r"(?i)\bim\w*(?: parts?| ones?)?(?: comes?)? (?:first|before|preced|after|follow|then)"
+    r"|\breal(?: parts?| ones?)?(?: comes?)? (?:second|last|after|follows)|\b(?:revers|swap)"
+)
+"""A phrase by which the parts may stand otherwise than their names do."""
 _SAYS_COMPLEX = re.compile(r"(?i)\bcomplex (?:coef|amp|ci\b|vec)")
 _POLAR = r"abs|angle|arg|magnitude|modulus|phase|polar"
 _NO_PART = re.compile(rf"(?i)\b(?:err(?:or)?|std|sigma|{_POLAR})\b")
@@ -160,12 +164,16 @@ def _named_parts(table: Table, source: FilePath) -> _Parts | None:
             after = [x for x in _words(line[imaginary.end() :]) if not _DETERMINANTS.match(x)]
             is_first = real.start() > imaginary.start() if real else bool(after)
             is_polar = re.search(rf"(?i)\b(?:{_POLAR})\b", line) and not _REAL.search(line)
-            is_unclear = is_first and (not real or _PROSE.search(line))
-            if is_polar or is_unclear or _IMAGINARY_FIRST.search(line):
+            is_phrase = _PROSE.search(line) or re.search(r"(?i)\b(?:first|then)\b", line)
+            if (
+                is_polar
+                or (is_first and (is_phrase or not real))
+                or _OTHER_ORDER.search(text.words)
+            ):
                 raise located(source, text.line, _PARTS_IN_DOUBT)
             return (1j, 1) if is_first else (1, 1j)
         if _SAYS_COMPLEX.search(line):
-            if imaginary or _NO_PART.search(line):
+            if imaginary or _NO_PART.search(text.words) or _OTHER_ORDER.search(text.words):
                 raise located(source, text.line, _PARTS_IN_DOUBT)
             return 1, 1j
         if is_header and (_DETERMINANTS.search(line) or not text.is_comment):
