@@ -374,6 +374,21 @@ def test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level(
         command(replace(image, is_from_geometry=False), run=tmp_path / "run", cluster=cluster)
 
 
+def test_a_cation_goes_on_where_its_hole_points_along_another_axis(cluster, tmp_path):
+    corners = 0.63 * np.array([[1, 1, 1], [1, -1, -1], [-1, 1, -1], [-1, -1, 1]])
+    atoms = "C 0 0 0; " + "; ".join(f"H {x} {y} {z}" for x, y, z in corners)
+    molecule = qshard.load_molecule(atoms, charge=1, spin=1, active_space=(5, 5))
+    own = in_other_axes(molecule, np.eye(3)[[1, 2, 0]]).orbital_basis
+    image = replace(
+        molecule, orbital_basis=replace(own, mo_coeff=own.mo_coeff[[*range(6), 7, 8, 6]])
+    )
+    same = {"run": tmp_path / "run", "cluster": cluster}
+    qshard.solve(molecule, steps=1, **same)
+    assert qshard.solve(image, steps=2, **same).status.step == 2
+    with pytest.raises(qshard.InputError, match="mirror image"):
+        qshard.solve(replace(image, is_from_geometry=False), **same)
+
+
 def test_a_field_tells_the_axes_of_a_geometry_apart():
     molecule = qshard.load_molecule("O 0 0 0; H 0 0 0.97", spin=1)
     own, field = molecule.orbital_basis, 1e-8 * molecule.orbital_basis.dipole.integrals[0]

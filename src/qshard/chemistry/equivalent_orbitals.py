@@ -47,8 +47,8 @@ def _images(molecule: Molecule, own: OrbitalBasis, wanted: OrbitalBasis) -> list
         return []
     if molecule.target.irrep or codec.encode(own.mole["atom"]) != codec.encode(wanted.mole["atom"]):
         return []
-    is_other = has_pyscf() and not _fills_alike(molecule, own, wanted)
-    return images_along(own, wanted) if is_other else []
+    is_chosen = molecule.target.keeps_reference or _fills_alike(molecule, own, wanted)
+    return images_along(own, wanted) if has_pyscf() and not is_chosen else []
 
 
 def _fills_alike(molecule: Molecule, *bases: OrbitalBasis) -> bool:
