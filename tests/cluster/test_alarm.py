@@ -241,7 +241,8 @@ def test_a_client_is_told_no_step_whose_position_cannot_be_read():
     sent = []
 
     async def answer():
-        outbox = Outbox(Mock(post=sent.append), Mock(catch_up=AsyncMock(return_value=False)))
+        alarm = Mock(catch_up=AsyncMock(return_value=False), complaint="")
+        outbox = Outbox(Mock(post=sent.append), alarm)
         outbox.post(Mock(Committed))
         await outbox.flush()
         outbox.post(calls.Done())

@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.client import Client
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -432,6 +433,35 @@ def test_a_folder_that_goes_back_to_a_deleted_run_is_refused_until_it_is_deleted
     cluster.client.delete("a")
     train_to(cluster, 3)
     assert fingerprint(cluster.client, "a") == reference_run(3)
+
+
+def test_an_offline_read_heeds_the_node_folders_beside_a_ledger_folder(standing):
+    def doubt():
+        with Client(cluster.path, offline=True) as reader:
+            assert reader.status("a").step
+            return reader.doubt
+
+    cluster = standing()
+    ledger, snapshot = cluster.folder / "ledger", cluster.folder / "snapshot"
+    record = cluster.folder / "nodes/n0/ledger.position"
+    cluster.start(A, slots=4)
+    train_to(cluster, 1)
+    cluster.kill(A)
+    shutil.copytree(ledger, snapshot)
+    _, at_snapshot = CountedPositions(DirectoryLedger(snapshot)).read()
+    cluster.start(A, slots=4)
+    eventually(lambda: recall(record).position > at_snapshot)
+    cluster.kill(A)
+    assert not doubt()
+    shutil.rmtree(ledger)
+    snapshot.rename(ledger)
+    assert doubt() == "the node n0 has seen later entries"
+    shutil.copytree(record.parent, cluster.folder / "nodes/away")
+    (word := record.with_name("sole-survivor")).touch()
+    cluster.launch(A)
+    eventually(lambda: not word.exists())
+    cluster.kill(A)
+    assert not doubt()
 
 
 def test_a_node_learns_of_entries_that_no_client_has_asked_about(standing, capfd):

@@ -10,7 +10,7 @@ import pytest
 from qshard.cluster.coordinator import ledger_positions
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.storage.directory import DirectoryLedger
-from qshard.storage.ledger import UnreadableError
+from qshard.storage.ledger import UnavailableError, UnreadableError
 from tests.support.runs import create_run, fill_disk
 
 
@@ -64,6 +64,23 @@ def test_a_full_disk_can_still_be_reported_from(folder, at_point):
     before = report(leader := lead(folder))
     at_point("ledger.writing", fill_disk)
     assert report(leader) == before != report(leader)
+
+
+def test_nothing_is_reported_while_only_the_position_takes_no_writes(folder, monkeypatch):
+    def link(source, target):
+        if "position" in target.parts:
+            raise OSError(errno.EPERM, os.strerror(errno.EPERM))
+        real_link(source, target)
+
+    before, real_link = report(leader := lead(folder)), os.link
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "link", link)
+        assert report(leader) == report(leader) == before
+        DirectoryLedger(folder).cluster_log("leader").append(1, b"")
+        for _ in range(2):
+            with pytest.raises(UnavailableError, match="position/log"):
+                report(leader)
+    assert report(leader) != before
 
 
 def test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity(folder, monkeypatch):

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import cache
 from typing import NoReturn, TypeVar
 
 from qshard.cluster.client.forks import reset_after_fork
@@ -41,9 +42,12 @@ class OfflineBackend(StandingBackend):
 
     def after_fork(self) -> None:
         """Open the ledger anew, since a child must not share its parent's connections."""
+        from qshard.cluster.client.local_witnesses import doubt_about  # TLS takes long to import.
+
         ledger, self._held = open_ledger(self._file), ExitStack()
         self._held.callback(ledger.close)
-        self._find = lambda name: (ledger.run_log(name), "")
+        doubt = cache(lambda: doubt_about(ledger, self._file))
+        self._find = lambda name: (ledger.run_log(name), doubt())
 
     def leader(self) -> NoReturn:
         raise InputError("offline, a run can only be read. This needs the cluster to be running")

@@ -57,6 +57,8 @@ class Alarm:
     ) -> None:
         self.objection = ""
         """Why the last check failed, if a witness was the reason."""
+        self.complaint = ""
+        """Why the leader's last check failed, if the ledger was the reason."""
         self._checked = GenerationRecord(""), Testimony(), NOWHERE
         """The last reading of the ledger that no witness contradicted."""
         self._timeouts, self._word = settings.cluster.timeouts, witnesses.word
@@ -102,7 +104,7 @@ class Alarm:
             or record.generation != self.record.generation
             or next(self._checks) % _CHECKS_PER_READING == 0
         ):
-            override = self._witnesses.silenced_before = self._override().value or 0
+            override = self._witnesses.silenced_before = read_override(self._ledger).value or 0
         lacking = {seen for seen in lacking if seen.stamp >= override}
         if lacking:
             names = self._witnesses.objection(lambda seen: seen not in lacking)
@@ -156,8 +158,12 @@ class Alarm:
                     await loop.run_in_executor(thread, self._check_as_leader)
                     if has_news:
                         await record(self.testimony)
+                    self.complaint = ""
                     this_check.set()
-                except UnavailableError:
+                except UnavailableError as error:
+                    if self.complaint != str(error):
+                        self.complaint = str(error)
+                        log.warning("reports no step until it can note its position: %s", error)
                     await asyncio.sleep(self._timeouts.heartbeat_s)
 
     async def keep_obeying(self) -> NoReturn:
@@ -180,7 +186,7 @@ class Alarm:
     def _obey(self) -> None:
         if not self._word.exists():
             return
-        register, reading = self._override(), self._positions.read()
+        register, reading = read_override(self._ledger), self._positions.read()
         before = register.value or 0
         names = self._witnesses.objection(
             lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
@@ -196,18 +202,19 @@ class Alarm:
             )
         self._word.unlink()
 
-    def _override(self) -> Register[int]:
-        """Read the stamp of the last `sole-survivor`. A damaged one silences nobody."""
-        register = Register(self._ledger.cluster_log("alarm"), int)
-        with suppress(DamagedError):
-            register.load()
-        return register
-
     def _holds(self, seen: Testimony) -> bool:
         record, own, position = self._checked
         is_silenced = seen.stamp < self._witnesses.silenced_before
         is_foreign = seen.cluster not in ("", own.cluster)
         return is_silenced or is_foreign or seen.is_covered_by(record, position)
+
+
+def read_override(ledger: Ledger) -> Register[int]:
+    """Read the stamp of the last `sole-survivor`. A damaged one silences nobody."""
+    register = Register(ledger.cluster_log("alarm"), int)
+    with suppress(DamagedError):
+        register.load()
+    return register
 
 
 def _stamp_now() -> int:

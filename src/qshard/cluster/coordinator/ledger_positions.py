@@ -11,6 +11,7 @@ from typing import Protocol
 
 from msgspec import field
 
+from qshard.storage.disk import is_full_disk
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import (
     NOWHERE,
@@ -95,6 +96,8 @@ class CountedPositions:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._own = self._open()
+        self._lease_at_failure: int | None = None
+        """The number of the lease's entry when `advance` began to fail."""
 
     def found(self) -> None:
         """Give a new ledger its identity. Call this before the first lease is written."""
@@ -111,20 +114,37 @@ class CountedPositions:
                 register.store(_first_record(origin))
         return record, _position_of(register)
 
+    def peek(self) -> tuple[GenerationRecord, Position]:
+        """Read a ledger that has runs as its next leader would, but write nothing."""
+        record = _intact_record(register := self._open())
+        return record or _first_record(_UPGRADED_WITH_RUNS), _position_of(register)
+
     def advance(self) -> None:
-        """Add an entry. A ledger that takes no writes has no new steps, and must stay readable."""
+        """Add an entry. A ledger that takes no writes has no new steps, and must stay readable.
+
+        Raises `UnavailableError` if its lease shows that it does take others.
+        """
         while True:
             try:
                 if self._own.is_ours and self._own.value:
                     self._own.store(self._own.value)
                 elif record := _intact_record(self._own):
                     self._own.store(record.succeeded_at(_position_of(self._own)))
+                self._lease_at_failure = None
                 return
             except FencedError:
                 continue
-            except UnavailableError:
+            except UnavailableError as error:
                 self._own = self._open()
+                if not is_full_disk(error.__cause__) and self._has_lease_gone_on():
+                    raise
                 return
+
+    def _has_lease_gone_on(self) -> bool:
+        number = max(self._ledger.cluster_log("leader").entries(), default=-1)
+        if self._lease_at_failure is None:
+            self._lease_at_failure = number
+        return number > self._lease_at_failure
 
     def _was_led(self) -> bool:
         return bool(self._ledger.cluster_log("leader").entries())

@@ -39,7 +39,8 @@ class Outbox:
         while covered := len(self._waiting):
             fact = _repeatable_fact(self._waiting[0]) if covered == 1 else None
             if not await alarm.catch_up(fact):  # The client hangs up, and repeats its call.
-                self._channel.post(calls.Standby(_SILENT_LEDGER, _SILENT_LEDGER))
+                reason = alarm.complaint or _SILENT_LEDGER
+                self._channel.post(calls.Standby(reason, reason))
                 return
             for message in orders.KeepAlive(seen=alarm.testimony), *self._waiting[:covered]:
                 self._channel.post(message)

@@ -10,12 +10,18 @@ from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import NOWHERE
-from qshard.wire.cluster_file import OwnEtcd
+from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 from qshard.wire.keys import derive
 
 _MOST_NAMES = 4
 _RANKINGS = attrgetter("position", "stamp"), attrgetter("stamp", "position")
 """The furthest testimony may be silenced, so the latest is kept too."""
+
+
+def mark_of(cluster: ClusterFile) -> str:
+    """Derive the digits by which testimony shows that it is about this cluster."""
+    subject = "ledger position" if isinstance(cluster.ledger, OwnEtcd) else "ledger count"
+    return derive(cluster.key, subject).hex()[:8]
 
 
 class Witnesses:
@@ -24,8 +30,7 @@ class Witnesses:
     def __init__(self, settings: NodeSettings) -> None:
         self._settings = settings
         is_raft = isinstance(settings.cluster.ledger, OwnEtcd)
-        subject = "ledger position" if is_raft else "ledger count"
-        self.cluster = derive(settings.cluster.key, subject).hex()[:8]
+        self.cluster = mark_of(settings.cluster)
         folder = settings.etcd_folder if is_raft else Path(settings.folder)
         self.word = folder.absolute() / SOLE_SURVIVOR_FILE
         """The file by which an operator discards what the witnesses know of."""

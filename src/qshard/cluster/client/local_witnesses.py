@@ -1,0 +1,30 @@
+"""Comparing a stopped cluster's ledger with what the node folders on this machine remember."""
+
+from pathlib import Path
+
+from qshard.cluster.coordinator.alarm import read_override
+from qshard.cluster.coordinator.ledger_positions import CountedPositions
+from qshard.cluster.coordinator.witnesses import mark_of
+from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.storage.ledger import NOWHERE, Ledger, UnreadableError
+from qshard.wire.cluster_file import ClusterFile
+
+
+def doubt_about(ledger: Ledger, cluster: ClusterFile) -> str:
+    """Say why a folder or a site's etcd may have gone back, if a node's folder shows that."""
+    heard = {
+        path.parent.name: seen
+        for path in sorted(Path(cluster.data_folder).glob(f"*/{POSITION_FILE}"))
+        if (seen := recall(path)).position != NOWHERE and seen.cluster == mark_of(cluster)
+    }
+    if not heard:
+        return ""
+    try:
+        reading = CountedPositions(ledger).peek()
+    except UnreadableError as error:
+        return str(error)
+    silenced_before = read_override(ledger).value or 0
+    for node, seen in heard.items():
+        if seen.stamp >= silenced_before and not seen.is_covered_by(*reading):
+            return f"the node {node} has seen later entries"
+    return ""
