@@ -1,6 +1,6 @@
 # One run's folder that is put back alone raises no alarm
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent attempt to break [our fix](ledger-folder-rollback-unnoticed.md), by a model.
 
@@ -18,5 +18,9 @@ An independent test then found that a folder which goes back to before a deletio
 An old copy that also lacks an entry is refused if it ends before all entries that the log had kept.
 A log of up to three entries that loses both copies of its newest looks just like one that went back, so it is refused too, with the same remedy.
 Another test found that `qshard status ledger/runs/NAME` read no tally, and that `cp -al` voided them all, since they were tied to the change time of a file. They are now tied to a folder's inode.
+That made a hard-linked backup, which shared the live tallies, be refused once it was restored in place. A write now leaves a linked tally to the backup.
 
-**Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`.
+Two gaps remain, and no fix of either was tried. A folder that goes back to before its name was ever used is taken for one that was removed or moved by hand, so the name has no run.
+And a ledger that was copied, or upgraded from 0.4.0, guards no run until that is next written. A leader could note each log as it first reads it.
+
+**Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`, whose cases of those gaps are expected to fail.

@@ -15,8 +15,16 @@ from tests.support.etcd import eventually
 ORIGINAL = ShardOwner("original")
 
 
-@pytest.mark.parametrize("is_clone", [False, True])
-def test_only_the_original_removes_its_shard_files(standing, tmp_path, is_clone):
+NO_MOUNT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only leaders keep the note"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_clone", "sees_note"),
+    [(False, True), (True, True), pytest.param(True, False, marks=NO_MOUNT)],
+)
+def test_only_the_original_removes_its_shard_files(standing, tmp_path, is_clone, sees_note):
     """The clone has the path and the anchor of its original, which has only idled since."""
     cluster = standing(shard_folder=str(shards := tmp_path / "shards"))
     ledger, clone = tmp_path / "ledger", tmp_path / "clone"
@@ -31,6 +39,8 @@ def test_only_the_original_removes_its_shard_files(standing, tmp_path, is_clone)
     for name in ("runs", "cluster", "reached") if is_clone else ():
         shutil.rmtree(ledger / name)
         (clone / name).rename(ledger / name)
+    for note in () if sees_note else shards.glob(".lease-*"):  # As a leader without the mount.
+        note.unlink()
     files = {*shards.rglob("*.shard")}
     cluster.start(0, slots=4)
     list(train(cluster.client, "a", 2, save_state="final"))

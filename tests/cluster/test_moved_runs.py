@@ -209,7 +209,7 @@ def delete_on_a_full_disk(folder):
         assert not [*Path(folder).rglob("*.shard")] and not cluster.client.cluster_status().runs
 
 
-def delete_on_a_full_disk_that_has_only_the_ledger(folder):
+def delete_on_a_full_disk_that_has_only_the_ledger(folder, is_damaged=False):
     (ledger := Path(folder, "ledger")).mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", ledger], check=True)
 
@@ -226,10 +226,16 @@ def delete_on_a_full_disk_that_has_only_the_ledger(folder):
         for name in "a", "b":
             list(train(cluster.client, name, 2, ranks=1))
         spared = [*ledger.glob("runs/b/run-*/objects/*.copy")]
+        for entry in ledger.glob("runs/a/run-*/log/*") if is_damaged else ():
+            entry.write_bytes(b"damaged")
         eventually(is_stuck)
         cluster.client.delete("a")
         assert cluster.client.cluster_status().runs == ("b",)
         assert spared and all(map(Path.exists, spared))
+
+
+def delete_a_damaged_run_on_a_full_disk(folder):
+    delete_on_a_full_disk_that_has_only_the_ledger(folder, is_damaged=True)
 
 
 def work_beside_forbidden_runs(folder, mode=0):
@@ -305,6 +311,7 @@ def work_beside_read_only_runs(folder):
         (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk_that_has_only_the_ledger, ["--map-root-user", "--mount"]),
+        (delete_a_damaged_run_on_a_full_disk, ["--map-root-user", "--mount"]),
         (lose_the_leader_after_a_save_that_fills_the_disk, ["--map-root-user", "--mount"]),
         (stop_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
         (clear_beside_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),

@@ -2,13 +2,14 @@
 
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 
 from qshard.storage.directory import DirectoryLedger, RunFolder
 from qshard.storage.ledger import UnreadableError
 from qshard.storage.names import RunName, is_taken
-from qshard.storage.view import RunView
+from qshard.storage.view import NoSuchRunError, RunView
 from tests.support.runs import begun_run, commit_step, delete_run
 
 
@@ -63,6 +64,35 @@ def test_a_hard_linked_backup_is_served_after_its_original_has_gone_on(tmp_path)
     shutil.copytree(folder, tmp_path / "backup", copy_function=os.link)
     commit_step(run)
     assert step_in(tmp_path / "backup") == 0
+
+
+def test_a_hard_linked_backup_is_served_when_it_is_restored_in_place(tmp_path):
+    run = begun_run(DirectoryLedger(folder := tmp_path / "ledger").run_log("a"))
+    backup = shutil.copytree(folder, tmp_path / "backup", copy_function=os.link)
+    commit_step(run)
+    for path in [*filter(Path.is_file, folder.rglob("*"))]:
+        path.unlink()
+    shutil.copytree(backup, folder, dirs_exist_ok=True)
+    assert step_in(folder) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=NoSuchRunError, reason="it looks like a removal by hand")
+def test_a_folder_that_goes_back_to_nothing_is_refused(folder):
+    shutil.rmtree(folder / "runs/a")
+    with pytest.raises(UnreadableError):
+        step_in(folder)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a write notes a tally")
+def test_a_copied_ledger_guards_its_resting_runs(tmp_path):
+    run = begun_run(DirectoryLedger(folder := tmp_path / "ledger").run_log("a"))
+    snapshot = shutil.copytree(folder / "runs/a", tmp_path / "snapshot")
+    commit_step(run)
+    copy = shutil.copytree(folder, tmp_path / "copy")
+    assert step_in(copy) == 1
+    put_back(snapshot, copy / "runs/a")
+    with pytest.raises(UnreadableError):
+        step_in(copy)
 
 
 def test_a_damaged_tally_holds_nothing_up(folder):

@@ -181,10 +181,11 @@ class DirectoryLog:
         _remove_folder(self._objects)
 
     def drop_copies(self) -> None:
-        """Make room on a full disk, in a log that is about to be deleted."""
+        """Make room on a full disk, in a name's log and its run, which is to be deleted."""
         with disk_access("remove copies in", self._folder):
-            drop_older_copies(self._entries)
-            _drop_copies(self._objects.glob("*.copy"))
+            for folder in self._folder, *self._folder.glob(f"{NESTED}*"):
+                drop_older_copies(folder / "log")
+                _drop_copies((folder / "objects").glob("*.copy"))
 
     def nested(self, identity: str) -> "DirectoryLog":
         name = checked_name(NESTED + identity)

@@ -53,6 +53,9 @@ class LogTally:
     def note(self, number: int) -> None:
         with suppress(OSError):
             self._path.parent.mkdir(exist_ok=True)
+            with suppress(FileNotFoundError):
+                if self._path.stat().st_nlink > 1:  # A hard-linked backup keeps its own number.
+                    self._path.unlink()
             write_tally(self._path, number, self._subject())
 
     def read(self) -> int:

@@ -263,13 +263,13 @@ class RunChanges:
         """Remove a resting run's amplitudes and second copies. A later epoch's files stay."""
         with suppress(InputError, DamagedError):
             run = await self._runs.existing(Run, ref)
-            if not records.is_unfinished(run.entry):
-                retention = Retention(run.retention().runs, (), (run.epoch + 1, 0))
-                pruning = self._context.store.prune(ref.name, retention, saved=run.saved)
-                await pruning.wait(self._context.ledger_s)
-                for each in run.log, self._runs.log_of(ref.name):
-                    if isinstance(each, DirectoryLog):
-                        await asyncio.to_thread(each.drop_copies)
+            if records.is_unfinished(run.entry):
+                return
+            retention = Retention(run.retention().runs, (), (run.epoch + 1, 0))
+            pruning = self._context.store.prune(ref.name, retention, saved=run.saved)
+            await pruning.wait(self._context.ledger_s)
+        if isinstance(name_log := self._runs.log_of(ref.name), DirectoryLog):
+            await asyncio.to_thread(name_log.drop_copies)
 
     async def keep_removing_deleted(self) -> None:
         """From the disks of machines that missed a deletion, or the replacement of a state."""
