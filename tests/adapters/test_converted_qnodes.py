@@ -80,6 +80,16 @@ def test_a_device_may_rewrite_the_circuit_in_a_way_that_cannot_be_traced(rewrite
         convert(rewrite(qml.QNode(energy, device)), 0.3, 0.8)
 
 
+def test_a_rewriting_with_a_tolerance_counts():
+    def energy(x, y):
+        qml.RY(0.02, 1)
+        qml.RY(0.03, 1)
+        return node(observable=lambda _: qml.Z(1)).func(x, y)
+
+    device = qml.transforms.merge_rotations(qml.device("default.qubit", wires=2), atol=0.1)
+    assert_same_function(qml.QNode(energy, device))
+
+
 @pytest.mark.parametrize("function", [abs, lambda mean: mean**2, lambda mean: min(mean, 50)])
 def test_a_transform_that_is_not_linear_is_refused(function):
     with pytest.raises(InputError, match="transform"):

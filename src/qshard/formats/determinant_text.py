@@ -158,22 +158,22 @@ def _named_parts(table: Table, source: FilePath) -> _Parts | None:
     """Find the order of real and imaginary parts, if a line states it above no other header."""
     for text, is_header in _texts_above(table):
         line = re.sub(r"\((?:[^() ]+ ){2}[^()]*\)", "", text.words)  # A remark names no column.
-        real = _REAL.search(line)
-        if (imaginary := _IMAGINARY.search(line)) and (real or is_header):
+        real, imaginary = _REAL.search(line), _IMAGINARY.search(line)
+        if anywhere := _IMAGINARY.search(text.words):
+            is_remarked = not imaginary and _REAL.search(text.words, anywhere.end())
+            if is_remarked or _OTHER_ORDER.search(text.words):
+                raise located(source, text.line, _PARTS_IN_DOUBT)
+        if imaginary and (real or is_header):
             real = real or _AMPLITUDES.search(line) or _PLAIN_NUMBERS.search(line)
             after = [x for x in _words(line[imaginary.end() :]) if not _DETERMINANTS.match(x)]
             is_first = real.start() > imaginary.start() if real else bool(after)
             is_polar = re.search(rf"(?i)\b(?:{_POLAR})\b", line) and not _REAL.search(line)
             is_phrase = _PROSE.search(line) or re.search(r"(?i)\b(?:first|then)\b", line)
-            if (
-                is_polar
-                or (is_first and (is_phrase or not real))
-                or _OTHER_ORDER.search(text.words)
-            ):
+            if is_polar or (is_first and (is_phrase or not real)):
                 raise located(source, text.line, _PARTS_IN_DOUBT)
             return (1j, 1) if is_first else (1, 1j)
         if _SAYS_COMPLEX.search(line):
-            if imaginary or _NO_PART.search(text.words) or _OTHER_ORDER.search(text.words):
+            if imaginary or _NO_PART.search(text.words):
                 raise located(source, text.line, _PARTS_IN_DOUBT)
             return 1, 1j
         if is_header and (_DETERMINANTS.search(line) or not text.is_comment):

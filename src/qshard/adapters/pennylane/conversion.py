@@ -233,8 +233,7 @@ def _may_change_values(device: Any) -> bool:
     """Tell whether a device has a transform other than those that only rewrite a circuit."""
     return is_transformed(device) and (
         device.transform not in _REWRITINGS
-        or "pipeline" in device.tkwargs
-        or bool(device.targs)
+        or bool(device.targs or device.tkwargs.keys() & {"pipeline", "atol"})
         or _may_change_values(device.original_device)
     )
 
