@@ -111,3 +111,27 @@ The run is a whole `train` command of 1,000 steps of LiH on one rank, so it show
 | The run, with etcd | 15.1, 15.2, 15.5 s | 17.1, 17.2, 17.7 s |
 | `cluster up` after `cluster down`, median of six | 3.0 s | 3.1 s |
 | One `etcd/` after two cold starts | 123 MiB | 184 MiB |
+
+They were timed again after the tallies and the position's write at each heartbeat. All four nodes shared four vCPUs of a machine whose other cores were busy, and the versions took turns.
+In all twelve clusters, a run that was resumed after two cold starts had the energies of its twin, to the bit.
+
+| | 0.4.0 | After |
+| --- | --- | --- |
+| The run, with a ledger folder | 5.0, 4.8, 4.7 s | 6.9, 6.8, 7.0 s |
+| The run, with etcd | 16.6, 14.6, 14.5 s | 16.3, 17.9, 16.5 s |
+| `cluster up` after `cluster down` with a folder, median of six | 2.2 s | 3.4 s |
+| The same with etcd | 4.4 s | 6.3 s |
+| An idle cluster with a folder: processor time each second | 42, 40, 43 ms | 48, 49, 45 ms |
+| Its writes each second | 13, 15, 15 kB | 37, 33, 38 kB |
+| The ledger folder | 716 KiB | 768 KiB |
+| One `etcd/` after two cold starts | 123 MiB | 184 MiB |
+
+## Histories that timed out
+
+Two batches of the histories with delays and damage passed only 10 of 19 and 1 of 32 seeds, beside other work at loads of up to 480. A model then played the same seeds with a core for each: of 5077 and 6000 to 6045, all passed but 6009.
+That history empties every disk, so there was no key to damage, and the test refused its own empty result. An empty ledger now gets a run first.
+
+The timeouts came back when a whole CI run began beside four further seeds. The three that were measured got at most a tenth of a core each, with 9 to 17 threads waiting to run. Two of the four passed, in nine and ten minutes against a usual minute and a half.
+The other two missed the 150 s in which a cluster must settle: members gave up a generation whose import was slow, and began another. That is the [known cost of starved cores](bugs/ledger-starved-members-found-no-generation.md). No failed seed reported a loss.
+
+A check of large entries in etcd likewise gave no verdict twice, since its run had not reached step 131 in 150 s. That took 42 s on four shared cores and 72 s on one, with steady progress. Its failure was not reproduced.
