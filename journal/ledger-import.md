@@ -132,6 +132,6 @@ Two batches of the histories with delays and damage passed only 10 of 19 and 1 o
 That history empties every disk, so there was no key to damage, and the test refused its own empty result. An empty ledger now gets a run first.
 
 The timeouts came back when a whole CI run began beside four further seeds. The three that were measured got at most a tenth of a core each, with 9 to 17 threads waiting to run. Two of the four passed, in nine and ten minutes against a usual minute and a half.
-The other two missed the 150 s in which a cluster must settle: members gave up a generation whose import was slow, and began another. That is the [known cost of starved cores](bugs/ledger-starved-members-found-no-generation.md). No failed seed reported a loss.
+The other two missed the 150 s in which a cluster must settle: members gave up a generation while its slow import was under way. We count that among the [open costs of starved cores](bugs/tests-starved-members-miss-a-deadline.md), and did not change it. No failed seed reported a loss.
 
 A check of large entries in etcd likewise gave no verdict twice, since its run had not reached step 131 in 150 s. That took 42 s on four shared cores and 72 s on one, with steady progress. Its failure was not reproduced.

@@ -1,6 +1,6 @@
 # A position that could not be written turned the alarm off
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the ledger, by a model.
 
@@ -10,5 +10,6 @@ State: fixed
 
 **Fix.** If the lease goes on meanwhile, the ledger does take writes. The leader then gives the cause, and reports nothing until the position can be written. Steps of that first heartbeat are not guarded.
 A full disk is passed over as before, since a position needs less room than a step, and `delete` must still answer.
+A later test made the lease unwritable too. A lone coordinator then goes on leading, and reports steps with no position. The runs' own logs would be better evidence than the lease. That was not tried.
 
-**Test.** `tests/storage/test_counted_positions.py::test_nothing_is_reported_while_only_the_position_takes_no_writes`.
+**Test.** `tests/storage/test_counted_positions.py::test_nothing_is_reported_while_only_the_position_takes_no_writes`. The case in which the lease stands still too is expected to fail.

@@ -11,7 +11,7 @@ from qshard.cluster.coordinator import ledger_positions
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import UnavailableError, UnreadableError
-from tests.support.runs import create_run, fill_disk
+from tests.support.runs import begun_run, commit_step, create_run, fill_disk
 
 
 @pytest.fixture
@@ -66,15 +66,39 @@ def test_a_full_disk_can_still_be_reported_from(folder, at_point):
     assert report(leader) == before != report(leader)
 
 
-def test_nothing_is_reported_while_only_the_position_takes_no_writes(folder, monkeypatch):
+def forbid_positions(patch):
     def link(source, target):
         if "position" in target.parts:
             raise OSError(errno.EPERM, os.strerror(errno.EPERM))
         real_link(source, target)
 
-    before, real_link = report(leader := lead(folder)), os.link
+    real_link = os.link
+    patch.setattr(os, "link", link)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the lease is watched")
+def test_no_step_is_reported_while_the_position_and_the_lease_stand_still(folder, monkeypatch):
+    leader, run = lead(folder), begun_run(DirectoryLedger(folder).run_log("a"))
+    forbid_positions(monkeypatch)
+    report(leader)
+    commit_step(run)
+    with pytest.raises(UnavailableError):
+        report(leader)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a ledger of 0.4.0")
+def test_a_backup_from_before_the_positions_were_lost_does_not_hold_later_steps(tmp_path):
+    found(folder := tmp_path / "new")
+    create_run(DirectoryLedger(folder).run_log("a"))
+    backup = shutil.copytree(folder, tmp_path / "backup")
+    shutil.rmtree(folder / "cluster/position")
+    assert not holds(lead(backup), report(lead(folder)))
+
+
+def test_nothing_is_reported_while_only_the_position_takes_no_writes(folder, monkeypatch):
+    before = report(leader := lead(folder))
     with monkeypatch.context() as patch:
-        patch.setattr(os, "link", link)
+        forbid_positions(patch)
         assert report(leader) == report(leader) == before
         DirectoryLedger(folder).cluster_log("leader").append(1, b"")
         for _ in range(2):
