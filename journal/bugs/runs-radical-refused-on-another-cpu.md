@@ -1,6 +1,6 @@
 # The same command for a radical or an atom was refused on another CPU
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the clients, by a model.
 
@@ -10,9 +10,13 @@ Tilted CO, and two commands with [`--avas`](runs-avas-refused-on-another-cpu.md)
 **Cause.** Rounding decides which orbital of a level Hartree-Fock fills, and our new comparison of orbitals took that for another active space.
 It also decides the axes of a tilted molecule's π pairs. And the reference of an irrep kept AVAS's pairs from changing places.
 
-**Fix.** If a geometry's mean field is not the stored one, its orbitals are turned or reflected to the stored ones' principal axes, if that is a symmetry of the atoms. That is not done in a field, for a chosen determinant, or for an irrep other than the totally symmetric one.
+**Fix.** If a geometry's mean field is not the stored one, its orbitals are turned or reflected to the stored ones' principal axes, if the atoms stay in place. That is not done in a field, for a chosen determinant or another multiplicity than the mean field's, or for an irrep other than the totally symmetric one.
 A command now takes every geometry to the stored signs and turns within a level, as it did with `--avas`.
 Our first version tried the images for any mean field. It then took a user's choice of the other π orbital for the same problem, which an older test showed.
-And it only exchanged x, y and z, which left tilted NO refused. The second kept each atom in its place, and independent testing of chemistry, by a model, found CH4+ refused.
+And it only exchanged x, y and z, which left tilted NO refused.
 
-**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the three after it, in `tests/api/test_sameness.py`
+Independent testing of chemistry, by a model, found that CH4+ is still refused, since its images exchange equal atoms. `resume` goes on with it.
+We allowed such images, and undid that: the same testing then got the dipole of one of water's bonds for an active space on the other, which is worse than a refusal.
+That also showed that we had taken a triplet's determinant for the mean field's filling.
+
+**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the four after it, in `tests/api/test_sameness.py`. That of the cation is an expected failure.

@@ -374,6 +374,19 @@ def test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level(
         command(replace(image, is_from_geometry=False), run=tmp_path / "run", cluster=cluster)
 
 
+@pytest.mark.parametrize(
+    ("atoms", "choices"),
+    [
+        ("Li 0 0 0; H 0 0 1.6", [{"orbitals": [1, 3]}, {"orbitals": [1, 4]}]),
+        (WATER, [{"avas": "1 H 1s"}, {"avas": "2 H 1s"}]),
+    ],
+)
+def test_a_mirrored_space_of_another_multiplicity_is_no_image(atoms, choices):
+    first, second = (qshard.load_molecule(atoms, spin=0, multiplicity=3, **x) for x in choices)
+    assert in_equivalent_orbitals(second, first.orbital_basis) is second
+
+
+@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="no image exchanges atoms")
 def test_a_cation_goes_on_where_its_hole_points_along_another_axis(cluster, tmp_path):
     corners = 0.63 * np.array([[1, 1, 1], [1, -1, -1], [-1, 1, -1], [-1, -1, 1]])
     atoms = "C 0 0 0; " + "; ".join(f"H {x} {y} {z}" for x, y, z in corners)

@@ -43,39 +43,27 @@ def quarter_turned(basis: OrbitalBasis) -> OrbitalBasis:
 def images_along(basis: OrbitalBasis, other: OrbitalBasis) -> list[OrbitalBasis]:
     """Turn or reflect the orbitals so that they point as the `other` ones do, in each way there is.
 
-    Each atom must come to the place of one like it, with the same basis functions.
+    The atoms must stay in place, which leaves a choice only to an atom or a linear molecule.
     """
     images = []
     with single_threaded_pyscf("comparing molecules") as pyscf:
         system = _system(pyscf, basis)
+        places = system.atom_coords() - system.atom_coord(0)
         momenta = np.repeat([*map(system.bas_angular, range(system.nbas))], np.diff(system.ao_loc))
         before, after = (_principal_axes(system, each.active.real) for each in (basis, other))
         for signs in product((1, -1), repeat=3):
             move = after * signs @ before.T
-            if (targets := _moved_functions(system, move)) is not None:
+            if abs(places @ move.T - places).max() < _IN_PLACE:
                 hand = round(np.linalg.det(move))  # A reflection is a rotation and an inversion.
                 turn = system.ao_rotation_matrix(hand * move.T) * hand**momenta
-                images.append(_turned(basis, system, turn[np.argsort(targets)]))
+                images.append(_turned(basis, system, turn))
     return images
-
-
-def _moved_functions(system: Any, move: Floats) -> list[int] | None:
-    """Find to which basis function a move about the centre takes each, if it is a symmetry."""
-    places = system.atom_coords() - system.atom_coords().mean(axis=0)
-    ranges, targets = system.aoslice_by_atom()[:, 2:], list[int]()
-    for atom, place in enumerate(places @ move.T):
-        there = abs(places - place).max(axis=1).argmin()
-        is_alike = system.atom_symbol(atom) == system.atom_symbol(there)
-        if not (is_alike and abs(places[there] - place).max() < _IN_PLACE):
-            return None
-        targets += range(*ranges[there])
-    return targets
 
 
 def _principal_axes(system: Any, orbitals: Floats) -> Floats:
     """Find those of the orbitals' second moments. Unequal weights tell a level's orbitals apart."""
     weighted = orbitals * np.sqrt(2 + np.arange(orbitals.shape[1])) @ orbitals.T
-    with system.with_common_origin(system.atom_coords().mean(axis=0)):
+    with system.with_common_origin(system.atom_coord(0)):
         return np.linalg.eigh(np.tensordot(system.intor("int1e_rr"), weighted).reshape(3, 3))[1]
 
 

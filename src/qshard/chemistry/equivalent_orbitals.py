@@ -52,8 +52,10 @@ def _images(molecule: Molecule, own: OrbitalBasis, wanted: OrbitalBasis) -> list
 
 
 def _fills_alike(molecule: Molecule, *bases: OrbitalBasis) -> bool:
-    """Tell whether two bases have one mean field, so that only the user can have chosen another."""
-    for filled in reference_occupation(molecule):
+    """Tell whether two bases may have one mean field, so that the user has chosen them apart."""
+    if molecule.occupied is None:  # Another multiplicity has replaced its filling.
+        return True
+    for filled in molecule.occupied:
         one, other = (np.hstack([each.core, each.active[:, list(filled)]]) for each in bases)
         if abs(one @ one.T - other @ other.T).max() > _SAME_LEVEL:
             return False
