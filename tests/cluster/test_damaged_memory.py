@@ -155,8 +155,10 @@ def test_a_machine_that_comes_as_a_round_begins_must_reproduce_the_last_round(cl
 
 
 def test_a_machine_that_joins_as_a_round_begins_computes_with_the_last_plan_first(standing, arm):
+    """It adds one rank to three. For twice the ranks, the leader would start the request again."""
     cluster = standing(timeouts=replace(QUICK, silence_s=600, pause_s=600, stall_s=600))
-    cluster.start(0, 1, slots=2)
+    cluster.start(0, slots=3)
+    cluster.start(1, slots=1)
     client, options = cluster.client, {"ranks": 4, "threads": 1, "storage": "full", "exact": False}
     qshard.solve("h2o", run="a", ansatz=GROWING, steps=1, cluster=cluster.path, **options)
     client.drain("n1")
