@@ -123,10 +123,9 @@ class Positions:
             yield
         finally:
             self._awaited, self._restored_s = None, 0.0
-            if ask.saves and self._job.context.store.is_shared:
-                self.earlier_s = 0.0
-            elif self._job.procedure.loads_vectors:
-                self.earlier_s += clock.now() - round_.began_at
+            if self._job.procedure.loads_vectors:
+                is_safe = ask.saves and self._job.context.store.is_shared
+                self.earlier_s = 0.0 if is_safe else self.earlier_s + clock.now() - round_.began_at
 
     def save_s(self, group: RankGroup) -> float:
         """Return how long the last save took, or forecast the first."""
