@@ -11,6 +11,8 @@ State: fixed
 **Fix.** An agent keeps each job's last failure with its epoch, and tells the next leader. If the ledger is still in that epoch, the cause is added to the notice of the change of leader.
 The two count as one failed attempt. That first fix missed a whole machine that was lost with the leader, since nobody was left to report it (K162).
 So the writes that begin an epoch or record a handover now store the machines of the ranks, and the next leader names those that have not joined it.
+Independent testing of that, by a model, found that a neighbour's report of the broken link hid the dead machine, and that one which joined late was named. Both causes are now given, and a machine that the coordinator hears is left out.
+A coordinator that has only just started can still name a sound machine that has not called it yet, so the notice says only that it did not join.
 
 **Cost.** One new field in a message, and the stored field `activity.machines`. Each entry of a running run grows by its machines' names.
 

@@ -2,10 +2,16 @@
 
 import os
 import signal
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator.job_runner import JobRunner
+from qshard.cluster.protocol import orders
+from qshard.wire import clock
+from qshard.wire.cluster_file import Timeouts
 from tests.support.clusters import (
     QUICK,
     assert_matches_reference_run,
@@ -65,3 +71,14 @@ def test_a_death_that_is_in_the_history_is_not_recorded_again(standing, arm):
     rank.kill()
     first, second = recorded_failures(cluster, events)
     assert first.startswith("n1: rank 0") and "the leader ended" in second and "n1" not in second
+
+
+def test_a_dead_machine_is_named_beside_its_broken_link_and_a_late_one_is_not(monkeypatch):
+    """Of the others, n1 has joined, n2 has just been heard, and n3 has long been silent."""
+    monkeypatch.setattr(clock, "now", lambda: 100.0)
+    hello = SimpleNamespace(failures={"a": (1, orders.Failed(0, "link", "its link failed"))})
+    runner, shared = JobRunner.__new__(JobRunner), Mock(heard_at={"n2": 99.5, "n3": 90.0})
+    shared.machines = {"n1": SimpleNamespace(name="n1", hello=hello)}
+    runner.key, runner._membership, runner._timeouts = "a", shared, Timeouts()
+    message = runner._other_failure(SimpleNamespace(epoch=1, machines=("n0", "n1", "n2", "n3")))
+    assert ". n0, n3: had ranks" in message and "n1: its link failed" in message

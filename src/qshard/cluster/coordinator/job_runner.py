@@ -41,6 +41,8 @@ _MAX_DEFECTS = 2
 """Retries after an unexpected exception, which is probably a bug and will come again."""
 _MAX_LIMITS = 2
 """After so many have met a process limit (ulimit), the next one ends the job."""
+_FRESH_HEARTBEATS = 3
+"""A machine that was heard within so many is alive, though it may not have joined yet."""
 _SCALE_UP_SETTLES = 30
 """A few more ranks are taken on once the rank group is this many times `settle_s` old."""
 
@@ -309,11 +311,14 @@ class JobRunner:
             for machine in machines.values()
             if (kept := machine.hello.failures.get(self.key)) and kept[0] == job.epoch
         ]
+        lately = clock.now() - _FRESH_HEARTBEATS * self._timeouts.heartbeat_s
+        heard = {name for name, moment in self._membership.heard_at.items() if moment > lately}
+        absent = listing(name for name in job.machines if not (name in machines or name in heard))
+        message = absent and f". {absent}: had ranks, and did not join the new leader"
         if reports:
             name, report = root_cause(reports)
-            return f". Its ranks had failed too. {name}: {report.message}"
-        absent = listing(name for name in job.machines if name not in machines)
-        return absent and f". {absent}: had ranks, and did not join the new leader"
+            message += f". Its ranks had failed too. {name}: {report.message}"
+        return message
 
     async def _adopt(self, job: Job, orphans: Orphans) -> None:
         """Take over the last leader's ranks, if the ledger agrees with what they are computing."""
