@@ -7,11 +7,12 @@ from contextlib import contextmanager
 import numpy as np
 import pytest
 
+from qshard.cluster.coordinator.handover import Handover
 from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
-from qshard.rank.requests import Evaluate
+from qshard.rank.requests import Evaluate, Prepare
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.view import RunView
 from tests.simulation import handovers, nodes
@@ -211,6 +212,36 @@ def test_a_machine_that_joins_while_the_run_is_placed_saves_its_position(tmp_pat
         scene.nodes[2].boot()
         scene.until("saved position")
         assert said(scene.world, "goes on from a saved position")
+
+
+def test_a_handover_that_is_pending_as_a_proof_ends_says_what_it_costs(tmp_path, monkeypatch):
+    async def pause_too_late(handover):
+        while handover._group.paused_work.ticket == proof.ticket:
+            await asyncio.sleep(0.1)
+        return await pause(handover)
+
+    pause = Handover.pause
+    with training(tmp_path) as scene:
+        while not scene.run.step:
+            let_pass(scene.world, 20)
+        for node in scene.nodes[2:4]:
+            node.halt()
+        scene.until("2 ranks started on n4, n5", within_s=60)
+        for node in scene.nodes[2:4]:
+            node.boot()
+        scene.until("s of a step, in")
+        let_pass(scene.world, 1)
+        scene.nodes[4].halt()
+        scene.until("2 ranks started", within_s=60)
+        let_pass(scene.world, 5)
+        (server,) = scene.nodes[5].servers
+        (proof,) = server._work
+        assert isinstance(proof.request, Prepare)
+        monkeypatch.setattr(Handover, "pause", pause_too_late)
+        scene.nodes[5].give_notice(3000)
+        scene.until("pauses its ranks for a handover", within_s=400)
+        scene.until("without its saved position: a handover is waiting", within_s=1000)
+        scene.until("ranks moved", within_s=60)
 
 
 def test_a_run_with_a_position_is_placed_by_the_speeds_that_it_had(tmp_path, monkeypatch):

@@ -182,7 +182,7 @@ class Positions:
     async def restore(self, group: RankGroup, ask: Ask, held: Mapping[str, int]) -> Request | None:
         """Have idle ranks load the position of this work. Return the request that it needs."""
         job, saved = self._job, self._job.saved_position
-        if not saved or self._reached_in == job.epoch or not group.is_idle:
+        if not saved or self._reached_in == job.epoch or group.has_adopted_steps:
             return None
         if saved.inputs != inputs_of(ask, job.procedure, held):
             return None
@@ -193,7 +193,9 @@ class Positions:
             return None
         problem = "it needs as many ranks on each machine as saved it"
         machines = {machine.name: count for machine, count in group.counts.items()}
-        if list(saved.machines.values()) == list(machines.values()):
+        if not group.is_idle:
+            problem = "a handover is waiting for the step"
+        elif list(saved.machines.values()) == list(machines.values()):
             self._uses += 1
             fault_point("handover.order", order="RestorePosition")
             order = orders.RestorePosition(0, saved, self._partners_in(group))

@@ -155,6 +155,11 @@ class RankGroup:
         return unfinished[0]
 
     @property
+    def has_adopted_steps(self) -> bool:
+        """Tell whether the ranks are at work that the last leader gave them."""
+        return bool(self._adopted)
+
+    @property
     def is_idle(self) -> bool:
         """Tell whether ranks that have answered all requests can be given a stage."""
         return not (self._adopted or self.staging.locked())
