@@ -20,6 +20,7 @@ RUNS = {
     3: ("adapt-start", "irrep-real"),
     4: ("adapt-settling", "drift-sector"),
     5: ("states-orbitals", "half"),
+    6: ("relaxed-water", "adam-from-zero"),
 }
 """By format. The first was at its `stored_steps`, on the way to its `steps`.
 Since format 5 it has a saved position in the next step, and the second has unequal shares."""

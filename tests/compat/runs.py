@@ -1,7 +1,7 @@
 """The runs that releases stored, and how to read a run without qshard's own readers.
 
 Release 0.1.0 (efa06bf) wrote format 1, release 0.2.0 (d89085f) format 2, and 4f6ec22 format 3.
-Formats 4 and 5 were stored by the last commits that changed their folders' runs.
+Formats 4 to 6 were stored by the last commits that changed their folders' runs.
 """
 
 import hashlib
@@ -25,7 +25,7 @@ from qshard.model.expression import linear_form
 from tests.support.clusters import steps_in
 from tests.support.commands import qshard_json
 
-FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4, 5)}
+FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in range(1, 7)}
 REPLANNED_FILE = FOLDERS[4] / "replanned.json"
 """Each growing run's generators, energies and digests, once release 0.3.0 had replanned it."""
 ENVELOPE_BYTES = 40
@@ -201,6 +201,13 @@ TRAININGS |= {
     ),
     "adapt-inserting": _fifth("solve h2o --ansatz adapt", 2, 9, 16, "estimates"),
 }
+TRAININGS |= {
+    name: Training(f"solve {command}", 2, 2, 4, format=6)
+    for name, command in [
+        ("adam-from-zero", "h2o --ansatz uccsd --start zero --optimizer adam --storage sector"),
+        ("relaxed-water", "h2o --active-space 6,5 --ansatz uccsd --optimize-orbitals --no-exact"),
+    ]
+}
 ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
 
 _WATER = "water.xyz --basis 6-31g --active-space 8,8"
@@ -209,6 +216,7 @@ SEARCHES = {
     "exact-lanczos": _fifth(f"exact {_WATER} --vectors 2 --save-state 1000", 2, 100),
     "exact-known": _fifth("exact lih --states 2", 1, 1),
     "exact-warm": _fifth("exact eight.fcidump --vectors 4 --warm-start ../runs/rotated-sector", 1),
+    "exact-bounded": Training(f"exact ../../format-5/inputs/{_WATER} --vectors 4", 2, 3, format=6),
 }
 """Each was stopped at its `stored_steps`, and went on to its end."""
 
@@ -225,6 +233,8 @@ SIMULATE = {
     "--shots 40 --seed 3",
     5: f"simulate {_first('deep.qasm')} --params {_first('deep.params')} --amplitudes 1,76,510 "
     "--shots 40 --seed 4",
+    6: f"simulate {_first('deep.qasm')} --params halved.params --amplitudes 2,75,509 "
+    "--shots 40 --seed 5",
 }
 SIMULATIONS = {
     "simulation-finished": 1,
@@ -237,6 +247,8 @@ SIMULATIONS = {
     "deep-simulation-interrupted": 4,
     "staged-simulation-finished": 5,
     "staged-simulation-interrupted": 5,
+    "proved-simulation-finished": 6,
+    "proved-simulation-interrupted": 6,
 }
 """With their formats."""
 
@@ -390,7 +402,7 @@ def _chosen(run):
 
 
 def simulation_key(number):
-    return ["", "sector-", "flipped-", "deep-", "staged-"][number - 1] + "simulation"
+    return ["", "sector-", "flipped-", "deep-", "staged-", "proved-"][number - 1] + "simulation"
 
 
 def simulation_outcome(number, run, ranks):

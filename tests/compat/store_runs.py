@@ -24,6 +24,7 @@ from pathlib import Path
 from tests.compat import (
     drift_inputs,
     growing,
+    halved_inputs,
     inputs,
     irrep_inputs,
     rotated_inputs,
@@ -86,8 +87,8 @@ def main(number):
     socket.sethostname("example")
     (folder := runs.FOLDERS[number] / "runs").mkdir(parents=True, exist_ok=True)
     if not runs.inputs(number).exists():
-        writers = {1: inputs, 2: sector_inputs, 3: irrep_inputs, 4: drift_inputs, 5: rotated_inputs}
-        writers[number].write_inputs(runs.inputs(number))
+        writers = inputs, sector_inputs, irrep_inputs, drift_inputs, rotated_inputs, halved_inputs
+        writers[number - 1].write_inputs(runs.inputs(number))
     if number == 3:
         start_inputs.write_inputs(runs.inputs(number))
     file = folder.with_name("expected.json")

@@ -34,11 +34,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
     Space.irrep Start.known StoredEvent.nodes StoredEvent.seconds
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
-SINCE_THE_LAST_RELEASE = """
-    Activity.machines
-    Trial Manifest.gradient_sum OptimizerState.drops_noise RunSpec.first_gradient
-    SearchRecord.bound SearchRecord.polishes
-"""
+SINCE_THE_LAST_RELEASE = ""
 """Only a release stores runs, so the next one must store some with these."""
 
 
@@ -72,6 +68,8 @@ def records_of(run):
         roots.append(codec.decode(codec.encode(runs.stored_object(run, "plan")), Plan))
     if entry.spec.kind == "exact":
         roots.append(SearchRecord.of(entry))
+    if entry.spec.kind == "simulate" and entry.data:
+        roots.append(codec.decode(entry.data, Trial))
     return records_in(roots)
 
 
@@ -94,10 +92,10 @@ def encoded(value):
 
 @pytest.fixture(scope="module")
 def records(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("cluster")
-    clusters.extract(max(runs.FOLDERS), "directory", folder)
-    of_cluster = [folder / "cluster-data/ledger/runs" / name for name in clusters.RUNS[5]]
-    folders = *runs.stored_runs().values(), *of_cluster
+    folders = [*runs.stored_runs().values()]
+    for number in 5, 6:
+        clusters.extract(number, "directory", folder := tmp_path_factory.mktemp("cluster"))
+        folders += [folder / "cluster-data/ledger/runs" / name for name in clusters.RUNS[number]]
     return [record for run in folders for record in records_of(run)]
 
 
