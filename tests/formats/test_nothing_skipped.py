@@ -236,6 +236,7 @@ def test_a_column_that_is_no_amplitude(text, saved):
                 "# Complex CI vector",
                 "# determinant, complex coefficient",
                 "det cRe cIm",
+                "# real and imaginary parts after 200 steps",
                 "det coefficient imag",
             )
         ),
@@ -254,6 +255,9 @@ def test_a_header_tells_the_real_part_from_the_imaginary(text, saved):
         "determinant,Imag (ground state),Real (ground state)",
         "determinant,imag,x",
         "det,abs,imag",
+        "# (det, abs, phase)",
+        "# amplitudes (magnitude and phase)",
+        "# imag: column 3, real: column 2",
         "# columns (det, imag, real)",
         "# coefficients (imaginary part first)",
         "# imaginary part first",

@@ -41,10 +41,12 @@ _COLUMN = re.compile(r"(?i)det(?:erminant)?|coef(?:f(?:icient)?)?|amplitude")
 _IMAGINARY = re.compile(r"(?i:(?<![a-z])im(?:ag(?!inary.time)|(?![a-z])))|[a-z]Im(?:ag|\b)")
 _REAL = re.compile(r"(?i:(?<![a-z])re(?:al)?(?:part)?(?![a-z]))|[a-z]Re(?:al)?\b")
 _OTHER_ORDER = re.compile(
-    r"(?i)\bim\w*(?: parts?| ones?)?(?: comes?)? (?:first|before|preced|after|follow|then)"
-    r"|\breal(?: parts?| ones?)?(?: comes?)? (?:second|last|after|follows)|\b(?:revers|swap)"
+    r"(?i)\bim\w*(?: parts?| ones?)?(?: comes?)? first|\b(?:revers|swap)"
+    r"|\breal(?: parts?| ones?)?(?: comes?)? (?:second|last|(?:after|follows)(?: the)? im)"
 )
 """A phrase by which the parts may stand otherwise than their names do."""
+_PLACING = re.compile(r"(?i)\b(?:first|then|before|after|preced|follow|col\w*\W*\d)")
+_SAYS_POLAR = re.compile(r"(?i)\b(?:abs|amp|mag|mod)\w*\W+(?:and\W+)?(?:phase|angle|arg)")
 _SAYS_COMPLEX = re.compile(r"(?i)\bcomplex (?:coef|amp|ci\b|vec)")
 _POLAR = r"abs|angle|arg|magnitude|modulus|phase|polar"
 _NO_PART = re.compile(rf"(?i)\b(?:err(?:or)?|std|sigma|{_POLAR})\b")
@@ -163,12 +165,14 @@ def _named_parts(table: Table, source: FilePath) -> _Parts | None:
             is_remarked = not imaginary and _REAL.search(text.words, anywhere.end())
             if is_remarked or _OTHER_ORDER.search(text.words):
                 raise located(source, text.line, _PARTS_IN_DOUBT)
+        elif _SAYS_POLAR.search(text.words):
+            raise located(source, text.line, _PARTS_IN_DOUBT)
         if imaginary and (real or is_header):
             real = real or _AMPLITUDES.search(line) or _PLAIN_NUMBERS.search(line)
             after = [x for x in _words(line[imaginary.end() :]) if not _DETERMINANTS.match(x)]
             is_first = real.start() > imaginary.start() if real else bool(after)
             is_polar = re.search(rf"(?i)\b(?:{_POLAR})\b", line) and not _REAL.search(line)
-            is_phrase = _PROSE.search(line) or re.search(r"(?i)\b(?:first|then)\b", line)
+            is_phrase = _PROSE.search(line) or _PLACING.search(line)
             if is_polar or (is_first and (is_phrase or not real)):
                 raise located(source, text.line, _PARTS_IN_DOUBT)
             return (1j, 1) if is_first else (1, 1j)
