@@ -18,5 +18,6 @@ And it only exchanged x, y and z, which left tilted NO refused.
 Independent testing of chemistry, by a model, found that CH4+ is still refused, since its images exchange equal atoms. `resume` goes on with it.
 We allowed such images, and undid that: the same testing then got the dipole of one of water's bonds for an active space on the other, which is worse than a refusal.
 That also showed that we had taken a triplet's determinant for the mean field's filling.
+A molecule with `--occupied` or another multiplicity no longer has that filling, so it is still refused too, as that testing showed for OH.
 
-**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the four after it, in `tests/api/test_sameness.py`. That of the cation is an expected failure.
+**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the tests after it, in `tests/api/test_sameness.py`. Those of the cation and of the chosen determinant are expected failures.

@@ -402,6 +402,22 @@ def test_a_cation_goes_on_where_its_hole_points_along_another_axis(cluster, tmp_
         qshard.solve(replace(image, is_from_geometry=False), **same)
 
 
+@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="its mean field is not known")
+def test_a_radical_with_a_chosen_determinant_goes_on_in_other_axes(cluster, tmp_path):
+    choices = {"basis": "6-31g", "active_space": (5, 6), "occupied": ((0, 1, 2), (0, 1))}
+    molecule = qshard.load_molecule("O 0 0 0; H 0 0 0.97", spin=1, **choices)
+    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
+    first = qshard.solve(molecule, **same).energy
+    again = qshard.solve(in_other_axes(molecule, np.eye(3)[[1, 0, 2]]), **same).energy
+    assert again == pytest.approx(first, abs=1e-10, rel=0)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="PySCF symmetrizes that space")
+def test_avas_takes_one_of_methane_s_equal_atoms():
+    atoms = "C 0 0 0; H .629 .629 .629; H -.629 -.629 .629; H -.629 .629 -.629; H .629 -.629 -.629"
+    assert qshard.load_molecule(atoms, avas="1 H 1s").orbitals == 1
+
+
 def test_a_field_tells_the_axes_of_a_geometry_apart():
     molecule = qshard.load_molecule("O 0 0 0; H 0 0 0.97", spin=1)
     own, field = molecule.orbital_basis, 1e-8 * molecule.orbital_basis.dipole.integrals[0]
