@@ -255,6 +255,7 @@ def test_a_header_tells_the_real_part_from_the_imaginary(text, saved):
         "determinant,Imag (ground state),Real (ground state)",
         "determinant,imag,x",
         "det,abs,imag",
+        "# complex coefficients, real part second",
         "# (det, abs, phase)",
         "# amplitudes (magnitude and phase)",
         "# imag: column 3, real: column 2",

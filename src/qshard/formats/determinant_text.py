@@ -177,7 +177,7 @@ def _named_parts(table: Table, source: FilePath) -> _Parts | None:
                 raise located(source, text.line, _PARTS_IN_DOUBT)
             return (1j, 1) if is_first else (1, 1j)
         if _SAYS_COMPLEX.search(line):
-            if imaginary or _NO_PART.search(text.words):
+            if imaginary or _NO_PART.search(text.words) or _OTHER_ORDER.search(text.words):
                 raise located(source, text.line, _PARTS_IN_DOUBT)
             return 1, 1j
         if is_header and (_DETERMINANTS.search(line) or not text.is_comment):
