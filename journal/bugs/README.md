@@ -8,10 +8,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
+- [On three ranks of a plan for four, the first machine is set aside for a slow link](first-of-three-ranks-judged-slow.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Deleted runs returned when the right folders came back in turn](ledger-right-folders-revive-deleted-runs.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
+- [The leader grows a little through 20,000 steps and 200 failures](stress-leader-grows-through-20000-steps.md)
+- [AVAS on one of methane's hydrogen atoms ends in a traceback](targets-avas-on-one-of-equal-atoms.md)
 - [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 
 ## Partly fixed
@@ -28,12 +31,16 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
+- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
+- [One read error gave a ledger folder a new identity](ledger-read-error-changes-identity.md)
 - [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
+- [A position that could not be written turned the alarm off](ledger-unwritable-position-silences-the-alarm.md)
 - [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
 - [A machine that always computed H psi wrongly could pass the test of a new machine](ranks-defect-in-h-psi-passes-rehearsal.md)
 - [The test of a new machine left out the optimizer, density matrices and the pool](ranks-optimizer-and-densities-untested.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
+- [The same command for a radical or an atom was refused on another CPU](runs-radical-refused-on-another-cpu.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 - [Beyond full CI, `solve` kept the reference's symmetry against its estimates](targets-K118-reference-s-symmetry-kept.md)
 - [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
@@ -457,6 +464,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`--offline` believed one damaged member, and called it complete](ledger-offline-believes-one-damaged-member.md)
 - [`--offline` took the folders of removed members for those of missing ones](ledger-offline-counts-removed-members.md)
 - [`--offline` could not read an intact database beside a damaged old log](ledger-offline-fails-on-damaged-old-log.md)
+- [`--offline` gave the old steps of a restored ledger folder](ledger-offline-serves-a-restored-folder.md)
 - [Releases of etcd that do not work were accepted](ledger-old-etcd-is-accepted.md)
 - [An old `sole-survivor` silenced later witnesses](ledger-old-override-silences-later-witnesses.md)
 - [One start of 0.3.0 on an upgraded cluster raised a false alarm](ledger-old-release-relabels-folders.md)
@@ -464,9 +472,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One damaged copy was imported alone, in place of two sound ones](ledger-one-damaged-copy-imported-alone.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
-- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [The check of an import blocked every cold start](ledger-read-back-blocks-every-cold-start.md)
-- [One read error gave a ledger folder a new identity](ledger-read-error-changes-identity.md)
 - [A failed ext4 showed a step that was not on the disk](ledger-read-only-disk-shows-unsaved-step.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
 - [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
@@ -674,7 +680,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A Hubbard lattice without `--multiplicity` got the run of its singlet](runs-lattice-of-any-spin-got-the-singlet.md)
 - [With optimised orbitals, a `Mole` without symmetry got the symmetric run](runs-mole-without-symmetry-got-the-symmetric-run.md)
 - [An active space with the other of two degenerate orbitals got the old run](runs-other-degenerate-orbital-got-the-old-run.md)
-- [The same command for a radical or an atom was refused on another CPU](runs-radical-refused-on-another-cpu.md)
 - [A run of spinors was refused on another CPU](runs-spinors-refused-on-another-cpu.md)
 - [The same `train` failed once its warm start had been deleted](runs-train-needed-its-deleted-warm-start.md)
 - [A weak field across a molecule got the relaxed run without it](runs-weak-field-got-the-relaxed-run.md)
@@ -699,6 +704,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The notice that `plan` asks for was too short for two withdrawals in one step (K166)](spot-K166-notice-too-short-for-two-withdrawals.md)
 - [No position was saved after a handover and a change of leader in one step](spot-no-position-after-handover-and-new-leader.md)
 - [A notice early in a stage saved no position, though earlier stages were at stake](spot-notice-early-in-a-stage-saved-nothing.md)
+- [A handover that was pending as a proof ended dropped the saved position in silence](spot-pending-handover-dropped-a-position.md)
 - [Beside another run, a run did not wait for the ranks of its position](spot-position-dropped-beside-another-run.md)
 - [A position that adopted ranks had saved was thrown away](spot-position-useless-after-adoption.md)
 - [With a large placement, only one spare got ready](spot-ready-spares-wait-for-replaced-order.md)
@@ -747,6 +753,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A test of reading a stopped member failed now and then on an empty snapshot](tests-empty-snapshot-fails-offline-copy.md)
 - [A test of handovers failed once under load](tests-handover-failed-once.md)
 - [The simulation's judge excused a change that a running run dropped](tests-judge-excused-a-dropped-change.md)
+- [A test of a joining machine raced with a restart on twice the ranks](tests-lift-raced-a-restart.md)
 - [A test of a site's etcd failed if it ran after a later one](tests-mark-of-another-test.md)
 - [The mutant that ignores a chunk's tag was sometimes not caught](tests-mutant-without-tags-still-guarded.md)
 - [Two tests could take a port of another test's cluster](tests-overlapping-ports.md)
