@@ -38,6 +38,17 @@ def test_damage_to_a_table_that_is_used_once_is_detected(monkeypatch):
         assert abs(amplitudes() - wanted).max() > 1e-10
 
 
+def test_the_same_damage_to_both_builds_of_a_cached_table_is_detected(monkeypatch):
+    def find_then_damage(*arguments, find=LocalState._find_offsets):
+        offsets, values = find(*arguments)
+        return offsets, -values
+
+    wanted = amplitudes()
+    monkeypatch.setattr(LocalState, "_find_offsets", find_then_damage)
+    with pytest.raises(CorruptionError):
+        assert abs(amplitudes() - wanted).max() > 1e-10
+
+
 def test_two_changes_that_cancel_within_a_rotated_stop_are_detected(monkeypatch):
     plan, changes = case("rotated", "energy")[0].plan, [np.array([1, -1]) << 12]
 
