@@ -13,3 +13,5 @@ A full disk is passed over as before, since a position needs less room than a st
 A later test made the lease unwritable too. A lone coordinator then goes on leading, and reports steps with no position. The runs' own logs would be better evidence than the lease. That was not tried.
 
 **Test.** `tests/storage/test_counted_positions.py::test_nothing_is_reported_while_only_the_position_takes_no_writes`. The case in which the lease stands still too is expected to fail.
+
+Independent testing of the fix showed that its complaint does not reach clients: `status` and `stop` print nothing for 150 s, and `cluster status` says healthy. No test shows that yet.
