@@ -21,6 +21,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 - [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
+- [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
@@ -239,7 +240,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster down` left a cluster running whose coordinator was just being restarted](cluster-down-misses-a-restarting-coordinator.md)
 - [`cluster down` exited 0 though it had told no node on another machine](cluster-down-succeeds-with-nobody-told.md)
 - [Machines that were drained and withdrawn stayed in the lease for ever](cluster-drained-names-grow-the-lease.md)
-- [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
 - [`cluster status --json` left runs out under a new leader](cluster-status-json-left-runs-out.md)
 - [`cluster status` listed a search at step "27 of 1099511627776"](cluster-status-showed-an-endless-length.md)

@@ -1,6 +1,6 @@
 # A rank's death was missing from the history if the leader died with it
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the core, by a model.
 
