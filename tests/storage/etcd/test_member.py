@@ -1,5 +1,6 @@
 """Real members that die, pause, and come back with other disks."""
 
+import ctypes
 import mmap
 import os
 import random
@@ -70,6 +71,9 @@ def cluster(tmp_path):
         yield cluster
 
 
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
+
+
 def back_up(cluster, index):
     """Returns a function that puts the member's files back as they are now."""
     folder = cluster.folders[index]
@@ -81,9 +85,11 @@ def back_up(cluster, index):
     cluster.await_serving(index)
 
     def restore(unnoticeably=False):
+        """In one step: a supervisor that finds no log for a moment kills its etcd as stuck."""
         part = "data" if unnoticeably else ""
-        shutil.rmtree(folder / part)
-        (copy / part).rename(folder / part)
+        old, new = bytes(folder / part), bytes(copy / part)
+        assert not ctypes.CDLL(None).renameat2(AT_FDCWD, old, AT_FDCWD, new, RENAME_EXCHANGE)
+        shutil.rmtree(copy / part)
 
     return restore
 
