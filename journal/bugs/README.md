@@ -27,6 +27,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [pandas' numbered header became a bond](inputs-bond-pandas-header-becomes-bond.md)
+- [Real and imaginary parts of determinants were swapped if `imag` came first](inputs-imaginary-column-first.md)
 - [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
 - [Nothing said that a cold start needs room for a third copy](ledger-cold-start-needs-a-third-copy.md)
 - [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
@@ -373,7 +374,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A product that went on with a bracket in the next line was split into two terms](inputs-formula-wrapped-before-bracket-split.md)
 - [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
 - [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
-- [Real and imaginary parts of determinants were swapped if `imag` came first](inputs-imaginary-column-first.md)
 - [An included file's `OPENQASM 2.0;` changed the version of the whole program](inputs-include-changes-version.md)
 - [An operator saved as a Python dictionary took 45 times its size in memory](inputs-k22-literal-takes-all-memory.md)
 - [A bit that was measured or assigned through a `let` kept its old value](inputs-measured-bit-through-alias.md)
@@ -759,6 +759,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Two tests could take a port of another test's cluster](tests-overlapping-ports.md)
 - [Four tests could meet a process that had just ended](tests-processes-that-had-just-ended.md)
 - [A test of progress took the first that it saw](tests-progress-of-an-earlier-phase.md)
+- [A test's restore left a running member without a log for a moment](tests-restore-left-a-member-without-a-log.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [On a crowded machine, a test's throttle hardly slowed its rank](tests-short-stops-slow-nothing.md)
 - [A test of shortages raced with a restart on more ranks](tests-shortage-raced-a-restart.md)

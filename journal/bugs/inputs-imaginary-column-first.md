@@ -1,6 +1,6 @@
 # Real and imaginary parts of determinants were swapped if `imag` came first
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the table reader, by a model.
 
@@ -13,3 +13,5 @@ coefficients" was still read as real first. It may or may not give the order, so
 polar forms, and `# interleaved signs`, which was skipped as a comment. A third added such words in brackets, and "imaginary part after real part".
 
 **Test.** `test_a_header_tells_the_real_part_from_the_imaginary` in `tests/formats/test_nothing_skipped.py`
+
+Four rounds of tests each found further phrases, and two mends reopened earlier ones. Those left are in `test_any_phrase_that_puts_imaginary_parts_first_is_refused`, an expected failure.

@@ -255,6 +255,7 @@ def test_a_header_tells_the_real_part_from_the_imaginary(text, saved):
         "determinant,Imag (ground state),Real (ground state)",
         "determinant,imag,x",
         "det,abs,imag",
+        "# real part follows its imaginary part",
         "# complex coefficients, real part second",
         "# (det, abs, phase)",
         "# amplitudes (magnitude and phase)",
@@ -276,6 +277,15 @@ def test_two_numbers_that_may_not_be_real_and_then_imaginary_are_refused(above, 
     with pytest.raises(InputError, match="'real' and 'imag'"):
         load_determinants(saved(f"{above}\n20,0.1,0.9\n02,0.3,0.0"), 4, "blocked")
     assert load_determinants(saved(f"{above}\n20,0.9+0.1j\n02,0.3j"), 4, "blocked") == wanted
+
+
+@pytest.mark.xfail(reason="no list of phrases is whole", raises=pytest.fail.Exception, strict=True)
+@pytest.mark.parametrize(
+    "above", ["# col 3 real, col 2 imag", "# complex coefficients (the imaginary part precedes)"]
+)
+def test_any_phrase_that_puts_imaginary_parts_first_is_refused(above, saved):
+    with pytest.raises(InputError):
+        load_determinants(saved(f"{above}\n20,0.1,0.9\n02,0.3,0.0"), 4, "blocked")
 
 
 def test_imaginary_parts_come_first_also_if_the_real_ones_are_zero(saved):

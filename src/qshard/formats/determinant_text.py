@@ -42,7 +42,7 @@ _IMAGINARY = re.compile(r"(?i:(?<![a-z])im(?:ag(?!inary.time)|(?![a-z])))|[a-z]I
 _REAL = re.compile(r"(?i:(?<![a-z])re(?:al)?(?:part)?(?![a-z]))|[a-z]Re(?:al)?\b")
 _OTHER_ORDER = re.compile(
     r"(?i)\bim\w*(?: parts?| ones?)?(?: comes?)? first|\b(?:revers|swap)"
-    r"|\breal(?: parts?| ones?)?(?: comes?)? (?:second|last|(?:after|follows)(?: the)? im)"
+    r"|\breal(?: parts?| ones?)?(?: comes?)? (?:second|last|(?:after|follows)(?: \w+){0,2} im)"
 )
 """A phrase by which the parts may stand otherwise than their names do."""
 _PLACING = re.compile(r"(?i)\b(?:first|then|before|after|preced|follow|col\w*\W*\d)")
