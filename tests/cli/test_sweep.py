@@ -164,6 +164,15 @@ def test_a_new_point_does_not_take_the_name_of_a_dropped_one(fields):
     assert [row.run for row in sweep([one, two], steps=2)] == [row.run for row in before]
 
 
+def test_points_and_starts_without_names_keep_their_runs_in_a_shorter_list(fields):
+    sweep, _ = fields
+    points = [qshard.PauliSum.from_terms([(x, "X0")]) for x in (1.0, 2.0, 3.0)]
+    starts = [[0.1], [0.2]]
+    before = sweep(points, starts=starts, steps=2)
+    (last,) = sweep(points[-1:], starts=starts[-1:], steps=2)
+    assert (last.run, last.state, last.energy) == (before[-1].run, "done", before[-1].energy)
+
+
 def test_a_run_that_cannot_be_read_fails_only_its_point(fields, tmp_path):
     sweep, (a, b, _) = fields
     sweep([a, b], steps=2)

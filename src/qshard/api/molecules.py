@@ -139,24 +139,9 @@ def solve(
 ) -> Solution: ...
 @overload
 def solve(
-    molecule: Any,
-    *,
-    run: FilePath,
-    steps: int | None = None,
-    states: int | None = None,
-    ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
-    optimizer: OptimizerChoice = None,
-    penalties: Penalties | Fields | None = None,
-    determinants: DeterminantsLike | None = None,
-    warm_start: FilePath | None = None,
-    exact: bool | None = None,
-    optimize_orbitals: bool | None = None,
-    save_state: SaveState | None = None,
-    on_step: OnStep | None = None,
-    detach: bool,
-    **resources: Unpack[Resources],
+    molecule: Any, *, run: FilePath, detach: bool, **keywords: Any
 ) -> Solution | RunStatus: ...
-def solve(
+def solve(  # type: ignore[misc]
     molecule: Any,
     *,
     run: FilePath,

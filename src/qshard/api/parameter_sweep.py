@@ -103,6 +103,15 @@ class _PointCall(NamedTuple):
         ends = [f".{each}" for each in self.start.names()] if self.start else [""]
         return (name + end for name in self.point.names() for end in ends)
 
+    def widened(self, exists: Callable[[str], bool]) -> "_PointCall":
+        """Add the positions that an earlier, longer list of points or starts gave to runs."""
+        point = self.point.widened(lambda k: any(map(exists, self._replace(point=k).names())))
+        call = self._replace(point=point)
+        start = self.start and self.start.widened(
+            lambda k: any(map(exists, call._replace(start=k).names()))
+        )
+        return call._replace(start=start)
+
 
 def sweep(
     problems: Iterable[Any] | Mapping[Any, Any],
@@ -306,7 +315,7 @@ class _Sweeping:
             return False
 
         exists = cache(lambda name: self._exists(self._prefix + name))
-        return run_names([task.names for task in tasks], exists, holds)
+        return run_names([task.widened(exists).names for task in tasks], exists, holds)
 
     def _run_point(self, task: _PointCall, run: str) -> SweepPoint:
         _this_thread.label, _this_thread.sweeping = task.label, self

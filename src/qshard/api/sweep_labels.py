@@ -28,6 +28,12 @@ class Label(NamedTuple):
         yield from self.aliases
         yield from map(str, range(self.among))
 
+    def widened(self, has_run: Callable[["Label"], bool]) -> "Label":
+        among = self.among
+        while among and has_run(Label(str(among))):
+            among += 1
+        return self._replace(among=among)
+
 
 def labelled(sources: Iterable[Any] | Mapping[Any, Any]) -> dict[Label, Any]:
     """By key, or by the name of a file, lattice or bundled molecule, or else by position."""

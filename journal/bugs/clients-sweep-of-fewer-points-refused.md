@@ -1,0 +1,14 @@
+# A sweep of some of its earlier points refused them
+
+State: fixed
+
+**Found by** a lead from independent testing of the clients, by a model.
+
+**How it showed.** After a sweep of three geometry strings, a sweep of the last alone failed it with "started with other inputs". So did a shorter list of
+starts.
+
+**Cause.** A point without a name is named by its position, and looked for its run only among as many positions as its own list has.
+
+**Fix.** It also looks at every further position that has a run.
+
+**Test.** `test_points_and_starts_without_names_keep_their_runs_in_a_shorter_list` in `tests/cli/test_sweep.py`
