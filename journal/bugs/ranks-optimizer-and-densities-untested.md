@@ -14,6 +14,6 @@ State: partly fixed
 
 **What remains.** Rank 0 alone chooses from the pool and moves the orbitals, and no test covers that.
 
-**Test.** `tests/rank/test_self_tests.py`, which has an expected failure for the choice from the pool.
+**Test.** `tests/rank/test_self_tests.py`, which has expected failures for the choice from the pool and for the orbitals' derivatives.
 
 The first version sized the density matrices by the stored shape, which is padded for two orbitals. They came out 3 by 3, and `tests/api/test_sameness.py` failed.

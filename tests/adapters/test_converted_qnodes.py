@@ -9,7 +9,7 @@ import pytest
 from autograd.tracer import getval
 from pennylane import numpy as pnp
 
-from qshard import InputError
+from qshard import InputError, evaluate
 from qshard.adapters.pennylane import convert
 from qshard.model import reference
 from tests.support.qnodes import close
@@ -88,6 +88,18 @@ def test_a_rewriting_with_a_tolerance_counts():
 
     device = qml.transforms.merge_rotations(qml.device("default.qubit", wires=2), atol=0.1)
     assert_same_function(qml.QNode(energy, device))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`convert` leaves the rewriting out")
+def test_an_angle_that_a_rewriting_drops_by_default_is_dropped():
+    def energy(x):
+        qml.RX(3e-9, 0)
+        qml.RX(4e-9, 0)
+        qml.RY(x, 1)
+        return qml.expval(qml.Y(0))
+
+    qnode = qml.QNode(energy, qml.transforms.merge_rotations(qml.device("default.qubit", wires=2)))
+    assert evaluate(*convert(qnode, 0.3)).energy == pytest.approx(qnode(0.3), abs=1e-10)
 
 
 @pytest.mark.parametrize("function", [abs, lambda mean: mean**2, lambda mean: min(mean, 50)])

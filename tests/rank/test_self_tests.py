@@ -8,7 +8,7 @@ from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
 from qshard.optimizers import schedules, self_test, update
 from qshard.placement.placement import place
-from qshard.rank import growing, sector_density
+from qshard.rank import growing, last_singles, sector_density
 from qshard.rank.program import Program
 from qshard.rank.worker import Worker
 from qshard.sweeps.sector.density import _BoundPass
@@ -87,6 +87,20 @@ def test_a_rank_blames_itself_for_a_wrong_choice_from_the_pool(tmp_path):
         patch.setattr(growing, "select", select)
 
     assert suspects_by_rank("pool", with_the_slopes_reversed, tmp_path) != [None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one rank does that work")
+def test_a_rank_blames_itself_for_wrong_derivatives_of_the_orbitals(tmp_path):
+    def with_steeper_slopes(patch):
+        def gradients(*arguments, sound=last_singles.orbital_gradients):
+            (tmp_path / "reached").touch()
+            return 1.001 * sound(*arguments)
+
+        patch.setattr(last_singles, "orbital_gradients", gradients)
+
+    suspects = suspects_by_rank("half", with_steeper_slopes, tmp_path)
+    (tmp_path / "reached").unlink()
+    assert suspects != [None]
 
 
 def test_the_known_density_matrices_are_those_of_pyscf():
