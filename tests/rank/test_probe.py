@@ -10,6 +10,7 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank import probe
 from qshard.rank.requests import Probe
+from tests.support.clusters import small_problem
 from tests.support.ranks import outcome_of
 
 
@@ -31,3 +32,23 @@ def test_a_network_that_loses_packets_is_timed_under_the_limit_that_steps_get(
     (answer,) = outcome_of(plan, 2, Probe(b"", 0.01), transport="tcp").answers
     found = RankProbe(*answer.values[0])
     assert (found.round_s, found.small_round_s, found.lost_share) == (round_s, round_s, lost_share)
+
+
+@pytest.mark.parametrize(("qubits", "speed"), [(10, 1.0), (21, 0.25)])
+def test_the_cost_of_calling_a_short_pass_is_not_taken_for_slow_cores(qubits, speed, monkeypatch):
+    """The cores have a speed of 0.25, and a call costs 10 µs. Unmeasured ones count as 1."""
+    forecasts_s, local_passes = {}, probe._local_passes
+
+    def noted(state):
+        for name, one, forecast_s in local_passes(state):
+            forecasts_s[state.program.sweeps[name], one.start] = forecast_s
+            yield name, one, forecast_s
+
+    def timed(run, number):
+        return 1e-5 + 4 * forecasts_s[run.func.__self__, run.args[1].start]
+
+    monkeypatch.setattr(probe, "_local_passes", noted)
+    monkeypatch.setattr(probe.timeit, "timeit", timed)
+    plan = make_plan(small_problem(qubits)[0], 1)
+    (answer,) = outcome_of(plan, 1, Probe(b"", 60.0)).answers
+    assert RankProbe(*answer.values[0]).core_speed == pytest.approx(speed, rel=0.02)

@@ -48,6 +48,8 @@ _PIECE_DOUBLES = 1 << 17
 _PIECES_IN_FLIGHT = 4
 _GROWTH = 4
 _LONG_PASS_S = 5.0
+_SHORT_PASS_S = 2e-4
+"""Timing a pass that is forecast to take less would mostly time the call that runs it."""
 _FEWEST_DOUBLES = 8
 _ROUND_TRIPS = 8
 _SAMPLED_AT = 1 / 2, 1 / 4, 3 / 4, 1 / 8, 5 / 8, 3 / 8, 7 / 8
@@ -117,7 +119,7 @@ def _core_speed(state: LocalState, plan: Plan, seconds: float) -> float:
 
 
 def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
-    """A few passes of the job's step run on made-up amplitudes."""
+    """Time a few of the job's passes on made-up amplitudes. If none tells, cores count as 1."""
     passes = list(_local_passes(state))
     longest_s = max(seconds, _LONG_PASS_S) * state.team.size  # One pass may be all of H psi.
     passes = [timed for timed in passes if timed[-1] <= longest_s] or passes
@@ -133,7 +135,8 @@ def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
         spent_s = timeit.timeit(run, number=1)
         if spent_s < _LONG_PASS_S:  # It may have touched scratch memory for the first time.
             spent_s = min(spent_s, timeit.timeit(run, number=1))
-        slowness.append(spent_s / forecast_s)
+        if forecast_s >= _SHORT_PASS_S:
+            slowness.append(spent_s / forecast_s)
         if time.perf_counter() > deadline:
             break
     for vector in vectors:
