@@ -33,9 +33,9 @@ def active_rotation(basis: OrbitalBasis) -> tuple[Floats, Floats, float]:
 
 def quarter_turned(basis: OrbitalBasis) -> OrbitalBasis:
     """Turn all orbitals by 90 degrees. That changes the dipole, and none of H's integrals."""
-    from scipy.linalg import expm
-
     with single_threaded_pyscf("a linear molecule's irrep") as pyscf:
+        from scipy.linalg import expm
+
         system = _system(pyscf, basis)
         return _turned(basis, system, expm(math.pi / 2 * _generator(system)))
 

@@ -3,7 +3,6 @@
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
-from scipy.linalg import polar
 
 from qshard import codec
 from qshard.chemistry.axis_rotation import images_along
@@ -78,7 +77,8 @@ def _matched(molecule: Molecule, wanted: OrbitalBasis) -> Molecule | None:
     if not molecule.is_unseen:
         return None
     turn = np.linalg.lstsq(own.active, wanted.active)[0]
-    turn = polar(np.where(_may_mix(molecule) & (abs(turn) > _ROUNDING), turn, 0))[0]
+    left, _, right = np.linalg.svd(np.where(_may_mix(molecule) & (abs(turn) > _ROUNDING), turn, 0))
+    turn = left @ right
     if abs(own.active @ turn - wanted.active).max() > _ROUNDING:
         return None
     order, group = abs(turn).argmax(axis=0).tolist(), molecule.point_group
