@@ -9,7 +9,7 @@ State: fixed
 **Cause.** Only the interrupted command knew of that run.
 
 **Fix.** `stop` and `delete` also act on each search whose name has the training's identity.
-Our first fix read the run for its last step. That missed the search of an earlier step, once `resume` had gone on, and an error of that read kept the run from being deleted. Now `delete` comes first, and tells which run it was.
+Our first fix read the run for its last step. That missed the search of an earlier step, once `resume` had gone on, and an error of that read kept the run from being deleted. Now `delete` tells which run it is, and [removes the searches first](targets-interrupted-delete-orphans-a-search.md).
 Independent testing of the clients, by a model, found the earlier step too, and that `stop` of a directory left its search running.
 
 **Test.** `tests/cluster/test_exact_runs.py::test_the_search_of_an_interrupted_solve_ends_with_its_training`, and the test after it

@@ -2,12 +2,15 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 import qshard
 from qshard.api.runs import follow
+from qshard.cluster.client.leader import Leader
+from qshard.cluster.protocol import calls
 from qshard.procedures.exact import stored_states
 from tests.cluster.test_replacing import Spot
 from tests.support.clusters import QUICK, said, steps_in
@@ -178,6 +181,35 @@ def test_the_search_of_an_interrupted_solve_ends_with_its_training(
             mocker.patch.object(connection.client, "snapshot", side_effect=qshard.QshardError)
         qshard.delete("a", cluster=connection)
         assert connection.client.cluster_status(every_run=True).runs == ()
+
+
+@pytest.mark.parametrize("moment", ["before", "after"])
+@pytest.mark.parametrize("victim", ["a", "exact-"])
+def test_an_interrupted_delete_leaves_no_search_without_its_training(
+    moment, victim, standing, mocker
+):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0)
+    with qshard.Connection(cluster.path) as connection:
+        same, client = {"cluster": connection, "ranks": 1, "threads": 1}, connection.client
+        mocker.patch("qshard.api.search_results.wanted_states", side_effect=KeyboardInterrupt)
+        with pytest.raises(KeyboardInterrupt):
+            qshard.solve(qshard.hubbard(4), run="a", states=2, steps=1, **same)
+        assert len(client.cluster_status(every_run=True).runs) == 2
+        ask = Leader.ask
+
+        def interrupted(leader, call, *rest, **options):
+            if not (isinstance(call, calls.Delete) and call.run.name.startswith(victim)):
+                return ask(leader, call, *rest, **options)
+            if moment == "after":
+                ask(leader, call, *rest, **options)
+            raise KeyboardInterrupt
+
+        with patch.object(Leader, "ask", interrupted), pytest.raises(KeyboardInterrupt):
+            qshard.delete("a", cluster=connection)
+        if "a" in client.cluster_status(every_run=True).runs:
+            qshard.delete("a", cluster=connection)
+        assert client.cluster_status(every_run=True).runs == ()
 
 
 def test_stopping_a_directory_s_training_stops_its_search(arm, run, monkeypatch):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeAlias
 
@@ -77,9 +78,13 @@ def stop(run: RunLike, *, cluster: Cluster = None) -> None:
 def delete(run: FilePath, *, cluster: Cluster) -> None:
     """Remove a stopped or finished run from a standing cluster, with its history and amplitudes."""
     with connected(cluster) as connection:
-        deleted = connection.client.delete(run_name(run))
-        for search in _searches_of(connection, deleted, every_run=True):
-            discard(connection, search)
+        discard_searches = partial(_discard_searches, connection)
+        discard_searches(connection.client.delete(run_name(run), first=discard_searches))
+
+
+def _discard_searches(connection: Connection, run: RunRef) -> None:
+    for search in _searches_of(connection, run, every_run=True):
+        discard(connection, search)
 
 
 def discard(connection: Connection, name: str) -> None:

@@ -217,9 +217,12 @@ class Client:
         """Stop a run if this client has it on its private cluster, whichever thread started it."""
         self._backend.release(self._backend.name_of(run))
 
-    def delete(self, name: str) -> RunRef:
-        """Remove a run that is not queued from a standing cluster, and tell which it was."""
-        return self._backend.delete(name)
+    def delete(self, name: str, first: Callable[[RunRef], None] = lambda _: None) -> RunRef:
+        """Remove a run that is not queued from a standing cluster, and tell which it was.
+
+        `first` removes what belongs to the run, which nothing would lead to after an interruption.
+        """
+        return self._backend.delete(name, first)
 
     def status(self, run: str | RunRef) -> RunStatus:
         run = self.snapshot(run)

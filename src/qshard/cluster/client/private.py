@@ -168,7 +168,7 @@ class PrivateBackend:
     def stop(self, run: RunRef) -> None:
         live.stop(run)
 
-    def delete(self, name: str) -> RunRef:
+    def delete(self, name: str, first: Callable[[RunRef], None]) -> RunRef:
         raise InputError(f"without --cluster a run is only its directory. Remove {name} itself")
 
     def _memory_for_jobs(self) -> int:

@@ -87,11 +87,14 @@ class StandingBackend:
     def stop(self, run: RunRef) -> None:
         self.leader().ask(calls.Stop(run), calls.Done)
 
-    def delete(self, name: str) -> RunRef:
-        survey = calls.Survey(every_run=True)
-        if checked_name(name) not in self.leader().ask(survey, ClusterStatus).runs:
+    def delete(self, name: str, first: Callable[[RunRef], None]) -> RunRef:
+        checked_name(name)
+        survey = self.leader().ask(calls.Survey(every_run=True), ClusterStatus)
+        if name not in survey.runs:
             raise NoSuchRunError(f"the cluster has no run {name}. See: qshard cluster status")
         found = self.leader().ask(calls.Identify(name), calls.Identified)
+        if name not in survey.queue:
+            first(found.run)
         if spared := self.leader().ask(calls.Delete(found.run), calls.Done).spared:
             log.warning(
                 "These amplitudes of %s stay, since another copy of the ledger may need them. "
