@@ -1,13 +1,15 @@
-# AVAS on one of methane's hydrogen atoms ends in a traceback
+# AVAS on one of several equal atoms crashed, or spoiled the orbitals
 
-State: open
+State: fixed
 
 **Found by** independent testing of chemistry, by a model.
 
-**How it showed.** `--avas "1 H 1s"` for tetrahedral CH4 ends in a `ValueError` of NumPy's, as in 0.4.0. One hydrogen atom of water passes.
+**How it showed.** `--avas "1 H 1s"` for tetrahedral CH4 ended in a `ValueError` of NumPy's, as in 0.4.0.
+A comparison with PySCF for other molecules then found more. One oxygen atom of CO2 was refused for orbitals that were not orthonormal. For one atom of N2 at 4 Å they were 6e-5 from that, and passed, with an energy that was 2e-7 off.
 
-**Cause.** A geometry gets PySCF's symmetry, and its AVAS then tries to adapt a space that has none.
+**Cause.** A geometry gets PySCF's symmetry. Its AVAS then adapts each degenerate level to the point group, even in a space that lacks it.
 
-**Fix.** None has been tried.
+**Fix.** AVAS is repeated without symmetry if that step fails, or leaves orbitals that are neither orthonormal nor of one irrep each. All other orbitals keep their bits.
+Our first version only caught the error, which missed CO2 and N2.
 
-**Test.** The expected failure `tests/api/test_sameness.py::test_avas_takes_one_of_methane_s_equal_atoms`
+**Test.** `tests/api/test_sameness.py::test_avas_takes_one_of_several_equal_atoms`

@@ -22,6 +22,7 @@ from qshard.cli.molecules import MoleculeOptions
 from qshard.formats import write_fcidump
 
 WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
+METHANE = "C 0 0 0; H .629 .629 .629; H -.629 -.629 .629; H -.629 .629 -.629; H .629 -.629 -.629"
 COMMANDS = pytest.mark.parametrize("command", [qshard.solve, qshard.exact])
 
 
@@ -412,10 +413,24 @@ def test_a_radical_with_a_chosen_determinant_goes_on_in_other_axes(cluster, tmp_
     assert again == pytest.approx(first, abs=1e-10, rel=0)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="PySCF symmetrizes that space")
-def test_avas_takes_one_of_methane_s_equal_atoms():
-    atoms = "C 0 0 0; H .629 .629 .629; H -.629 -.629 .629; H -.629 .629 -.629; H .629 -.629 -.629"
-    assert qshard.load_molecule(atoms, avas="1 H 1s").orbitals == 1
+@pytest.mark.parametrize(
+    ("atoms", "label"),
+    [
+        (METHANE, "1 H 1s"),
+        ("O 0 0 -1.16; C 0 0 0; O 0 0 1.16", "0 O 2s"),
+        ("N 0 0 0; N 0 0 4", "0 N 2p"),
+    ],
+)
+def test_avas_takes_one_of_several_equal_atoms(atoms, label):
+    molecule = qshard.load_molecule(atoms, avas=label)
+    mole, basis = gto.M(atom=atoms, verbose=0), molecule.orbital_basis
+    overlaps = basis.mo_coeff.T @ mole.intor("int1e_ovlp") @ basis.mo_coeff
+    assert abs(overlaps - np.eye(len(overlaps))).max() < 1e-12
+    count, electrons, _ = avas.avas(field := mole.RHF().run(), label)
+    assert (molecule.orbitals, sum(molecule.electrons)) == (count, electrons)
+    cas = field.CASCI(count, electrons)
+    one_body, constant = cas.get_h1eff(basis.mo_coeff)
+    assert abs(one_body - molecule.one_body).max() + abs(constant - molecule.constant) < 1e-10
 
 
 def test_a_field_tells_the_axes_of_a_geometry_apart():

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.basis_sets import minimal_basis
+from qshard.chemistry.hartree_fock import overlap_error
 from qshard.chemistry.molecule import Molecule, Occupation, check_size, log
 from qshard.chemistry.occupation import fock_operators
 from qshard.chemistry.orbital_basis import OrbitalBasis
@@ -18,6 +19,8 @@ from qshard.chemistry.orbital_order import orbital_order, require_clear_core
 from qshard.chemistry.surroundings import AllOrbitals, Surroundings
 from qshard.errors import InputError
 from qshard.model.numbers import whole_numbers
+
+_ORTHONORMAL = 1e-10
 
 
 class OrbitalList(Struct, frozen=True):
@@ -204,18 +207,29 @@ def _with_core_first(
 def _with_avas_orbitals(mean_field: Any, choice: Avas) -> tuple[Any, OrbitalList]:
     """Filled and empty orbitals are rotated apart, so the determinant stays as it is."""
     from pyscf.mcscf.avas import AVAS
+    from pyscf.symm import label_orb_symm
 
     if np.ndim(mean_field.mo_coeff) != 2 or np.iscomplexobj(mean_field.mo_coeff):
         raise InputError("AVAS needs a geometry, or an RHF or ROHF mean field of a molecule")
-    basis = minimal_basis(mean_field.mol)
-    minimal = mean_field.mol.copy().build(False, False, basis=basis, symmetry=False)
+    basis = minimal_basis(system := mean_field.mol)
+    minimal = system.copy().build(False, False, basis=basis, symmetry=False)
     chosen = sorted({k for label in choice.labels for k in _atomic_orbitals(minimal, label)})
-    search = AVAS(mean_field, chosen, choice.threshold, basis, openshell_option=3, verbose=0)
-    count, electrons, orbitals = search.kernel()
+
+    def search(field: Any) -> Any:
+        return AVAS(field, chosen, choice.threshold, basis, openshell_option=3, verbose=0).kernel()
+
+    try:
+        count, electrons, orbitals = search(mean_field)
+        if system.symmetry and overlap_error(mean_field, orbitals) > _ORTHONORMAL:
+            label_orb_symm(system, system.irrep_id, system.symm_orb, orbitals)
+    except (ValueError, AssertionError):
+        # PySCF adapts each level to the group, and fails or spoils it if the space has none.
+        plain = mean_field.copy().set(mol=system.copy().set(symmetry=False))
+        count, electrons, orbitals = search(plain)
     overlaps = orbitals.T @ mean_field.get_ovlp() @ mean_field.mo_coeff
     rotated = mean_field.copy()
     rotated.mo_coeff, rotated.mo_occ = orbitals, (overlaps**2 @ mean_field.mo_occ).round(9)
-    first = (mean_field.mol.nelectron - int(electrons)) // 2
+    first = (system.nelectron - int(electrons)) // 2
     log.info("AVAS chose %d electrons in %d orbitals.", electrons, count)
     return rotated, OrbitalList.of(range(first, first + count))
 
