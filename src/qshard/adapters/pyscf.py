@@ -31,6 +31,7 @@ from qshard.chemistry.pyscf_integrals import without_noise
 from qshard.chemistry.states.pyscf_labels import electrons_of
 from qshard.cluster.protocol.options import Options, check_schedule
 from qshard.errors import InputError
+from qshard.model.numbers import number_array
 
 __all__ = ["CiVector", "FciSolver", "TrainedState"]
 
@@ -251,12 +252,18 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         return sector.spin_squared, float(np.sqrt(4 * sector.spin_squared + 1))
 
     def states_transform_ci_for_orbital_rotation(
-        self, fcivec: Any, norb: int, nelec: Any, u: Floats
+        self, fcivec: Any, norb: int, nelec: Any, u: Any
     ) -> Any:
         """The same state over rotated orbitals, such as natural ones. PySCF calls this."""
         if isinstance(fcivec, list | tuple):
             return [self.transform_ci_for_orbital_rotation(ci, norb, nelec, u) for ci in fcivec]
-        if (state := state_of(fcivec)) is None or not _is_rotation(np.asarray(u), norb):
+        u = number_array(u, "the orbitals' transformation")
+        if u.shape not in ((norb, norb), (2, norb, norb)):
+            raise InputError(
+                f"the transformation has the shape {u.shape}, and must be a {norb} by {norb} "
+                "matrix, or one for each spin. pyscf.fci.addons.transform_ci takes other shapes"
+            )
+        if (state := state_of(fcivec)) is None or not _is_rotation(u, norb):
             return super().transform_ci_for_orbital_rotation(fcivec, norb, nelec, u)
         old = state.molecule
         one, two = (transform_indices(each[0], u) for each in (old.one_body, old.two_body))
