@@ -1,6 +1,5 @@
 """The lowest eigenstates of a molecule, a lattice or an operator, found on the ranks."""
 
-import math
 import os
 import shlex
 from typing import Any, Literal, Unpack, overload
@@ -23,6 +22,7 @@ from qshard.api.warm_start import is_start_of
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
 from qshard.chemistry.molecule import electron_counts
+from qshard.chemistry.operators import total_spin
 from qshard.chemistry.states.momenta import require_same_component
 from qshard.chemistry.states.survey import state_name
 from qshard.cluster.protocol.events import RunStatus
@@ -39,7 +39,6 @@ from qshard.rank.eigen.progress import Eigenvalue
 from qshard.storage.manifest import RunEntry
 
 _MOST_STATES, _MOST_VECTORS = 100, 400
-_PURE_SPIN = 1e-3
 
 
 class ExactStates(ResultAtStep, frozen=True, eq=False):
@@ -183,7 +182,7 @@ def exact(  # type: ignore[misc]
             question.require_enough([*wanted_states(connection, options, end, question)])
         if tolerance and status.converged and max(x.residual for x in roots) > 2 * tolerance:
             log.warning("warning: rounding or broken symmetry keeps a residual above --tolerance.")
-        return _result(roots, os.fspath(run), loaded, status)._at(end)
+        return _result(roots, end.name, loaded, status)._at(end)
 
 
 def checked_counts(states: int | None, vectors: int | None) -> tuple[int | None, int | None]:
@@ -261,7 +260,7 @@ def _result(roots: list[Eigenvalue], name: str, system: System, status: RunStatu
     kind = None
     if isinstance(system, Molecule) and not system.spinors:
         kind = state_name(system)
-    spins = [None if root.spin_squared is None else _spin(root.spin_squared) for root in roots]
+    spins = [None if x.spin_squared is None else total_spin(x.spin_squared) for x in roots]
     if mixed := [
         k for k, spin in enumerate(spins) if spin is not None and not (2 * spin).is_integer()
     ]:
@@ -273,9 +272,3 @@ def _result(roots: list[Eigenvalue], name: str, system: System, status: RunStatu
     return ExactStates(
         energies, residuals, spins, status.step, status.converged, kind, name, status
     )
-
-
-def _spin(spin_squared: float) -> float:
-    """Solve S(S + 1) for S, and round it to a half if it is that near one."""
-    spin = math.sqrt(spin_squared + 0.25) - 0.5
-    return round(2 * spin) / 2 if abs(spin - round(2 * spin) / 2) < _PURE_SPIN else spin

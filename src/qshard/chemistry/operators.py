@@ -1,5 +1,6 @@
 """Electron number and spin, as observables and as penalties."""
 
+import math
 from functools import lru_cache
 from itertools import combinations, product
 
@@ -8,6 +9,14 @@ from qshard.chemistry.mapping import from_ladder_terms
 from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
+
+_PURE_SPIN = 1e-3
+
+
+def total_spin(spin_squared: float) -> float:
+    """Solve S(S + 1) for S, and round it to a half if it is that near one."""
+    spin = math.sqrt(spin_squared + 0.25) - 0.5
+    return round(2 * spin) / 2 if abs(spin - round(2 * spin) / 2) < _PURE_SPIN else spin
 
 
 def number_operator(orbitals: int, spin_order: SpinOrder = "interleaved") -> PauliSum:
