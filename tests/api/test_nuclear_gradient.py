@@ -1,7 +1,7 @@
 """A nuclear gradient is the slope of the reported energy, or is refused."""
 
 import pytest
-from pyscf import qmmm
+from pyscf import mcscf, qmmm
 
 import qshard
 from tests.api.test_optimized_orbitals import LIH, mean_field, one_thread, solve
@@ -71,3 +71,13 @@ def test_a_slight_penalty_bars_the_gradient_too(tmp_path, cluster):
     found = qshard.solve(molecule, optimize_orbitals=True, run=tmp_path, cluster=cluster)
     assert found.converged and 1e-5 < found.status.energy - found.energy < 5e-5
     assert found.nuclear_gradient is None
+
+
+def test_the_remedy_for_a_cas_object_s_density_fitting_ends_the_refusal(tmp_path, cluster):
+    field = mean_field("H 0 0 0; H 0 0 0.9")
+    cas = mcscf.CASSCF(field, 2, 2).density_fit().run(conv_tol=1e-11)
+    assert solve(cas, None, tmp_path, cluster).converged
+    with pytest.raises(qshard.InputError, match=r"density_fit\(\) of its CAS object"):
+        qshard.nuclear_gradient(tmp_path, mean_field=field, cluster=cluster)
+    found = qshard.nuclear_gradient(tmp_path, mean_field=field.density_fit(), cluster=cluster)
+    assert found == pytest.approx(cas.nuc_grad_method().kernel(), abs=5e-5, rel=0)
