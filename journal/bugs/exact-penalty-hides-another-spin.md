@@ -12,4 +12,4 @@ State: fixed
 A part of another Lz cannot be removed so. The state's residual is then measured with H alone, and reported as it is.
 This costs one more application of the penalty for each state, and no step. Searches that 0.4.0 began step as before, and their saved states are measured when they are read.
 
-**Test.** `tests/api/test_asked_states.py::test_a_triplet_that_the_penalty_lifts_to_a_singlet_does_not_stay_in_it`
+**Test.** `tests/api/test_asked_states.py::test_a_triplet_that_the_penalty_lifts_to_a_singlet_does_not_stay_in_it`, and `tests/api/test_asked_states.py::test_the_saved_states_of_an_earlier_release_s_search_are_measured`

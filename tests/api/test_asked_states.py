@@ -1,5 +1,7 @@
 """Cases in which a command once gave another state than the wanted one, or a figure of another."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -14,6 +16,7 @@ from qshard.api.wanted import resolve
 from qshard.chemistry import symmetry
 from qshard.chemistry.fci import target_energies, target_energy
 from qshard.chemistry.states import reference, survey
+from qshard.procedures.exact import SearchRecord, stored_states
 from tests.oracle.dense_states import DenseSpace
 from tests.support.searches import dense_matrix
 
@@ -434,10 +437,13 @@ def test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty(optio
     "options",
     [
         {"vectors": 2},
+        {"save_state": "never"},
+        {"save_state": "never", "vectors": 2},
+        {"save_state": "never", "states": 2, "storage": "full"},
         pytest.param(
-            {"save_state": "never"},
+            {"save_state": "never", "storage": "irrep"},
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only saved states are measured"
+                strict=True, raises=AssertionError, reason="no rank holds the other irreps"
             ),
         ),
     ],
@@ -446,8 +452,51 @@ def test_a_residual_has_the_true_part_of_a_broken_symmetry(options, where):
     molecule = qshard.load_molecule(TRIANGLE, spin=1, irrep="A1")
     molecule = replace(molecule, one_body=molecule.one_body + 2e-6)
     found = qshard.exact(molecule, **options, **where)
-    variance = qshard.analyze(variance=True, **where).variance
-    assert found.residuals[0] == pytest.approx(variance**0.5, abs=1e-10, rel=0)
+    assert bool(stored_states(found.snapshot.entry)) == ("save_state" not in options)
+    assert_allclose(found.residuals, true_residuals(molecule, found, where), atol=1e-10, rtol=0)
+
+
+def true_residuals(molecule, found, where):
+    space = DenseSpace(0, molecule.one_body[0], molecule.two_body[0], molecule.electrons)
+    states = (qshard.ci_matrix(state=k, **where) for k in range(len(found.energies)))
+    return [space.moments(state)[1] for state in states]
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_a_search_that_saves_nothing_stores_all_irreps_if_they_fit(has_room, where, monkeypatch):
+    chain = "; ".join(f"H 0 0 {k}" for k in range(6))
+    molecule = qshard.load_molecule(chain, irrep="A1g")
+    molecule = replace(molecule, one_body=molecule.one_body + 1e-6)
+    monkeypatch.setattr("qshard.compiler.storage._is_small", lambda _: False)
+    monkeypatch.setattr("qshard.compiler.storage.LEAST_GAIN_OF_A_PARITY", 0)
+    monkeypatch.setattr("qshard.api.search_runs._memory_size", lambda _: 1e9 * has_room)
+    found = qshard.exact(molecule, save_state="never", ranks=2, **where)
+    assert bool(where["cluster"].client.problem(found.snapshot).space.labels) != has_room
+    (excess,) = np.subtract(found.residuals, true_residuals(molecule, found, where))
+    assert abs(excess) < 1e-10 if has_room else excess > 0
+
+
+def test_the_saved_states_of_an_earlier_release_s_search_are_measured(where, monkeypatch):
+    """That release reported the residual of H plus the penalty."""
+    chain = qshard.load_molecule("hubbard 4 u=1.6055", multiplicity=1)
+    found = qshard.exact(chain, states=2, vectors=8, **where)
+    record = SearchRecord.of(found.snapshot.entry)
+    roots = [replace(root, energy=root.energy + 1e-6, residual=1.0) for root in record.latest.roots]
+    older = replace(record, polishes=False, latest=replace(record.latest, roots=roots))
+    monkeypatch.setattr(SearchRecord, "of", lambda _: older)
+    again = qshard.exact(chain, **where)
+    assert_allclose(again.energies, found.energies, atol=1e-10, rtol=0)
+    assert_allclose(again.residuals, true_residuals(chain, found, where), atol=1e-10, rtol=0)
+
+
+def test_a_search_s_result_names_its_run_from_any_folder(tmp_path, cluster, monkeypatch):
+    results = []
+    for name, lattice in ("one", "hubbard 2 u=3"), ("other", "hubbard 2 u=1"):
+        (tmp_path / name).mkdir()
+        monkeypatch.chdir(tmp_path / name)
+        results.append(qshard.exact(lattice, run="run", cluster=cluster))
+    energy = qshard.analyze(run=results[0].run, cluster=cluster).energy
+    assert energy == pytest.approx(-1, abs=1e-10, rel=0)
 
 
 @pytest.mark.parametrize("u", [1.6, 1.6055])
@@ -524,3 +573,16 @@ def test_a_trace_of_another_spin_that_found_states_force_is_accepted(seed, where
     options = {"states": 35, "vectors": 41, "tolerance": 1e-4, "steps": 300}
     found = qshard.exact(f"heisenberg bonds={','.join(bonds)} down=3", **options, **where)
     assert found.converged and found.spins == [0.5] * 14 + [1.5] * 14 + [2.5] * 6 + [3.5]
+
+
+def test_a_solver_s_transformation_may_be_a_list_but_must_be_square():
+    cas = mcscf.CASCI(gto.M(atom="H 0 0 0; H 0 0 1; H 0 0 2; H 0 0 3", verbose=0).RHF().run(), 4, 4)
+    rotation = np.linalg.qr(np.random.default_rng(0).normal(size=(4, 4)))[0]
+    with FciSolver() as cas.fcisolver:
+        turned = partial(cas.fcisolver.transform_ci_for_orbital_rotation, cas.run().ci, 4, (2, 2))
+        for given in rotation, 1.1 * rotation, np.array([rotation, rotation.T]):
+            wanted = fci.addons.transform_ci(np.array(cas.ci), (2, 2), given)
+            assert_allclose(turned(given.tolist()), wanted, atol=1e-10, rtol=0)
+        for unfit in rotation[:, :3], [[1, 0], [0]], None:
+            with pytest.raises(qshard.InputError, match="transformation"):
+                turned(unfit)

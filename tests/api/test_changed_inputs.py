@@ -197,6 +197,6 @@ def test_every_field_of_a_problem_is_compared_or_cannot_differ():
     compared = "circuit hamiltonian notes orbital_space space search count conserved penalty"
     compared += " tolerances"
     derived = "adaptation starts unit diagonal level known penalty_weight spin_squared"
-    idle = "observables density_matrices bra is_transition orbitals is_warm"
+    idle = "observables density_matrices bra is_transition orbitals is_warm measures_leaving"
     fields = {*Problem.__struct_fields__, *EigenSearch.__struct_fields__}
     assert fields == {*f"{compared} {derived} {idle}".split()}

@@ -34,7 +34,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
     Space.irrep Start.known StoredEvent.nodes StoredEvent.seconds
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
-SINCE_THE_LAST_RELEASE = ""
+SINCE_THE_LAST_RELEASE = "EigenSearch.measures_leaving"
 """Only a release stores runs, so the next one must store some with these."""
 
 

@@ -30,6 +30,8 @@ def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -
     """
     problem, roots = connection.client.problem(run), ExactSearch(run.entry, 0).roots
     assert problem.search
+    if problem.search.measures_leaving and SearchRecord.of(run.entry).latest.is_finished:
+        return roots
     leaving, unseen = unseen_weight(problem), problem.search.resolution
 
     def measured(index: int) -> Eigenvalue:

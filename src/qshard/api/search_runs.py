@@ -16,7 +16,7 @@ from qshard.chemistry import Molecule, SpinLattice
 from qshard.cluster.client import RunEvents
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options, SaveState
-from qshard.compiler.search_space import unseen_weight
+from qshard.compiler.search_space import unseen_weight, with_whole_residuals
 from qshard.errors import InputError
 from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS
 from qshard.procedures.exact import KIND, ONLY_UNASKED
@@ -46,6 +46,8 @@ def start_search(
     system = asked.system if isinstance(asked, Question) else asked
     problem = search_problem(asked, wanted, warm.problem.circuit if warm else None)
     problem = replace(problem, notes=problem.notes | {KIND: recipe_of(system, wanted.electrons)})
+    if save_state == "never":
+        problem = with_whole_residuals(problem, wanted.storage, wanted.vectors, wanted.memory_bytes)
     if warm and not same_orbitals(warm.problem, problem):
         log.warning(
             "warning: the warm start is in other orbitals, so its early estimate may be poor."

@@ -81,6 +81,25 @@ def unseen_weight(problem: Problem) -> float:
     return weight if weight > problem.search.resolution else 0.0
 
 
+def with_whole_residuals(
+    problem: Problem, storage: Storage, vectors: int | None, memory_bytes: Callable[[], float]
+) -> Problem:
+    """Let a search that saves no states measure its whole residuals, if the machines have room.
+
+    It looks in the same span, but its vectors store all the symmetries that H leads to.
+    """
+    space, search, qubits = problem.space, problem.search, problem.circuit.qubits
+    assert space and search
+    if not unseen_weight(problem) or storage == "irrep":
+        return problem
+    if space.labels:
+        space = space_holding(problem, span_of(problem), "sector")
+        space = replace(space, vectors=vector_count(space, qubits, search, vectors, memory_bytes))
+        if space.vectors * _vector_bytes(space, qubits) > _MOST_OF_MEMORY * memory_bytes():
+            return problem
+    return replace(problem, space=space, search=replace(search, measures_leaving=True))
+
+
 def require_conserved(operator: PauliSum, span: Span) -> None:
     """Refuse an operator that changes the number of electrons of either spin."""
     sector = _sector_of(span, operator.x)
@@ -104,10 +123,7 @@ def vector_count(
     journal/exact-methods.md has the reasons.
     """
     planes = 1 if space.real else 2
-    fewest, size = (
-        planes * search.count + 2 * _FEWEST_PAIRS,
-        8 * planes * _stored_amplitudes(space, qubits),
-    )
+    fewest, size = planes * search.count + 2 * _FEWEST_PAIRS, _vector_bytes(space, qubits)
     spare = _SPARE_BYTES // size - fewest
     if given is None and search.count == 1 and spare < 0:
         fits = CONJUGATE_VECTORS * size <= _MOST_OF_MEMORY * memory_bytes()
@@ -161,6 +177,10 @@ def _conserves(circuit: LoweredCircuit, span: Span) -> bool:
         and (circuit.initial & mask).bit_count() == (span.reference & mask).bit_count()
         for mask in span.conserved
     )
+
+
+def _vector_bytes(space: Space, qubits: int) -> int:
+    return (8 if space.real else 16) * _stored_amplitudes(space, qubits)
 
 
 def _stored_amplitudes(space: Space, qubits: int) -> int:

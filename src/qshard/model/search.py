@@ -1,6 +1,6 @@
 """What a problem says beyond its circuit if its states are eigenvectors, which no circuit makes."""
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from qshard.arrays import Floats, Ints
 from qshard.model.circuit import Circuit, Gate
@@ -60,6 +60,8 @@ class EigenSearch(Struct, frozen=True, eq=False, kw_only=True):
     penalty_weight: float = field(name="penalty_weight", default=0.0)
     """At first. It is raised if an unwanted state is found."""
     spin_squared: PauliSum | None = field(name="spin_squared", default=None)
+    measures_leaving: bool | UnsetType = field(name="measures_leaving", default=UNSET)
+    """Whether the last step measures the residuals with the terms of H that leave the span."""
 
     @property
     def resolution(self) -> float:

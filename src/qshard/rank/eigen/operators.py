@@ -70,12 +70,14 @@ class Operators:
             return None
         return self.state.program.mean_of(phase, self._measure(phase, slot), 1.0)
 
-    def mean_and_spread(self, phase: str, slot: int = PSI) -> tuple[float, float]:
+    def mean_and_spread(
+        self, phase: str, slot: int = PSI, *, within_span: bool = True
+    ) -> tuple[float, float]:
         """Measure an operator A in a unit vector, and leave (A - mean) times that vector in lam."""
         mean, size = self._measure(phase, slot), self._sizes[phase]
         trip = self.trip()
-        lam = trip.project(trip.combine([(1.0, trip.read(LAM)), (-mean, trip.read(PSI))], size))
-        trip.write(LAM, lam)
+        lam = trip.combine([(1.0, trip.read(LAM)), (-mean, trip.read(PSI))], size)
+        trip.write(LAM, trip.project(lam) if within_span else lam)
         square = trip.dot(lam, lam)
         trip.run()
         return self.state.program.mean_of(phase, mean, 1.0), math.sqrt(square())

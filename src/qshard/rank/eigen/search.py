@@ -74,6 +74,7 @@ class _SearchStep:
         self._progress, self._params = request.progress, request.params
         phases, self._polishes = state.program.plan.phases, request.polishes
         self._separates_spins = request.polishes and "spin" in phases and "penalty" not in phases
+        self._needs_state = "penalty" in phases or self._search.measures_leaving
 
     def run(self) -> Eigenvalue:
         """Return the attempt's estimate."""
@@ -154,7 +155,7 @@ class _SearchStep:
             self._keep_if_wanted(attempt, estimate)
         elif len(attempt.method.cycles[-1].alphas) == 1:
             self._keep_if_wanted(attempt, estimate)
-        elif len(attempt.method.cycles) == 1 and "penalty" not in self._state.program.plan.phases:
+        elif len(attempt.method.cycles) == 1 and not self._needs_state:
             self._keep(attempt, estimate, is_in_psi=False)
         else:
             self._rebuild(attempt)
@@ -224,7 +225,11 @@ class _SearchStep:
         is_bound = self._search.count > 1 or "penalty" in self._state.program.plan.phases
         for root, slot in zip(progress.roots, progress.slots, strict=False):
             root.spin_squared = self._operators.mean("spin", slot)
-            if self._polishes and is_bound and root.residual > self._search.resolution:
+            if self._search.measures_leaving:
+                root.energy, root.residual = self._operators.mean_and_spread(
+                    "hamiltonian", slot, within_span=False
+                )
+            elif self._polishes and is_bound and root.residual > self._search.resolution:
                 root.energy, root.residual = self._operators.mean_and_spread("hamiltonian", slot)
         progress.digests = {slot: progress.digests[slot] for slot in progress.slots}
         progress.is_finished = True
