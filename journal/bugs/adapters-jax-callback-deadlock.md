@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed.** A quantum function that read the samples of a jitted QNode hung for ever, in a program without threads.
 
-**Cause.** [The device had begun to take PennyLane's lock for recording](LINK). JAX runs the device on a thread of its own, while the main thread holds that
+**Cause.** [The device had begun to take PennyLane's lock for recording](pennylane-sampling-drops-gates-of-other-thread.md). JAX runs the device on a thread of its own, while the main thread holds that
 lock and waits for the array.
 
 **Fix.** On a thread that Python did not start, the device does not wait for the lock. If it cannot have it, two of `QueuingManager`'s methods treat that thread

@@ -1,7 +1,10 @@
 """An adapter's call takes nothing from another thread, folder or member of a batch."""
 
+import _thread
 import cProfile
+import queue
 import sys
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +14,7 @@ import pytest
 from qshard import InputError
 from qshard.adapters import backend
 from qshard.adapters.pennylane import convert
+from qshard.adapters.pennylane.recording import unrecorded
 
 
 def test_recording_stops_only_under_its_lock_and_not_during_a_wait(monkeypatch):
@@ -83,3 +87,41 @@ def test_a_profiler_does_not_hide_a_branch_on_a_parameter():
         with pytest.raises(InputError, match="plain value"):
             convert(branching, 0.3)
         assert sys.getprofile() is profiler
+
+
+def test_a_callback_of_jax_neither_waits_for_a_quantum_function_nor_touches_it():
+    tape = qml.tape.QuantumScript([qml.X(0)], [qml.counts(qml.Z(0))], shots=5)
+    device, results = qml.device("qshard.qubit", ranks=1), queue.Queue()
+    inside, recorded = threading.Event(), threading.Event()
+
+    def callback():
+        with unrecorded():
+            qml.Y(0)
+            with qml.QueuingManager.stop_recording():
+                inside.set()
+                recorded.wait()
+        results.put(device.execute(tape))
+
+    with qml.queuing.AnnotatedQueue() as gates:
+        _thread.start_new_thread(callback, ())  # As with XLA's threads, `threading` is not told.
+        assert inside.wait(60)
+        qml.H(1)
+        recorded.set()
+        assert results.get(timeout=600) == {-1: 5}
+    assert gates.queue == [qml.H(1)]
+
+
+def test_such_a_callback_still_records_gates_of_its_own():
+    inside, ended, results = threading.Event(), threading.Event(), queue.Queue()
+
+    def callback():
+        with unrecorded():
+            inside.set()
+            ended.wait()
+            results.put(qml.tape.make_qscript(lambda: [qml.X(0), qml.adjoint(qml.S)(1)])())
+
+    with qml.queuing.AnnotatedQueue():
+        _thread.start_new_thread(callback, ())
+        assert inside.wait(60)
+    ended.set()
+    assert results.get(timeout=60).operations == [qml.X(0), qml.adjoint(qml.S(1))]

@@ -1,16 +1,53 @@
-"""Keeps the operators that the device makes out of every thread's quantum function."""
+"""Keeps the operators that the device makes out of every thread's quantum function.
 
+All threads share PennyLane's list of queues, and `stop_recording` swaps it without a lock. So the
+device takes the lock that a recording thread holds. But that thread may be waiting for a callback
+of JAX, which therefore cannot wait for the lock. Such a callback is a *bystander*: PennyLane is
+told that it records nothing, and the list is left alone.
+"""
+
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from contextvars import ContextVar
 
 import pennylane as qml
+
+_lacks_lock = ContextVar("lacks_lock", default=False)
+_is_recording, _stop_recording = qml.QueuingManager.recording, qml.QueuingManager.stop_recording
 
 
 @contextmanager
 def unrecorded() -> Iterator[None]:
-    """Stop PennyLane's recording, once no other thread records. Never wait for a cluster inside.
+    """Stop PennyLane's recording for this thread. Never wait for a cluster inside."""
+    lock = qml.queuing.AnnotatedQueue._lock
+    is_callback = isinstance(threading.current_thread(), threading._DummyThread)
+    has_lock = lock.acquire(blocking=not is_callback)
+    token = _lacks_lock.set(not has_lock)
+    try:
+        with qml.QueuingManager.stop_recording():
+            yield
+    finally:
+        _lacks_lock.reset(token)
+        if has_lock:
+            lock.release()
 
-    All threads share the list of queues that `stop_recording` swaps, and it takes no lock.
-    """
-    with qml.queuing.AnnotatedQueue._lock, qml.QueuingManager.stop_recording():
+
+def _is_bystander() -> bool:
+    """It ceases to be one while it has a queue of its own."""
+    locks = qml.queuing.AnnotatedQueue._lock, qml.tape.QuantumTape._lock
+    return _lacks_lock.get() and not any(lock._is_owned() for lock in locks)
+
+
+def _records_here() -> bool:
+    return _is_recording() and not _is_bystander()
+
+
+@contextmanager
+def _stop_recording_here() -> Iterator[None]:
+    with nullcontext() if _is_bystander() else _stop_recording():
         yield
+
+
+qml.QueuingManager.recording = staticmethod(_records_here)
+qml.QueuingManager.stop_recording = staticmethod(_stop_recording_here)
