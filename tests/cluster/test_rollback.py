@@ -23,7 +23,7 @@ from qshard.cluster.etcd.witness import recall
 from qshard.errors import QshardError
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.access import own_client
-from tests.support.clusters import QUICK, fingerprint, reference_run, steps_in, train
+from tests.support.clusters import LENIENT, QUICK, fingerprint, reference_run, steps_in, train
 from tests.support.etcd import eventually, stored_values
 
 A, B, C, WORKER = range(4)
@@ -411,6 +411,29 @@ def test_one_runs_folder_that_goes_back_alone_is_not_served(standing):
     assert len(commit_times(cluster)) == 1
     train_to(cluster, 3)
     assert fingerprint(cluster.client, "a") == reference_run(3)
+
+
+def test_a_leader_notes_the_end_of_each_run_that_has_no_tally(standing):
+    cluster = standing()
+    cluster.start(A, slots=4)
+    train_to(cluster, 1)
+    cluster.kill(A)
+    shutil.rmtree(reached := cluster.folder / "ledger/reached")
+    cluster.start(A, slots=4)
+    eventually(lambda: len([*reached.glob("a.*")]) == 2)
+
+
+def test_clients_are_told_that_the_position_takes_no_writes(standing, arm):
+    cluster = standing(timeouts=replace(LENIENT, ledger_s=2, lease_s=4))
+    cluster.start(A, slots=4)
+    confirmed = train_to(cluster, 1)
+    fault = arm("ledger.writing", "io_error", times=10**6, log="position")
+    eventually(lambda: "cluster/position" in cluster.client.cluster_status().ledger.trouble)
+    with pytest.raises(QshardError, match=r"out of use .*cluster/position"):
+        cluster.client.status("a")
+    fault.disarm()
+    eventually(lambda: not cluster.client.cluster_status().ledger.trouble)
+    assert commit_times(cluster) == confirmed
 
 
 def test_a_folder_that_goes_back_to_a_deleted_run_is_refused_until_it_is_deleted(standing):

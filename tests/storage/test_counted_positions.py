@@ -76,7 +76,6 @@ def forbid_positions(patch):
     patch.setattr(os, "link", link)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the lease is watched")
 def test_no_step_is_reported_while_the_position_and_the_lease_stand_still(folder, monkeypatch):
     leader, run = lead(folder), begun_run(DirectoryLedger(folder).run_log("a"))
     forbid_positions(monkeypatch)
@@ -86,13 +85,48 @@ def test_no_step_is_reported_while_the_position_and_the_lease_stand_still(folder
         report(leader)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a ledger of 0.4.0")
 def test_a_backup_from_before_the_positions_were_lost_does_not_hold_later_steps(tmp_path):
     found(folder := tmp_path / "new")
     create_run(DirectoryLedger(folder).run_log("a"))
     backup = shutil.copytree(folder, tmp_path / "backup")
     shutil.rmtree(folder / "cluster/position")
     assert not holds(lead(backup), report(lead(folder)))
+
+
+def lose_positions(folder, how):
+    if how == "removed":
+        shutil.rmtree(folder / "cluster/position")
+    for entry in folder.glob("cluster/position/log/*"):
+        entry.write_bytes(b"damaged")
+
+
+@pytest.mark.parametrize("how", ["removed", "damaged"])
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_lost_positions_raise_no_alarm(folder, how, has_new_leader):
+    seen = [report(lead(folder)), report(leader := lead(folder))]
+    for _ in range(2):
+        seen += [report(leader) for _ in range(3)]
+        lose_positions(folder, how)
+        record, position = CountedPositions(DirectoryLedger(folder)).peek()
+        assert all(record.covers(*each, position) for each in seen)
+        leader = lead(folder) if has_new_leader else leader
+        assert all(holds(leader, each) for each in [*seen, report(leader)])
+
+
+@pytest.mark.parametrize("how", ["removed", "damaged"])
+@pytest.mark.parametrize("is_lost_first", [False, True])
+def test_lost_positions_hide_no_rollback(tmp_path, how, is_lost_first):
+    leader = found(folder := tmp_path / "new")
+    for _ in range(5):
+        report(leader)
+    if is_lost_first:
+        lose_positions(folder, how)
+        report(leader := lead(folder))
+    backup = shutil.copytree(folder, tmp_path / "backup")
+    later = report(leader)
+    if not is_lost_first:
+        lose_positions(backup, how)
+    assert not holds(lead(backup), later)
 
 
 def test_nothing_is_reported_while_only_the_position_takes_no_writes(folder, monkeypatch):
@@ -135,6 +169,7 @@ def test_a_ledger_that_was_led_without_positions_is_no_fresh_start(folder, has_r
         create_run(DirectoryLedger(folder).run_log("a"))
     seen = report(lead(folder))
     shutil.rmtree(folder / "cluster/position")
+    (folder / "cluster/leader/position").unlink()
     report(leader := lead(folder))
     assert not holds(leader, seen)
     shutil.rmtree(folder)

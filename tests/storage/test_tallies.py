@@ -76,19 +76,43 @@ def test_a_hard_linked_backup_is_served_when_it_is_restored_in_place(tmp_path):
     assert step_in(folder) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=NoSuchRunError, reason="it looks like a removal by hand")
-def test_a_folder_that_goes_back_to_nothing_is_refused(folder):
+@pytest.mark.parametrize("remedy", ["delete", "sole-survivor", "remove the tally"])
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_a_folder_that_goes_back_to_nothing_is_refused(folder, is_emptied, remedy):
     shutil.rmtree(folder / "runs/a")
-    with pytest.raises(UnreadableError):
+    if is_emptied:
+        (folder / "runs/a").mkdir()
+    log = (ledger := DirectoryLedger(folder)).run_log("a")
+    for request in RunView, begun_run:
+        with pytest.raises(UnreadableError, match="before it was made") as refusal:
+            request(ledger.run_log("a"))
+    if remedy == "delete":
+        delete_run(log)
+    elif remedy == "sole-survivor":
+        ledger.lower_tallies()
+    else:
+        Path(str(refusal.value).split("remove ")[-1]).unlink()
+    with pytest.raises(NoSuchRunError):
+        step_in(folder)
+    commit_step(begun_run(log))
+    assert step_in(folder) == 1
+
+
+def test_a_leader_lowers_no_tally(folder):
+    DirectoryLedger(folder).raise_tallies()
+    with pytest.raises(UnreadableError, match="has gone back"):
         step_in(folder)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a write notes a tally")
-def test_a_copied_ledger_guards_its_resting_runs(tmp_path):
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_a_copied_ledger_guards_its_resting_runs_once_it_is_led(tmp_path, is_upgraded):
     run = begun_run(DirectoryLedger(folder := tmp_path / "ledger").run_log("a"))
     snapshot = shutil.copytree(folder / "runs/a", tmp_path / "snapshot")
     commit_step(run)
     copy = shutil.copytree(folder, tmp_path / "copy")
+    if is_upgraded:
+        shutil.rmtree(copy / "reached")
+    DirectoryLedger(copy).raise_tallies()
     assert step_in(copy) == 1
     put_back(snapshot, copy / "runs/a")
     with pytest.raises(UnreadableError):

@@ -6,11 +6,11 @@ import re
 import secrets
 import shutil
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from qshard.faults import fault_point
+from qshard.faults import Where, fault_point
 from qshard.storage.disk import (
     BAD_DATA,
     disk_access,
@@ -72,7 +72,8 @@ class DirectoryLog:
         """
         path = self._path(number)
         draft, second_draft = _draft_of(path), _draft_of(path)
-        where = {"number": number, "of_run": int(NESTED in self._folder.name)}
+        where: Where = {"number": number, "log": self._folder.name}
+        where["of_run"] = int(NESTED in self._folder.name)
         with disk_access("write", self.locate(number)):
             if number == 0 and not self._has_entries:
                 make_folder(self._entries)
@@ -114,6 +115,8 @@ class DirectoryLog:
             for _ in range(_READ_TRIES):
                 self.damaged_copies = {}
                 if not self._entries.is_dir():
+                    if self._tally and _is_empty(self._folder):
+                        self._tally.require_unused(reached, self._folder)
                     return {}
                 numbers = sorted(self._listing()[0])[-KEPT_ENTRIES:]
                 found = {}
@@ -323,6 +326,8 @@ class DirectoryLedger:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder.absolute()
+        self.position_file = self._folder / "cluster" / "leader" / "position"
+        """Has the last position, in case the log `cluster/position` is lost."""
         with disk_access("create", folder):
             make_folder(self._folder, mode=0o700)
 
@@ -351,19 +356,44 @@ class DirectoryLedger:
                 sync_folder(self._folder)
             return file_stamp(anchor)
 
+    def log_ends(self) -> dict[Path, int | None]:
+        """Find the newest entry's number in the folder of each name and of each run."""
+        return {folder: _newest_entry(folder) for folder, _ in self._tallied_logs()}
+
     def lower_tallies(self) -> None:
-        """Accept every run as it now is, even if it has gone back."""
-        for name, newest in self.run_logs().items():
-            (tally := LogTally.of_name(folder := self._folder / "runs" / name)).lower_to(newest)
-            with suppress(OSError):  # Such a folder cannot be served either.
-                for own in folder.glob(f"{NESTED}*"):
-                    tally.nested(own.name).lower_to(_newest_entry(own))
+        """Accept every run as it now is, even if it has gone back or has gone."""
+        for folder, tally in self._tallied_logs():
+            tally.lower_to(_newest_entry(folder))
+        self.forget_lost_names(LogTally.names_in(self._folder))
+
+    def forget_lost_names(self, names: Iterable[str]) -> None:
+        """Let those of these names be used again whose folders have gone."""
+        for name in names:
+            with disk_access("read", folder := self._folder / "runs" / name):
+                if _is_empty(folder):
+                    LogTally.of_name(folder).remove()
+
+    def raise_tallies(self) -> None:
+        """Note the end of each log whose tally is missing, late or from another folder."""
+        for folder, tally in self._tallied_logs():
+            with suppress(OSError):
+                for _ in range(2):  # The first note may replace a later one of the log's writer.
+                    if (newest := _newest_entry(folder) or 0) > max(0, tally.read()):
+                        sync_folder(folder / "log")
+                        tally.note(newest)
 
     def prefer(self, fingerprint: str) -> None:
         """It has one address."""
 
     def close(self) -> None:
         """Nothing is held open."""
+
+    def _tallied_logs(self) -> Iterator[tuple[Path, LogTally]]:
+        for name in self.run_logs():
+            yield (folder := self._folder / "runs" / name), (tally := LogTally.of_name(folder))
+            with suppress(OSError):  # Such a folder cannot be served either.
+                for own in folder.glob(f"{NESTED}*"):
+                    yield own, tally.nested(own.name)
 
 
 def drop_older_copies(entries: Path) -> None:
@@ -402,6 +432,10 @@ def require_same_run(folder: Path, inode: int | None) -> None:
 def has_shards_elsewhere(run: Path) -> bool:
     """Whether the folder is a run in a standing cluster's ledger, whose nodes keep its files."""
     return _is_in_a_ledger(run) and not (run / "shards").exists()
+
+
+def _is_empty(folder: Path) -> bool:
+    return not any(folder.glob("*"))
 
 
 def _is_in_a_ledger(run: Path) -> bool:

@@ -9,12 +9,14 @@ import zlib
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
+from typing import NoReturn
 
 from qshard.storage.disk import disk_access
 from qshard.storage.ledger import KEPT_ENTRIES, UnreadableError
 
 _RECORD = struct.Struct("<qI")
 """The number, and a CRC-32 of that and the subject."""
+_OF_NAME = ".name"
 
 
 def write_tally(path: Path, number: int, subject: str = "") -> None:
@@ -44,7 +46,12 @@ class LogTally:
     @classmethod
     def of_name(cls, folder: Path) -> "LogTally":
         """Find the tally of the log in a ledger's `runs/NAME`."""
-        return cls(folder.parents[1] / "reached" / f"{folder.name}.name")
+        return cls(folder.parents[1] / "reached" / (folder.name + _OF_NAME))
+
+    @staticmethod
+    def names_in(ledger: Path) -> list[str]:
+        """List the names that have a tally in a ledger's folder."""
+        return [path.stem for path in ledger.glob(f"reached/*{_OF_NAME}")]
 
     def nested(self, folder_name: str) -> "LogTally":
         """Find the tally of one of this name's runs."""
@@ -71,13 +78,12 @@ class LogTally:
         newest = max(kept, default=reached)
         is_whole = len(kept) == min(newest + 1, KEPT_ENTRIES)
         if newest <= reached - (1 if is_whole else KEPT_ENTRIES):
-            refusal = UnreadableError(
-                f"{folder} has gone back from entry {reached} to entry {newest}, and may lack "
-                "confirmed steps. Put its later files back. To go on without them, "
-                f"remove {self._path}"
-            )
-            refusal.number = newest
-            raise refusal
+            self._refuse(f"{folder} has gone back from entry {reached} to entry {newest}", newest)
+
+    def require_unused(self, reached: int, folder: Path) -> None:
+        """Refuse a name whose `folder` has gone. A deletion removes only a run's own."""
+        if reached >= 0 and self._path.suffix == _OF_NAME:
+            self._refuse(f"{folder} has gone back to before it was made", -1)
 
     def lower_to(self, newest: int | None) -> None:
         """Accept a log that ends there, if it has any entry."""
@@ -87,6 +93,14 @@ class LogTally:
     def remove(self) -> None:
         with disk_access("remove", self._path):
             self._path.unlink(missing_ok=True)
+
+    def _refuse(self, what: str, newest: int) -> NoReturn:
+        refusal = UnreadableError(
+            f"{what}, and may lack confirmed steps. Put its later files back. To go on without "
+            f"them, remove {self._path}"
+        )
+        refusal.number = newest
+        raise refusal
 
     def _subject(self) -> str:
         return str(self._path.parent.stat().st_ino)

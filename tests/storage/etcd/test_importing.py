@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import shutil
 import signal
 import sys
 from contextlib import ExitStack, suppress
@@ -317,6 +318,16 @@ def test_the_command_takes_no_drains_from_the_old_cluster(source, folder_cluster
     import_folders(folder_cluster, [disk.folder for disk in source.disks])
     lease = lease_of(open_ledger(folder_cluster)).value
     assert (lease.queue, lease.drained, lease.requests) == (("long",), (), ())
+
+
+def test_the_command_gives_a_run_whose_folder_is_lost_its_own_name(
+    source, folder_cluster, tmp_path
+):
+    import_folders(folder_cluster, folders := [disk.folder for disk in source.disks])
+    before = steps_by_name(ledger := open_ledger(folder_cluster))
+    shutil.rmtree(tmp_path / "ledger/runs/long")
+    import_folders(folder_cluster, folders)
+    assert steps_by_name(ledger) == before
 
 
 def test_the_command_says_so_if_the_end_of_a_log_was_not_read(target, folder_cluster, monkeypatch):

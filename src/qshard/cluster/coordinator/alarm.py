@@ -6,6 +6,7 @@ know. `cluster/etcd/witness.py` has what they remember.
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -59,6 +60,7 @@ class Alarm:
         """Why the last check failed, if a witness was the reason."""
         self.complaint = ""
         """Why the leader's last check failed, if the ledger was the reason."""
+        self._failing_since = math.inf
         self._checked = GenerationRecord(""), Testimony(), NOWHERE
         """The last reading of the ledger that no witness contradicted."""
         self._timeouts, self._word = settings.cluster.timeouts, witnesses.word
@@ -129,13 +131,16 @@ class Alarm:
     async def catch_up(self, fact: object = None) -> bool:
         """Wait until `testimony` covers all that is committed now. False if that takes long.
 
+        The time for which checks have been failing counts as waited.
+
         If it need cover only one `fact`, and has done so before, the ledger is merely checked.
         """
         is_news = fact is None or fact not in self._recorded
         self._has_news |= is_news
         self._is_wanted.set()
         timeout_s = max(self._timeouts.lease_s, self._timeouts.ledger_s)
-        is_covered = await clock.wait_for(self._next_check, timeout_s)
+        failing_s = max(0.0, clock.now() - self._failing_since)
+        is_covered = await clock.wait_for(self._next_check, max(0.0, timeout_s - failing_s))
         if is_covered and is_news and fact is not None:
             self._recorded.append(fact)
         return is_covered
@@ -158,9 +163,10 @@ class Alarm:
                     await loop.run_in_executor(thread, self._check_as_leader)
                     if has_news:
                         await record(self.testimony)
-                    self.complaint = ""
+                    self.complaint, self._failing_since = "", math.inf
                     this_check.set()
                 except UnavailableError as error:
+                    self._failing_since = min(self._failing_since, clock.now())
                     if self.complaint != str(error):
                         self.complaint = str(error)
                         log.warning("reports no step until it can note its position: %s", error)

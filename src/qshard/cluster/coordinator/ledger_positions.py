@@ -10,7 +10,10 @@ from contextlib import suppress
 from typing import Protocol
 
 from msgspec import field
+from msgspec.structs import replace
 
+from qshard.cluster.etcd.witness import Testimony, recall, remember
+from qshard.storage.directory import DirectoryLedger
 from qshard.storage.disk import is_full_disk
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import (
@@ -69,6 +72,8 @@ class CountedRecord(GenerationRecord, frozen=True):
 
     forgotten: Position = field(name="forgotten", default=NOWHERE)
     """The end of the last generation that has left `imported`."""
+    term: int = field(name="term", default=1)
+    """Of its positions. It rises when the log is lost, since the entries are numbered anew."""
 
     def covers(self, generation: str, position: Position, own_position: Position = NOWHERE) -> bool:
         """Tell whether it holds that position. Another ledger is for `SharingProof` to notice.
@@ -83,9 +88,10 @@ class CountedRecord(GenerationRecord, frozen=True):
     def succeeded_at(self, end: Position) -> "CountedRecord":
         """Make the record of a generation that follows this one's `end`."""
         ends = [*self.imported.items(), (self.generation, end)]
-        return CountedRecord(
-            self.generation[:_LEDGER_DIGITS] + secrets.token_hex(4),
-            dict(ends[-_KEPT_GENERATIONS:]),
+        return replace(
+            self,
+            generation=_generation_after(self.generation),
+            imported=dict(ends[-_KEPT_GENERATIONS:]),
             forgotten=max([self.forgotten, *dict(ends[:-_KEPT_GENERATIONS]).values()]),
         )
 
@@ -96,14 +102,15 @@ class CountedPositions:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._own = self._open()
-        self._lease_at_failure: int | None = None
-        """The number of the lease's entry when `advance` began to fail."""
+        self._folder = ledger if isinstance(ledger, DirectoryLedger) else None
+        self._ends_at_failure: object = None
+        """Where the ledger's other logs ended when `advance` began to fail."""
 
     def found(self) -> None:
         """Give a new ledger its identity. Call this before the first lease is written."""
         if not self._was_led():
             with suppress(FencedError):
-                self._open().store(_first_record(_NEW))
+                self._store(self._open(), self._recovered() or _first_record(_NEW))
 
     def read(self) -> tuple[GenerationRecord, Position]:
         while not (record := _intact_record(register := self._open())):
@@ -111,40 +118,56 @@ class CountedPositions:
                 return CountedRecord(""), NOWHERE
             origin = _UPGRADED_WITH_RUNS if self._ledger.run_logs() else _UPGRADED_EMPTY
             with suppress(FencedError):
-                register.store(_first_record(origin))
+                self._store(register, self._recovered() or _first_record(origin))
         return record, _position_of(register)
 
     def peek(self) -> tuple[GenerationRecord, Position]:
         """Read a ledger that has runs as its next leader would, but write nothing."""
-        record = _intact_record(register := self._open())
+        record = _intact_record(register := self._open()) or self._recovered()
         return record or _first_record(_UPGRADED_WITH_RUNS), _position_of(register)
 
     def advance(self) -> None:
         """Add an entry. A ledger that takes no writes has no new steps, and must stay readable.
 
-        Raises `UnavailableError` if its lease shows that it does take others.
+        Raises `UnavailableError` if its lease or a run shows that it does take others.
         """
         while True:
             try:
                 if self._own.is_ours and self._own.value:
-                    self._own.store(self._own.value)
+                    self._store(self._own, self._own.value)
                 elif record := _intact_record(self._own):
-                    self._own.store(record.succeeded_at(_position_of(self._own)))
-                self._lease_at_failure = None
+                    self._store(self._own, record.succeeded_at(_position_of(self._own)))
+                self._ends_at_failure = None
                 return
             except FencedError:
                 continue
             except UnavailableError as error:
                 self._own = self._open()
-                if not is_full_disk(error.__cause__) and self._has_lease_gone_on():
+                if not is_full_disk(error.__cause__) and self._has_rest_gone_on():
                     raise
                 return
 
-    def _has_lease_gone_on(self) -> bool:
-        number = max(self._ledger.cluster_log("leader").entries(), default=-1)
-        if self._lease_at_failure is None:
-            self._lease_at_failure = number
-        return number > self._lease_at_failure
+    def _store(self, register: Register[CountedRecord], record: CountedRecord) -> None:
+        """Add an entry, and in a folder also note its position outside the log."""
+        register.store(record)
+        if self._folder:
+            with suppress(OSError):
+                (path := self._folder.position_file).parent.mkdir(exist_ok=True)
+                remember(path, Testimony(_position_of(register), record.generation))
+
+    def _recovered(self) -> CountedRecord | None:
+        """Make the record with which a lost log goes on from its last position, if it was noted."""
+        last = recall(self._folder.position_file) if self._folder else Testimony()
+        if not last.generation:
+            return None
+        generation, (term, _) = _generation_after(last.generation), last.position
+        return CountedRecord(generation, forgotten=last.position, term=term + 1)
+
+    def _has_rest_gone_on(self) -> bool:
+        lease = max(self._ledger.cluster_log("leader").entries(), default=-1)
+        ends = lease, self._folder.log_ends() if self._folder else {}
+        self._ends_at_failure = self._ends_at_failure or ends
+        return ends != self._ends_at_failure
 
     def _was_led(self) -> bool:
         return bool(self._ledger.cluster_log("leader").entries())
@@ -155,6 +178,10 @@ class CountedPositions:
 
 def _first_record(origin: str) -> CountedRecord:
     return CountedRecord(origin + secrets.token_hex(8)[1:])
+
+
+def _generation_after(generation: str) -> str:
+    return generation[:_LEDGER_DIGITS] + secrets.token_hex(4)
 
 
 def _intact_record(register: Register[CountedRecord]) -> CountedRecord | None:
@@ -168,4 +195,4 @@ def _intact_record(register: Register[CountedRecord]) -> CountedRecord | None:
 
 
 def _position_of(register: Register[CountedRecord]) -> Position:
-    return 1, register.number
+    return register.value.term if register.value else 1, register.number

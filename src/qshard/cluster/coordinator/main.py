@@ -38,6 +38,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.releases import MixedReleasesError
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
+from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError, is_of_one_file
 from qshard.storage.shard_owner import UNSHARED, find_owner
@@ -72,6 +73,13 @@ def main(settings: NodeSettings, supervisor: socket.socket) -> None:
     map_large_buffers()
     run = asyncio.run if settings.private else run_with_many_connections
     run(CoordinatorProcess(settings).run(supervisor))
+
+
+async def _note_runs(ledger: DirectoryLedger) -> None:
+    """Guard the runs that came with a copy or from an earlier release, and then rest."""
+    with suppress(UnavailableError):
+        await asyncio.to_thread(ledger.raise_tallies)
+    await asyncio.Event().wait()
 
 
 class CoordinatorProcess:
@@ -198,6 +206,8 @@ class CoordinatorProcess:
         ]
         if ledger:
             duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
+        if isinstance(ledger, DirectoryLedger):
+            duties.append(_note_runs(ledger))
         if self._clones and isinstance(election, LedgerElection):
             duties.append(self._clones.keep_noting(self._owner, election.entry_number))
         if self._alarm:
@@ -221,7 +231,8 @@ class CoordinatorProcess:
     def _trouble(self) -> str:
         """What is wrong with the ledger. etcd's supervisors know more than its clients' errors."""
         known = self._supervisors.trouble, self._alarm.objection if self._alarm else ""
-        return ". ".join(filter(None, known)) or self._election.complaint
+        complaint = self._election.complaint or (self._alarm.complaint if self._alarm else "")
+        return ". ".join(filter(None, known)) or complaint
 
     async def _send_periodically(self) -> None:
         """Show all that this coordinator lives. Very many agents take turns, if timeouts allow."""
