@@ -1,13 +1,19 @@
 """A block-level clone of a ledger, beside its original's shard files."""
 
+import asyncio
 import shutil
+from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from qshard.cluster.coordinator.clones import CloneGuard
+from qshard.cluster.coordinator.election import LedgerElection
+from qshard.cluster.coordinator.membership import Membership
 from qshard.storage.directory import DirectoryLedger
+from qshard.storage.ledger import FencedError
 from qshard.storage.shard_owner import ShardOwner, find_owner
-from qshard.storage.tally import read_tally, write_tally
+from qshard.storage.tally import read_signed_tally
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
 from tests.support.clusters import train
 from tests.support.etcd import eventually
@@ -15,32 +21,35 @@ from tests.support.etcd import eventually
 ORIGINAL = ShardOwner("original")
 
 
-NO_MOUNT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only leaders keep the note"
-)
+def lease_in(ledger):
+    return max(DirectoryLedger(ledger).cluster_log("leader").entries())
 
 
-@pytest.mark.parametrize(
-    ("is_clone", "sees_note"),
-    [(False, True), (True, True), pytest.param(True, False, marks=NO_MOUNT)],
-)
-def test_only_the_original_removes_its_shard_files(standing, tmp_path, is_clone, sees_note):
-    """The clone has the path and the anchor of its original, which has only idled since."""
+def noted_in(shards):
+    return max((read_signed_tally(note)[0] for note in shards.glob(".lease-*")), default=-1)
+
+
+def put_in_place(clone, ledger):
+    """Give a clone the path and the anchor of its original."""
+    for name in "runs", "cluster", "reached":
+        shutil.rmtree(ledger / name)
+        (clone / name).rename(ledger / name)
+
+
+@pytest.mark.parametrize("is_clone", [False, True])
+def test_only_the_original_removes_its_shard_files(standing, tmp_path, is_clone):
+    """The original has only idled since the cloning."""
     cluster = standing(shard_folder=str(shards := tmp_path / "shards"))
     ledger, clone = tmp_path / "ledger", tmp_path / "clone"
     cluster.start(0, slots=4)
     list(train(cluster.client, "a", 1, save_state="final"))
     cluster.kill(0)
-    shutil.copytree(ledger, clone)
-    at_cloning = max(DirectoryLedger(clone).cluster_log("leader").entries())
+    at_cloning = lease_in(shutil.copytree(ledger, clone))
     cluster.start(0, slots=4)
-    eventually(lambda: any(read_tally(note) > at_cloning for note in shards.glob(".lease-*")))
+    eventually(lambda: noted_in(shards) > at_cloning)
     cluster.kill(0)
-    for name in ("runs", "cluster", "reached") if is_clone else ():
-        shutil.rmtree(ledger / name)
-        (clone / name).rename(ledger / name)
-    for note in () if sees_note else shards.glob(".lease-*"):  # As a leader without the mount.
-        note.unlink()
+    if is_clone:
+        put_in_place(clone, ledger)
     files = {*shards.rglob("*.shard")}
     cluster.start(0, slots=4)
     list(train(cluster.client, "a", 2, save_state="final"))
@@ -48,15 +57,77 @@ def test_only_the_original_removes_its_shard_files(standing, tmp_path, is_clone,
     assert files and {*shards.rglob("*.shard")} == (files if is_clone else set())
 
 
+@pytest.mark.parametrize("is_clone", [False, True])
+def test_workers_know_a_clone_whose_leader_lacks_the_mount(
+    standing, tmp_path, monkeypatch, is_clone
+):
+    """The clone's lease has passed its original's before a worker comes."""
+
+    def start(index, slots, folder):
+        (tmp_path / folder).mkdir(exist_ok=True)
+        with monkeypatch.context() as patch:
+            patch.chdir(tmp_path / folder)
+            cluster.start(index, slots=slots)
+
+    cluster, shards = standing(shard_folder="/proc/self/cwd/shards"), tmp_path / "worker/shards"
+    ledger, clone = tmp_path / "ledger", tmp_path / "clone"
+    start(0, 0, "first")
+    start(1, 4, "worker")
+    list(train(cluster.client, "a", 1, save_state="final"))
+    cluster.kill(0)
+    at_cloning = lease_in(shutil.copytree(ledger, clone))
+    start(0, 0, "second")
+    eventually(lambda: noted_in(shards) > at_cloning)
+    cluster.kill(0, 1)
+    if is_clone:
+        put_in_place(clone, ledger)
+    shutil.rmtree(tmp_path / "nodes")
+    files, noted = {*shards.rglob("*.shard")}, noted_in(shards)
+    start(0, 0, "third")
+    eventually(lambda: lease_in(ledger) > noted)
+    start(1, 4, "worker")
+    eventually(lambda: noted_in(shards) > noted)
+    assert len([*shards.glob(".lease-*")]) == 1 + is_clone
+    list(train(cluster.client, "a", 2, save_state="final"))
+    cluster.client.delete("a")
+    assert files and {*shards.rglob("*.shard")} == (files if is_clone else set())
+
+
+def test_a_node_spares_the_files_before_the_clone_has_its_new_token(tmp_path):
+    original, clone = (replace(ORIGINAL, leader=each, inherited_lease=5) for each in (1, 2))
+    assert original.note_lease(tmp_path, 6) and not clone.note_lease(tmp_path, 9)
+    assert original.owns(tmp_path, "original") and not clone.owns(tmp_path, "original")
+    assert replace(ORIGINAL, leader=3, inherited_lease=6).owns(tmp_path, "original")
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_a_successors_note_gives_the_ledger_no_new_token(tmp_path, has_successor):
+    ledger, timeouts = DirectoryLedger(tmp_path / "ledger"), Timeouts(heartbeat_s=0.01)
+
+    async def lead():
+        owner = guard.owner_of(ledger, ORIGINAL)
+        await (election := elect()).win()
+        if has_successor:
+            await elect().win()
+        assert ORIGINAL.note_lease(tmp_path, 1)
+        await guard.keep_noting(ledger, owner, election, Membership(timeouts))
+
+    guard = CloneGuard(str(tmp_path), timeouts)
+    elect = partial(LedgerElection, ledger.cluster_log("leader"), 0, 0, lambda: 0, timeouts)
+    with pytest.raises(FencedError):
+        asyncio.run(lead())
+    assert (guard.owner_of(ledger, ORIGINAL).token == "original") == has_successor
+
+
 def test_a_clone_keeps_its_new_token(tmp_path):
     ledger, guard = DirectoryLedger(tmp_path / "ledger"), CloneGuard(str(tmp_path), Timeouts())
     ledger.cluster_log("leader").append(0, b"")
-    write_tally(tmp_path / ".lease-original", 0)
-    assert guard.owner_of(ledger, ORIGINAL) == ORIGINAL
-    write_tally(tmp_path / ".lease-original", 1)
-    own = guard.owner_of(ledger, ORIGINAL)
+    ORIGINAL.note_lease(tmp_path, 0)
+    assert guard.owner_of(ledger, ORIGINAL).token == "original"
+    ORIGINAL.note_lease(tmp_path, 1)
+    own = guard.owner_of(ledger, ORIGINAL).token
     ledger.cluster_log("leader").append(1, b"")
-    assert guard.owner_of(ledger, ORIGINAL) == own != ORIGINAL
+    assert guard.owner_of(ledger, ORIGINAL).token == own != "original"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a restored copy")

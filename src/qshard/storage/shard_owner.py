@@ -4,6 +4,7 @@ A restored copy of a ledger has its original's runs, and cannot tell whether tha
 each attempt's name ends in a token that no copy of the ledger shares.
 """
 
+import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -13,6 +14,7 @@ from msgspec import Struct
 from qshard import codec
 from qshard.storage.disk import disk_access
 from qshard.storage.ledger import Ledger
+from qshard.storage.tally import read_signed_tally, write_signed_tally
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
 if TYPE_CHECKING:  # TLS takes long to import.
@@ -25,15 +27,40 @@ class ShardOwner(Struct, frozen=True):
     token: str = ""
     former_places: frozenset[str] = frozenset()
     """Where 0.3.0 would have said that this ledger is, in the file beside each of its marks."""
+    leader: int = 0
+    """Drawn by the ledger's leader, to know its own notes of the lease."""
+    inherited_lease: int = sys.maxsize
+    """The number of the lease's last entry before that leader's first."""
+
+    def read_note(self, shard_folder: Path) -> tuple[int, int]:
+        """Read the number of the lease's entry that was last noted, or -1, and whose it is."""
+        return read_signed_tally(self._note_in(shard_folder))
+
+    def is_overtaken(self, shard_folder: Path) -> bool:
+        """Tell whether a leader of a later term, or of a later copy of the ledger, left a note."""
+        number, leader = self.read_note(shard_folder)
+        return number > self.inherited_lease and leader != self.leader
+
+    def note_lease(self, shard_folder: Path, number: int) -> bool:
+        """Note how far the lease has got. If it `is_overtaken`, return False instead."""
+        if self.is_overtaken(shard_folder):
+            return False
+        write_signed_tally(self._note_in(shard_folder), number, self.leader)
+        return True
 
     def owns(self, shard_folder: Path, mark: str) -> bool:
         """Whether the ledger may remove an attempt with this mark. One without may be anybody's."""
+        if self.token and self.is_overtaken(shard_folder):
+            return False
         if self.token in ("", mark):
             return True
         with suppress(OSError):
             places = (shard_folder / f".cluster-{mark}").read_text(errors="replace").splitlines()
             return not self.former_places.isdisjoint(places)
         return False
+
+    def _note_in(self, shard_folder: Path) -> Path:
+        return shard_folder / f".lease-{self.token}"
 
 
 UNSHARED = ShardOwner()

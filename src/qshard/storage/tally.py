@@ -16,22 +16,20 @@ from qshard.storage.ledger import KEPT_ENTRIES, UnreadableError
 
 _RECORD = struct.Struct("<qI")
 """The number, and a CRC-32 of that and the subject."""
+_WRITER_BYTES = 8
 _OF_NAME = ".name"
 
 
-def write_tally(path: Path, number: int, subject: str = "") -> None:
-    """Note a number that is committed, if the disk allows."""
-    with suppress(OSError), os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-        file.write(_RECORD.pack(number, _checksum(number, subject)))
+def write_signed_tally(path: Path, number: int, writer: int) -> None:
+    """Note a number that is committed, and who says so, if the disk allows."""
+    _write(path, _record(number, str(writer)) + writer.to_bytes(_WRITER_BYTES, "little"))
 
 
-def read_tally(path: Path, subject: str = "") -> int:
-    """Read the number that was noted for this `subject`, or -1."""
-    with suppress(OSError, struct.error):
-        number, checksum = _RECORD.unpack(path.read_bytes())
-        if checksum == _checksum(number, subject):
-            return int(number)
-    return -1
+def read_signed_tally(path: Path) -> tuple[int, int]:
+    """Read the number that was noted, or -1, and its writer."""
+    data = _read(path)
+    writer = int.from_bytes(data[_RECORD.size :], "little")
+    return _number_in(data[: _RECORD.size], str(writer)), writer
 
 
 class LogTally:
@@ -63,11 +61,11 @@ class LogTally:
             with suppress(FileNotFoundError):
                 if self._path.stat().st_nlink > 1:  # A hard-linked backup keeps its own number.
                     self._path.unlink()
-            write_tally(self._path, number, self._subject())
+            _write(self._path, _record(number, self._subject()))
 
     def read(self) -> int:
         with suppress(OSError):
-            return read_tally(self._path, self._subject())
+            return _number_in(_read(self._path), self._subject())
         return -1
 
     def require(self, reached: int, kept: Collection[int], folder: Path) -> None:
@@ -106,5 +104,21 @@ class LogTally:
         return str(self._path.parent.stat().st_ino)
 
 
-def _checksum(number: int, subject: str) -> int:
-    return zlib.crc32(f"{number} {subject}".encode())
+def _record(number: int, subject: str) -> bytes:
+    return _RECORD.pack(number, zlib.crc32(f"{number} {subject}".encode()))
+
+
+def _number_in(record: bytes, subject: str) -> int:
+    number = _RECORD.unpack(record)[0] if len(record) == _RECORD.size else -1
+    return number if record == _record(number, subject) else -1
+
+
+def _write(path: Path, data: bytes) -> None:
+    with suppress(OSError), os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        file.write(data)
+
+
+def _read(path: Path) -> bytes:
+    with suppress(OSError):
+        return path.read_bytes()
+    return b""

@@ -1,27 +1,32 @@
 """Telling a block-level clone of a ledger from its original, by the shard folder that both use.
 
-The leader notes the number of its lease's entry there. A ledger whose lease is behind that note is
-a copy of one that has gone on by itself, so it takes another token for its shard files.
+The leader notes the number of its lease's entry there. So do its workers, since it may lack the
+mount. A ledger whose lease was behind that note is a copy of one that has gone on by itself, so it
+removes no file and takes another token.
 """
 
 import asyncio
 import logging
 import secrets
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from qshard import codec
-from qshard.storage.ledger import DamagedError, Ledger
+from qshard.cluster.coordinator.election import LedgerElection
+from qshard.cluster.coordinator.membership import Machine, Membership, Round
+from qshard.cluster.protocol import orders
+from qshard.storage.ledger import DamagedError, FencedError, Ledger, UnavailableError
 from qshard.storage.register import Register
 from qshard.storage.shard_owner import ShardOwner
-from qshard.storage.tally import read_tally, write_tally
 from qshard.wire.cluster_file import Timeouts
 
 _LONGEST_READ_S = 5.0
 """A coordinator whose shard folder hangs must still lead."""
+_LEADER_BITS = 62
 
 log = logging.getLogger(__name__)
 
@@ -31,39 +36,76 @@ class CloneGuard:
 
     def __init__(self, shard_folder: str, timeouts: Timeouts) -> None:
         self._folder, self._timeouts = Path(shard_folder), timeouts
-        self._thread = ThreadPoolExecutor(1)
+        self._thread, self._leader = ThreadPoolExecutor(1), secrets.randbits(_LEADER_BITS)
+        self._clone_notice = (
+            f"a later copy of this ledger has used {shard_folder}, and keeps its files there"
+        )
 
     def owner_of(self, ledger: Ledger, inherited: ShardOwner) -> ShardOwner:
         """Find the ledger's marks before leading it. A clone has its original's as `inherited`."""
-        salts = Register(ledger.cluster_log("owner"), str)
+
+        def as_leader(owner: ShardOwner) -> ShardOwner:
+            lease = max(ledger.cluster_log("leader").entries(), default=-1)
+            return replace(owner, leader=self._leader, inherited_lease=lease)
+
         try:
-            owner = _salted(inherited, salts.load())
+            owner = _salted(inherited, _salts(ledger).load())
         except DamagedError as error:
             log.warning("leaves the shard files that were saved so far alone: %s", error)
         else:
             # In this order, since another coordinator may still be leading.
-            if self._noted(owner) <= max(ledger.cluster_log("leader").entries(), default=-1):
+            noted = self._noted(owner)
+            if noted <= (owner := as_leader(owner)).inherited_lease:
                 return owner
-            log.warning(
-                "a later copy of this ledger has used %s, and keeps its files there", self._folder
-            )
-        salts.store(secrets.token_hex(8))
-        return _salted(inherited, salts.value)
+            log.warning("%s", self._clone_notice)
+        return as_leader(_salted(inherited, _draw_salt(ledger)))
 
-    async def keep_noting(self, owner: ShardOwner, lease_number: Callable[[], int]) -> NoReturn:
-        """Note how far the lease has got, for as long as this coordinator leads."""
-        loop, path = asyncio.get_running_loop(), self._path(owner)
+    async def keep_noting(
+        self, ledger: Ledger, owner: ShardOwner, election: LedgerElection, membership: Membership
+    ) -> NoReturn:
+        """Note how far the lease has got. If that shows a clone, end the term with a new token."""
+        loop, asked = asyncio.get_running_loop(), dict[Machine, Round]()
+        own: asyncio.Future[bool] | None = None
         while True:
-            await loop.run_in_executor(self._thread, write_tally, path, lease_number())
+            number = election.entry_number
+            own = own or loop.run_in_executor(self._thread, owner.note_lease, self._folder, number)
+            workers = (each for each in membership.machines.values() if each.hello.slots)
+            if idle := [each for each in workers if each not in asked]:
+                worker = idle[number % len(idle)]
+                asked[worker] = Round([worker])
+                worker.channel.post(orders.NoteLease(asked[worker].ticket, owner, number))
             await asyncio.sleep(self._timeouts.heartbeat_s)
+            answers = [
+                asked.pop(each).answers[each] for each in [*asked] if not asked[each].awaited
+            ]
+            is_overtaken = any(answer and answer.problems for answer in answers)
+            if own.done():
+                own, is_overtaken = None, is_overtaken or not own.result()
+            if is_overtaken:
+                await self._part_from_original(ledger, election)
+
+    async def _part_from_original(self, ledger: Ledger, election: LedgerElection) -> None:
+        with suppress(UnavailableError):
+            await election.set_queue(election.lease.queue)  # The note may be a successor's.
+            await asyncio.to_thread(_draw_salt, ledger)
+            raise FencedError(f"{self._clone_notice}, so another term must begin")
 
     def _noted(self, owner: ShardOwner) -> int:
         with suppress(TimeoutError):
-            return self._thread.submit(read_tally, self._path(owner)).result(_LONGEST_READ_S)
+            return self._thread.submit(owner.read_note, self._folder).result(_LONGEST_READ_S)[0]
         return -1
 
-    def _path(self, owner: ShardOwner) -> Path:
-        return self._folder / f".lease-{owner.token}"
+
+def _salts(ledger: Ledger) -> Register[str]:
+    return Register(ledger.cluster_log("owner"), str)
+
+
+def _draw_salt(ledger: Ledger) -> str:
+    salts = _salts(ledger)
+    with suppress(DamagedError):
+        salts.load()
+    salts.store(salt := secrets.token_hex(8))
+    return salt
 
 
 def _salted(owner: ShardOwner, salt: str | None) -> ShardOwner:

@@ -130,6 +130,8 @@ class LedgerElection(Election):
         self, ledger_log: Log, index: int, rivals: int, reach: Callable[[], int], timeouts: Timeouts
     ) -> None:
         super().__init__()
+        self.entry_number = -1
+        """Of this coordinator's last entry that is known to be committed."""
         self._register = Register(ledger_log, Lease)
         self._index, self._rivals, self._reach, self._timeouts = index, rivals, reach, timeouts
         self._thread = ThreadPoolExecutor(1)
@@ -177,7 +179,7 @@ class LedgerElection(Election):
                     )
                     with suppress(FencedError):
                         await self._in_thread(lambda: self._register.store(self.lease))
-                        self.complaint = ""
+                        self.complaint, self.entry_number = "", self._register.number
                         return
                 self.complaint = ""
             except QshardError as error:
@@ -216,10 +218,6 @@ class LedgerElection(Election):
         lease = self.lease = replace(self.lease, reach=self._reach(), queue=queue)
         await self._in_thread(lambda: self._store(lease))
 
-    def entry_number(self) -> int:
-        """Give the number of the lease's last entry that is known to be committed."""
-        return self._register.number
-
     def _review_machines(
         self, membership: Membership, health: NodeHealth, absences: Absences
     ) -> None:
@@ -247,7 +245,9 @@ class LedgerElection(Election):
         for _ in range(2):
             if self._register.is_ours:
                 with suppress(FencedError):
-                    return self._register.store(lease)
+                    self._register.store(lease)
+                    self.entry_number = self._register.number
+                    return
                 self._register.load()
         raise FencedError(f"another coordinator has ended term {lease.term}")
 

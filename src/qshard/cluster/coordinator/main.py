@@ -208,8 +208,8 @@ class CoordinatorProcess:
             duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
         if isinstance(ledger, DirectoryLedger):
             duties.append(_note_runs(ledger))
-        if self._clones and isinstance(election, LedgerElection):
-            duties.append(self._clones.keep_noting(self._owner, election.entry_number))
+        if ledger and self._clones and isinstance(election, LedgerElection):
+            duties.append(self._clones.keep_noting(ledger, self._owner, election, membership))
         if self._alarm:
             record = partial(record_on_most, membership, self._timeouts.heartbeat_s)
             duties.append(self._alarm.keep_checking(record))

@@ -91,6 +91,7 @@ class Agent:
         self._folder_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._folder_threads = ThreadPoolExecutor(_FOLDER_THREADS)
         """A hung mount may take them all, but none that looks up a coordinator."""
+        self._lease_thread = ThreadPoolExecutor(1)
 
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
@@ -311,6 +312,8 @@ class Agent:
             self._drained_at = min(self._drained_at, clock.now()) if order.is_drained else math.inf
         elif isinstance(order, orders.ListRuns):
             self._in_background(self._list_runs(order.ticket))
+        elif isinstance(order, orders.NoteLease):
+            self._in_background(self._note_lease(order))
 
     def _in_background(self, work: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(work)
@@ -371,6 +374,11 @@ class Agent:
         with suppress(OSError):
             names = await self._in_folder("", os.listdir)
         self._tell_leader(orders.Listed(ticket, tuple(filter(is_name, names))))
+
+    async def _note_lease(self, order: orders.NoteLease) -> None:
+        note = partial(order.owner.note_lease, self._settings.shard_folder(""), order.number)
+        is_noted = await asyncio.get_running_loop().run_in_executor(self._lease_thread, note)
+        self._tell_leader(orders.Checked(order.ticket, () if is_noted else ("overtaken",)))
 
     async def _keep_recording(self) -> None:
         """Write the latest position, in a thread that no hung lookup or mount can take."""

@@ -326,6 +326,14 @@ class CollectGarbage(_NodeMessage, frozen=True):
     owner: ShardOwner = UNSHARED
 
 
+class NoteLease(_NodeMessage, frozen=True):
+    """Note in the shared shard folder how far the lease has got. A later note is a problem."""
+
+    ticket: int
+    owner: ShardOwner
+    number: int
+
+
 class ListRuns(_NodeMessage, frozen=True):
     """Answer with `Listed`."""
 
@@ -530,7 +538,7 @@ class Complied(_NodeMessage, frozen=True):
 
 
 class Checked(_NodeMessage, frozen=True):
-    """Answers `Check`, `CollectGarbage` and `Record`."""
+    """Answers `Check`, `CollectGarbage`, `NoteLease` and `Record`."""
 
     ticket: int
     problems: tuple[str, ...] = ()
@@ -560,7 +568,7 @@ IdleStage: TypeAlias = Rehearse | RestorePosition
 RankStage: TypeAlias = IdleStage | StandBy | GiveState | TakeState | Relink | SavePosition | GoOn
 HandoverOrder: TypeAlias = DescribeLaunch | Vouch | Hold | PauseAt | RankStage
 JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads | HandoverOrder
-_FileOrder: TypeAlias = Check | CollectGarbage | ListRuns | Record
+_FileOrder: TypeAlias = Check | CollectGarbage | NoteLease | ListRuns | Record
 _Departure: TypeAlias = Stay | NoteDrain
 Order: TypeAlias = (
     JobOrder
