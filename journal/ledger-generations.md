@@ -90,6 +90,6 @@ Generations replaced the choice between histories, which was a small part of the
 ## What it costs
 
 - A cold start needs room for a second copy of the ledger, and each interrupted one leaves a partial copy until one succeeds.
-- An imported folder's deletions are [not applied](bugs/ledger-right-folders-revive-deleted-runs.md). The ledger's own [hold against it](bugs/ledger-deleted-run-returns.md).
+- An imported folder's deletions are applied only [where that is provably safe](bugs/ledger-right-folders-revive-deleted-runs.md). The ledger's own [hold against it](bugs/ledger-deleted-run-returns.md).
 - The record keeps about 30 bytes for each generation, for ever.
 - 0.3.0 cannot go on from a folder that this release has started.

@@ -1,6 +1,6 @@
 # Deleted runs returned when the right folders came back in turn
 
-State: open
+State: partly fixed
 
 **Found by** independent testing of the ledger, by a model.
 
@@ -8,11 +8,14 @@ State: open
 
 **Cause.** The old copy had founded a generation, and a late import applied no deletions.
 
-**Fix.** One was built, and undone. It repeated a deletion if the folder held all that the ledger had imported, and the run's keys were older than the generation's record.
-An independent test then lost a live run: once an imported run's old identity was deleted, the mark of its origin barred its successor from the import. That is worse than a run too many.
-It was not tried again, since any design that repeats a deletion can take a live run away. A deletion records a run's identity and not its extent, and holds for ever.
-Folders arrive one by one, so a later one may hold a history in which that run was never deleted and has gone on. Today it advances the revived run. After a repeated deletion it would be left out,
-as `test_later_steps_of_a_deleted_run_are_kept_and_return_only_on_command` shows for a user's deletion. [Mending the mark of origin](ledger-deleted-fork-bars-its-live-original.md) has not changed that.
-Ending all coordinators before any gets its right folder avoids the bug.
+**Fix.** A late import repeats a deletion if the folder holds all that the ledger has imported, the run's keys are older than the generation's record, and so are the cluster's own.
+The ledger then ends as if it had been founded from that folder. The alarm keeps every coordinator from leading, so that is the case that was found.
 
-**Test.** `tests/storage/etcd/test_late_deletions.py`, of which three cases are expected to fail. They may fail only by reviving, and never by a loss.
+The first attempt lacked the last condition, and was undone when an independent test lost a live run: once an imported run's old identity was deleted, the mark of its origin barred its successor.
+That had [a cause of its own](ledger-deleted-fork-bars-its-live-original.md), which is mended.
+
+Two cases still revive a run. A ledger that has had a leader or a `sole-survivor` may have been restored in order to get that run back, and nothing tells that from a mistake. No safe fix is possible there.
+And after a second start on the old copy, the right folder does not cover the first stale generation, which may have trained the run. The record would have to say which generations changed nothing.
+Ending all coordinators before any gets its right folder avoids both.
+
+**Test.** `tests/storage/etcd/test_late_deletions.py`, whose case of a second start is expected to fail. It may fail only by reviving, and never by a loss.

@@ -4,8 +4,10 @@ import shutil
 
 import pytest
 
+from qshard.cluster.coordinator.election import Lease
 from qshard.storage.containment import RunCopy
 from qshard.storage.directory import DirectoryLedger
+from qshard.storage.register import Register
 from qshard.storage.run import Run
 from qshard.storage.run_import import RunImport
 from tests.storage.etcd.test_damaged_members import await_applied
@@ -21,12 +23,12 @@ class RevivedError(AssertionError):
 
 
 def reviving(old_copy):
-    mark = pytest.mark.xfail(strict=True, raises=RevivedError, reason="an import deletes nothing")
+    mark = pytest.mark.xfail(strict=True, raises=RevivedError, reason="it may have been wanted")
     return pytest.param(old_copy, marks=mark)
 
 
 @pytest.mark.parametrize(
-    "old_copy", [*map(reviving, ["idles", "trains", "restarts"]), "trains and restarts"]
+    "old_copy", ["idles", "trains", reviving("restarts"), "trains and restarts", "is led"]
 )
 def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy):
     with EtcdCluster(tmp_path, **PATIENT) as cluster:
@@ -46,9 +48,13 @@ def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy
         cluster.stop(0, 1, 2)
         cluster.folders[:] = old
         restart(cluster)
+        cluster.await_serving(0, 1, 2)
         if "trains" in old_copy:
             (run := Run(cluster.ledger.run_log("gone"))).begin_epoch()
             commit_step(run)
+        if old_copy == "is led":
+            (leases := Register(cluster.ledger.cluster_log("leader"), Lease)).load()
+            leases.store(Lease(term=1, leader=0))
         if "restarts" in old_copy:
             restart(cluster)
         cluster.await_serving(0, 1, 2)
@@ -60,7 +66,9 @@ def test_their_deletions_hold_unless_the_old_copy_has_gone_on(tmp_path, old_copy
         served = steps_by_name(cluster.ledger)
     kept = {"gone": 3} if "trains" in old_copy else {}
     with_revived = {"gone": 2, "reused": 2, "reused.fork1": 5} | kept
-    wanted = with_revived if old_copy == "trains and restarts" else {"reused": 5, **kept}
+    wanted = (
+        with_revived if old_copy in ("trains and restarts", "is led") else {"reused": 5, **kept}
+    )
     if served == with_revived != wanted:
         raise RevivedError(served)
     assert served == wanted

@@ -16,6 +16,7 @@ from qshard.cluster.etcd.importing import (
     found_ledger,
     import_ledger,
 )
+from qshard.cluster.etcd.late_deletions import repeat_deletions
 from qshard.cluster.etcd.remote_copy import open_remote_copy
 from qshard.cluster.etcd.sources import Folder
 from qshard.cluster.etcd.stored_history import StoredHistory
@@ -27,7 +28,6 @@ from qshard.storage.etcd.generation_record import GenerationRecord, member_recor
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
 from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
 from qshard.storage.etcd.voters import Voters
-from qshard.storage.run_import import Deletions
 from qshard.wire.cluster_file import ClusterFile
 
 _CATCH_UP_S = 3.0
@@ -82,7 +82,7 @@ class FolderImport:
 
         with ExitStack() as stack:
             shortfall = self._shortfall(history := self._open(group, stack))
-            self._import(history, record, partial(import_ledger, self._ledger))
+            self._import(history, record, partial(self._add_later, history))
         fault_point("generation.recording")
         update_record(self._client, merged, serving_key(self._cluster))
         if shortfall:
@@ -107,8 +107,16 @@ class FolderImport:
         with ExitStack() as stack:
             history = self._open([folder], stack)
             if history.ledger and history.has_served:
-                deletions: Deletions = "kept by name" if is_covered else "kept"
-                self._announce(import_ledger(self._ledger, history.ledger, deletions=deletions))
+                self._announce(
+                    import_ledger(self._ledger, history.ledger, deletions="kept by name")
+                    if is_covered
+                    else self._add_later(history, history.ledger)
+                )
+
+    def _add_later(self, history: StoredHistory, old: OldLedger) -> ImportReport:
+        for name in repeat_deletions(history, self._client, self._ledger):
+            self._say(f"deletes {name}, since {old.folder} shows that it was deleted")
+        return import_ledger(self._ledger, old)
 
     def _fill(self, has_word: bool, old: OldLedger) -> ImportReport:
         try:

@@ -29,6 +29,7 @@ FORMER_LEDGER = "ledger "
 """With a ledger's identity, it names all its generations of release 0.3.0, which shared one log."""
 CLAIMED = "claimed "
 """With a generation's name: how far an imported database said it went, if no log went as far."""
+UNREAD = "unread "
 
 _HEAD_BYTES = 20
 """As before the ledger's values: a hash, and the number of parts."""
@@ -89,7 +90,7 @@ class GenerationRecord(Struct, frozen=True):
 
 def unread_name(generation: str, address: str) -> str:
     """Name the entry of `imported` that says: the member at this address gave no copy."""
-    return f"unread {generation} {address}"
+    return f"{UNREAD}{generation} {address}"
 
 
 def read_record(client: EtcdClient) -> GenerationRecord | None:
