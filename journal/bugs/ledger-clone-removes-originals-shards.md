@@ -12,7 +12,10 @@ State: partly fixed
 That protects an original that runs, or has run since the cloning. The lock of 0.3.0 protected only the first, and [kept the mount busy](leader-idle-node-keeps-shard-mount-busy.md).
 
 If the original has not run since, the clone reads exactly the bytes that the restarted original would read, on its disk and in the shard folder. So any rule treats both alike, and one that spares the files
-would make every restart leave its saved states for good. A leader that cannot reach the shard folder neither writes nor reads the note.
-An independent test then showed that such a clone removes the amplitudes of an original that has run since. The agents would have to carry the note, and that was not built. Taking a missing note for a clone would leave every saved state of such a cluster behind.
+would make every restart leave its saved states for good.
 
-**Test.** `tests/cluster/test_clones.py`, whose case of a coordinator without the mount is expected to fail. `tests/storage/etcd/test_traceless_faults.py::test_a_clone_does_not_own_the_shard_files_of_an_original_that_has_not_run_since` is expected to fail.
+An independent test then showed that a clone whose leader lacks the mount removed the amplitudes of an original that had run since. At each heartbeat one worker now keeps the note too, and every node reads it before it removes a file.
+A note names its leader and is compared with the lease as that leader inherited it, since a clone's lease may pass the note before a worker joins. Taking a missing note for a clone would have left every saved state of such a cluster behind.
+One gap is left: a clone that no node with the mount joins until it has been led for longer than its original ran, and has then changed its leader. Closing it needs the history of all terms in the note's comparison.
+
+**Test.** `tests/cluster/test_clones.py`. `tests/storage/etcd/test_traceless_faults.py::test_a_clone_does_not_own_the_shard_files_of_an_original_that_has_not_run_since` is expected to fail.

@@ -1,6 +1,6 @@
 # One run's folder that is put back alone raises no alarm
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent attempt to break [our fix](ledger-folder-rollback-unnoticed.md), by a model.
 
@@ -9,7 +9,7 @@ State: partly fixed
 **Cause.** Witnesses know the ledger's position, and not each run's.
 
 **Fix.** Each append notes its number in `reached/`, outside the run's folder. A whole log that ends before that is refused, also with `--offline`, and the other runs go on.
-The note holds only in the folder in which it was written, since a copy may take it later than the run. So a copied ledger guards a run from its next write on. It is not synced, so a power cut may make it late, which hides only a rollback to within that time.
+The note holds only in the folder in which it was written, since a copy may take it later than the run. It is not synced, so a power cut may make it late, which hides only a rollback to within that time.
 Keeping each run's number in `cluster/position` would have made every report write them all.
 At first the notes outlasted a `sole-survivor`, so a restored ledger's runs stayed refused. The test of a folder that goes back in place showed that, and the word now lowers those that are ahead of their logs.
 It first removed all of them, which left every stopped run unguarded.
@@ -20,7 +20,8 @@ A log of up to three entries that loses both copies of its newest looks just lik
 Another test found that `qshard status ledger/runs/NAME` read no tally, and that `cp -al` voided them all, since they were tied to the change time of a file. They are now tied to a folder's inode.
 That made a hard-linked backup, which shared the live tallies, be refused once it was restored in place. A write now leaves a linked tally to the backup.
 
-Two gaps remain, and no fix of either was tried. A folder that goes back to before its name was ever used is taken for one that was removed or moved by hand, so the name has no run.
-And a ledger that was copied, or upgraded from 0.4.0, guards no run until that is next written. A leader could note each log as it first reads it.
+Independent testing then showed two more gaps. A folder that went back to before its name was first used left the name without a run. No command removes a name's folder, so one that has a tally and no files is now refused.
+`delete`, `sole-survivor`, `cluster import` of that name, or removing the tally frees the name. That also holds for a folder that was moved away by hand, which looks the same.
+And a ledger that was copied, or upgraded from 0.4.0, guarded no run until that was next written. Each leader now notes the end of every log in the background.
 
-**Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`, whose cases of those gaps are expected to fail.
+**Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`.

@@ -1,6 +1,6 @@
 # One read error gave a ledger folder a new identity
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the operator's tools, by a model.
 
@@ -9,6 +9,9 @@ State: partly fixed
 **Cause.** An unreadable log was taken for a lost one, and got a first record with a new identity.
 
 **Fix.** The coordinator waits, and names the file and the remedy, as it does for a run. The cluster's other logs were read for the same mistake: an unreadable `cluster/owner` only leaves shard files behind, and an unreadable `cluster/alarm` silences nobody while it lasts.
-A log that is really lost still gives a new identity, since it looks like a ledger of 0.4.0. An earlier backup then raises no alarm. The identity would need a second home, such as the lease. That was not tried.
+A log that was really lost still gave a new identity, since it looked like a ledger of 0.4.0, and an earlier backup then raised no alarm. Independent testing of the ledger, by a model, showed that.
+A folder now notes each position in `cluster/leader/position` too, and a lost log goes on from there with the same identity and the next term. That costs one more sync of 52 bytes for each position.
+Keeping only the identity, in the lease, was rejected: without the last position the loss would raise a false alarm, or hide a rollback within the last generation.
+A site's etcd has no such note. It loses single keys only if somebody deletes them.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity`. The case of a lost log is expected to fail.
+**Test.** `tests/storage/test_counted_positions.py::test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity`, and the tests of lost positions beside it.

@@ -1,6 +1,6 @@
 # A position that could not be written turned the alarm off
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the ledger, by a model.
 
@@ -10,8 +10,10 @@ State: partly fixed
 
 **Fix.** If the lease goes on meanwhile, the ledger does take writes. The leader then gives the cause, and reports nothing until the position can be written. Steps of that first heartbeat are not guarded.
 A full disk is passed over as before, since a position needs less room than a step, and `delete` must still answer.
-A later test made the lease unwritable too. A lone coordinator then goes on leading, and reports steps with no position. The runs' own logs would be better evidence than the lease. That was not tried.
+A later test made the lease unwritable too. A lone coordinator then went on leading, and reported steps with no position. In a folder, a run's log that goes on now counts as the lease does.
 
-**Test.** `tests/storage/test_counted_positions.py::test_nothing_is_reported_while_only_the_position_takes_no_writes`. The case in which the lease stands still too is expected to fail.
+Independent testing of the first fix showed that its complaint did not reach clients: `status` and `stop` printed nothing for 150 s, and `cluster status` said healthy. Each try waited 30 s, so no client heard the complaint twice in a row.
+It is now in every keep-alive and in `cluster status`. Once it has lasted for that wait, a call is turned away at once, so that the client's own limit holds.
 
-Independent testing of the fix showed that its complaint does not reach clients: `status` and `stop` print nothing for 150 s, and `cluster status` says healthy. No test shows that yet.
+**Test.** `tests/storage/test_counted_positions.py::test_nothing_is_reported_while_only_the_position_takes_no_writes` and `test_no_step_is_reported_while_the_position_and_the_lease_stand_still`.
+`tests/cluster/test_rollback.py::test_clients_are_told_that_the_position_takes_no_writes`.
