@@ -80,7 +80,8 @@ class CloneGuard:
             ]
             is_overtaken = any(answer and answer.problems for answer in answers)
             if own.done():
-                own, is_overtaken = None, is_overtaken or not own.result()
+                is_overtaken |= not own.result()
+                own = None
             if is_overtaken:
                 await self._part_from_original(ledger, election)
 
