@@ -132,7 +132,10 @@ def check_alike(bra: Problem, ket: Problem) -> None:
             "qubits are different spin orbitals. Compare their ci_matrix instead"
         )
     if not same_orbitals(bra, ket):
-        advice = "Solve both from one mean field or FCIDUMP, or together with --states"
+        advice = (
+            "Solve both from one mean field or FCIDUMP, or together with --states. For their "
+            "bare amplitudes, compare their ci_matrix"
+        )
         if bra.orbitals or ket.orbitals:
             advice = (
                 "A run with --optimize-orbitals has orbitals of its own. Compare their ci_matrix "

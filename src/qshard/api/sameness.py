@@ -18,7 +18,7 @@ from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, noted_orbitals, orbital
 from qshard.arrays import Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, qubit_map
 from qshard.chemistry.equivalent_orbitals import in_equivalent_orbitals
-from qshard.chemistry.hamiltonian_parts import bare_hamiltonian, mean_field_of, repulsion_of
+from qshard.chemistry.hamiltonian_parts import bare_hamiltonian, mean_field_of, suit_one_basis
 from qshard.chemistry.molecule import LARGEST_ROUNDING
 from qshard.chemistry.surroundings import AllOrbitals
 from qshard.errors import InputError
@@ -126,10 +126,7 @@ def relaxation_differences(stored: Problem, found: AllOrbitals | None) -> list[s
 
 
 def same_orbitals(bra: Problem, ket: Problem) -> bool:
-    """Tell whether two results' qubits stand for the same orbitals, or nothing says otherwise.
-
-    Without coefficients the repulsion tells, which a field leaves alone.
-    """
+    """Tell whether two results' qubits stand for the same orbitals, or nothing says otherwise."""
     first, second = map(hamiltonian_of, (bra, ket))
     if not (first and second):
         return True
@@ -142,11 +139,7 @@ def same_orbitals(bra: Problem, ket: Problem) -> bool:
     notes = [ChemistryNotes.of(problem) for problem in (bra, ket)]
     if not all(each.electrons and not each.on_sites for each in notes):
         return True
-    first, second = map(repulsion_of, (first, second))
-    if all(abs(x.coefficients[x.x != 0]).sum() < _ACCURACY for x in (first, second)):
-        return True  # Only sites repel like that.
-    first, second = (each * (1 / (_sizes(each).max() or 1.0)) for each in (first, second))
-    return bool(_sizes(first - second).max() < 10 * _OTHER_MACHINE)
+    return suit_one_basis(first, second, max(bra.circuit.qubits, ket.circuit.qubits))
 
 
 def hamiltonian_of(problem: Problem) -> PauliSum | None:

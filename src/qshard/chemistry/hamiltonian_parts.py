@@ -9,6 +9,8 @@ from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.model.pauli import PauliSum
 
+_ACCURACY, _ROUNDED = 1e-10, 1e-6
+
 
 def mean_field_of(operator: PauliSum, qubits: int) -> Complexes:
     """Find the matrix of p†q over the qubits, with the mean repulsion of half-filled orbitals."""
@@ -31,6 +33,23 @@ def repulsion_of(operator: PauliSum) -> PauliSum:
     return PauliSum(0.0, operator.x[kept], operator.z[kept], operator.coefficients[kept])
 
 
+def suit_one_basis(first: PauliSum, second: PauliSum, qubits: int) -> bool:
+    """Tell by their terms alone whether two Hamiltonians are in the same orbitals.
+
+    A field leaves the repulsion alone. A model's couplings leave a lone electron's terms alone. So
+    may a turn of degenerate orbitals, but that also keeps the sum of the terms' squares.
+    """
+    one, other = map(repulsion_of, (first, second))
+    if all(abs(x.coefficients[x.x != 0]).sum() < _ACCURACY for x in (one, other)):
+        return True  # Only sites repel like that.
+    one, other = (x * (1 / (abs(x.coefficients).max(initial=0) or 1.0)) for x in (one, other))
+    if abs((one - other).coefficients).max(initial=0) < _ROUNDED:
+        return True
+    size, other_size = (np.linalg.norm(each.coefficients) for each in (first, second))
+    has_same_hopping = abs(_for_one_electron(first - second, qubits)).max() < _ACCURACY * size
+    return bool(has_same_hopping and abs(size - other_size) > _ROUNDED * size)
+
+
 def bare_hamiltonian(basis: OrbitalBasis, order: SpinOrder) -> PauliSum | None:
     """Compute the Hamiltonian of the nuclei and electrons alone, if the orbitals are real."""
     if not (basis.mole and np.isrealobj(basis.mo_coeff) and has_pyscf()):
@@ -51,6 +70,18 @@ def bare_hamiltonian(basis: OrbitalBasis, order: SpinOrder) -> PauliSum | None:
     return integrals_as_paulis(
         active.mT @ fock @ active, by_spin, qubit_map(count, order), constant
     )
+
+
+def _for_one_electron(operator: PauliSum, qubits: int) -> Complexes:
+    """Find the operator's matrix among the states of one electron, less its value without any."""
+    x, z = operator.x.astype(np.int64), operator.z.astype(np.int64)
+    weights = operator.coefficients * 1j ** np.bitwise_count(x & z)
+    matrix = np.zeros((qubits, qubits), complex)
+    for qubit in range(qubits):
+        moved, signs = x ^ 1 << qubit, 1 - 2 * (z >> qubit & 1)
+        stays = np.bitwise_count(moved) == 1
+        np.add.at(matrix[:, qubit], np.bitwise_count(moved[stays] - 1), (weights * signs)[stays])
+    return np.asarray(matrix - weights[x == 0].sum() * np.eye(qubits))
 
 
 def _one_electron_terms(operator: PauliSum) -> Ints:

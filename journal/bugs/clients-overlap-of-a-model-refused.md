@@ -1,0 +1,15 @@
+# `overlap` refused one model at two couplings
+
+State: fixed
+
+**Found by** independent testing of the clients, by a model. It was never released.
+
+**How it showed.** Two exact states of a Kanamori model, at U = 4 and 4.2 with one J, were "in different orbitals". Release 0.4.0 gave their fidelity.
+
+**Cause.** Integrals without orbital coefficients were compared by their repulsion alone, and only a repulsion between densities counted as a model's.
+
+**Fix.** They are also in one basis if their one-electron integrals are equal, and the operators' norms are not. Equal one-electron integrals alone would not
+do: a turn of degenerate orbitals keeps them, but it also keeps the norm. If both parts differ, nothing tells a model from two geometries, so the refusal stays,
+and names `ci_matrix`.
+
+**Test.** `tests/api/test_compared_models.py`
