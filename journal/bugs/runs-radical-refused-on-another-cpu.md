@@ -10,14 +10,17 @@ Tilted CO, and two commands with [`--avas`](runs-avas-refused-on-another-cpu.md)
 **Cause.** Rounding decides which orbital of a level Hartree-Fock fills, and our new comparison of orbitals took that for another active space.
 It also decides the axes of a tilted molecule's π pairs. And the reference of an irrep kept AVAS's pairs from changing places.
 
-**Fix.** If a geometry's mean field is not the stored one, its orbitals are turned or reflected to the stored ones' principal axes, if the atoms stay in place. That is not done in a field, for a chosen determinant or another multiplicity than the mean field's, or for an irrep other than the totally symmetric one.
+**Fix.** If a geometry's mean field is not the stored one, its orbitals are turned or reflected by each symmetry of the atoms. An atom or a linear molecule is turned to the stored orbitals' principal axes. That is not done in a field, or for an irrep other than the totally symmetric one.
 A command now takes every geometry to the stored signs and turns within a level, as it did with `--avas`.
 Our first version tried the images for any mean field. It then took a user's choice of the other π orbital for the same problem, which an older test showed.
 And it only exchanged x, y and z, which left tilted NO refused.
 
-Independent testing of chemistry, by a model, found that CH4+ is still refused, since its images exchange equal atoms. `resume` goes on with it.
-We allowed such images, and undid that: the same testing then got the dipole of one of water's bonds for an active space on the other, which is worse than a refusal.
-That also showed that we had taken a triplet's determinant for the mean field's filling.
-A molecule with `--occupied` or another multiplicity no longer has that filling, so it is still refused too, as that testing showed for OH.
+Independent testing of chemistry, by a model, then found CH4+ refused, whose images exchange equal atoms, and OH with `--occupied` or another multiplicity.
+Our first mend for CH4+ gave the dipole of one of water's bonds for an active space on the other, and we undid it. It had taken a triplet's determinant for the mean field's filling, so that one mean field looked like two.
+A molecule now keeps its mean field's filling apart from its target's. And no image exchanges atoms if AVAS or an irrep may have told them apart.
+We began 11 cases under SkylakeX kernels and repeated them under Haswell's and Sandybridge's, with `solve` and `exact`. All kept their state's name, and had PySCF's dipole for their density.
 
-**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the tests after it, in `tests/api/test_sameness.py`. Those of the cation and of the chosen determinant are expected failures.
+Two refusals remain, and `resume` goes on with both. One is that exception for AVAS and irreps. The other is a mean field that is no image of the stored one:
+rounding leads square H4 to pair its atoms along two sides, or to a solution with D2h symmetry. 0.4.0 refused that too. Another choice of solution would change the orbitals of stored runs.
+
+**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the tests after it, in `tests/api/test_sameness.py`. That of the square's other solution is an expected failure.

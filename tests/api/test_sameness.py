@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from pyscf import gto, qmmm
+from pyscf import gto, qmmm, scf, symm
 from pyscf.mcscf import avas
 from scipy.linalg import block_diag, expm
 
@@ -18,11 +18,14 @@ from qshard.chemistry import qubit_map
 from qshard.chemistry.axis_rotation import quarter_turned
 from qshard.chemistry.equivalent_orbitals import in_equivalent_orbitals
 from qshard.chemistry.hamiltonian_parts import mean_field_of, repulsion_of
+from qshard.chemistry.pyscf_orbitals import orbital_basis
 from qshard.cli.molecules import MoleculeOptions
 from qshard.formats import write_fcidump
 
 WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
 METHANE = "C 0 0 0; H .629 .629 .629; H -.629 -.629 .629; H -.629 .629 -.629; H .629 -.629 -.629"
+HYDROXYL, TRIANGLE = "O 0 0 0; H 0 0 0.97", "H 1 0 0; H 0 1 0; H 0 0 1"
+SQUARE = "H 0 0 0; H 1 0 0; H 1 1 0; H 0 1 0"
 COMMANDS = pytest.mark.parametrize("command", [qshard.solve, qshard.exact])
 
 
@@ -387,30 +390,99 @@ def test_a_mirrored_space_of_another_multiplicity_is_no_image(atoms, choices):
     assert in_equivalent_orbitals(second, first.orbital_basis) is second
 
 
-@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="no image exchanges atoms")
-def test_a_cation_goes_on_where_its_hole_points_along_another_axis(cluster, tmp_path):
-    corners = 0.63 * np.array([[1, 1, 1], [1, -1, -1], [-1, 1, -1], [-1, -1, 1]])
-    atoms = "C 0 0 0; " + "; ".join(f"H {x} {y} {z}" for x, y, z in corners)
-    molecule = qshard.load_molecule(atoms, charge=1, spin=1, active_space=(5, 5))
-    own = in_other_axes(molecule, np.eye(3)[[1, 2, 0]]).orbital_basis
-    image = replace(
-        molecule, orbital_basis=replace(own, mo_coeff=own.mo_coeff[[*range(6), 7, 8, 6]])
-    )
+def with_functions_exchanged(molecule, order):
+    """Give a molecule's orbitals the basis functions in this order, and PySCF's dipole for that."""
+    own = molecule.orbital_basis
+    core, active = (part[None, order] for part in (own.core, own.active))
+    basis = orbital_basis(gto.M(**own.mole, verbose=0).RHF(), core, active)
+    return replace(molecule, orbital_basis=basis)
+
+
+@pytest.mark.parametrize("multiplicity", [2, 4])
+def test_a_cation_goes_on_where_its_hole_points_along_another_axis(multiplicity, cluster, tmp_path):
+    choices = {"charge": 1, "spin": 1, "active_space": (5, 5), "multiplicity": multiplicity}
+    molecule = qshard.load_molecule(METHANE, **choices)
+    image = with_functions_exchanged(molecule, [0, 1, 3, 4, 2, 5, 8, 6, 7])
     same = {"run": tmp_path / "run", "cluster": cluster}
-    qshard.solve(molecule, steps=1, **same)
-    assert qshard.solve(image, steps=2, **same).status.step == 2
+    first = qshard.solve(molecule, steps=1, **same)
+    found = qshard.solve(image, steps=2, **same)
+    assert (found.status.step, found.state) == (2, first.state)
+    mole = gto.M(atom=METHANE, symmetry=True, verbose=0)
+    active = found.analysis.orbital_basis.active
+    irreps = symm.label_orb_symm(mole, mole.irrep_id, mole.symm_orb, active)
+    assert tuple(irreps) == molecule.point_group.orbitals
     with pytest.raises(qshard.InputError, match="mirror image"):
         qshard.solve(replace(image, is_from_geometry=False), **same)
 
 
-@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="its mean field is not known")
-def test_a_radical_with_a_chosen_determinant_goes_on_in_other_axes(cluster, tmp_path):
-    choices = {"basis": "6-31g", "active_space": (5, 6), "occupied": ((0, 1, 2), (0, 1))}
-    molecule = qshard.load_molecule("O 0 0 0; H 0 0 0.97", spin=1, **choices)
-    same = {"run": tmp_path / "run", "steps": 1, "cluster": cluster}
-    first = qshard.solve(molecule, **same).energy
-    again = qshard.solve(in_other_axes(molecule, np.eye(3)[[1, 0, 2]]), **same).energy
-    assert again == pytest.approx(first, abs=1e-10, rel=0)
+@pytest.mark.parametrize(
+    ("atoms", "options", "order"),
+    [
+        (SQUARE, {}, [1, 2, 3, 0]),
+        (TRIANGLE, {"spin": 1}, [1, 2, 0]),
+    ],
+)
+def test_a_mean_field_that_favours_other_equal_atoms_goes_on_with_the_run_s_dipole(
+    atoms, options, order, cluster, tmp_path
+):
+    molecule = qshard.load_molecule(atoms, **options)
+    same = {"run": tmp_path / "run", "cluster": cluster}
+    qshard.solve(molecule, steps=1, **same)
+    found = qshard.solve(with_functions_exchanged(molecule, order), steps=2, **same).analysis
+    active, mole = molecule.orbital_basis.active, gto.M(atom=atoms, verbose=0, **options)
+    density = active @ qshard.analyze(density_matrices=True, **same).one_rdm @ active.T
+    wanted = scf.hf.dip_moment(mole, density, unit="AU", verbose=0)
+    assert abs(found.orbital_basis.active - active).max() < 1e-10
+    assert abs(found.dipole_au - wanted).max() < 1e-10
+
+
+def test_no_image_exchanges_the_atoms_that_avas_may_have_named():
+    molecule = qshard.load_molecule(TRIANGLE, spin=1, avas="0 H 1s")
+    other = with_functions_exchanged(molecule, [1, 2, 0]).orbital_basis
+    assert in_equivalent_orbitals(molecule, other) is molecule
+    unnamed = replace(molecule, names_atoms=False)
+    assert in_equivalent_orbitals(unnamed, other) is not unnamed
+
+
+@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="neither is the other's image")
+def test_a_square_goes_on_where_hartree_fock_ends_in_another_solution(cluster, tmp_path, mocker):
+    """Rounding decides whether it pairs the atoms along the sides or along a diagonal."""
+    mole, solutions = gto.M(atom=SQUARE, verbose=0), []
+    for signs in [1, 1, -1, -1], [1, 0, -1, 0]:
+        filled = np.array([[1, 1, 1, 1], signs]).T / 2
+        field = mole.RHF().run(2 * filled @ filled.T, conv_tol=1e-12)
+        solutions.append(qshard.load_molecule(field))
+    mocker.patch("qshard.chemistry.molecule_from_geometry", side_effect=solutions)
+    for steps in 1, 2:
+        qshard.solve(SQUARE, steps=steps, run=tmp_path, cluster=cluster)
+
+
+@COMMANDS
+@pytest.mark.parametrize(
+    ("atoms", "choices"),
+    [
+        (HYDROXYL, {"spin": 1, "active_space": (5, 6), "occupied": ((0, 1, 2), (0, 1))}),
+        (HYDROXYL, {"spin": 1, "active_space": (5, 6), "multiplicity": 4}),
+        ("C 0 0 0", {"spin": 2, "active_space": (4, 4), "multiplicity": 1}),
+    ],
+)
+def test_a_radical_with_a_chosen_state_goes_on_in_other_axes(
+    atoms, choices, command, cluster, tmp_path
+):
+    molecule = qshard.load_molecule(atoms, basis="6-31g", **choices)
+    image = in_other_axes(molecule, np.eye(3)[[1, 0, 2] if atoms == HYDROXYL else [1, 2, 0]])
+    twin = command(molecule, run=tmp_path / "twin", steps=2, cluster=cluster)
+    command(molecule, run=tmp_path / "run", steps=1, cluster=cluster)
+    found = command(image, run=tmp_path / "run", steps=2, cluster=cluster)
+    assert (found.status.energy, found.state) == (twin.status.energy, twin.state)
+
+
+def test_another_determinant_is_refused_in_other_axes_too(cluster, tmp_path):
+    load = partial(qshard.load_molecule, HYDROXYL, spin=1, active_space=(3, 3))
+    same = {"run": tmp_path, "steps": 1, "cluster": cluster}
+    qshard.solve(load(occupied=((0, 1), (0,))), **same)
+    with pytest.raises(qshard.InputError, match="was started with"):
+        qshard.solve(in_other_axes(load(occupied=((0, 1), (1,))), np.eye(3)[[1, 0, 2]]), **same)
 
 
 @pytest.mark.parametrize(

@@ -55,6 +55,7 @@ class ActiveSpace(Struct, frozen=True, eq=False):
     """The reference determinant, counted along `active`."""
     empty: Numbers
     """Neither filled nor active."""
+    names_atoms: bool = False
 
     @property
     def electrons(self) -> tuple[int, int]:
@@ -63,6 +64,7 @@ class ActiveSpace(Struct, frozen=True, eq=False):
 
 def selected_space(mean_field: Any, selection: OrbitalChoice) -> ActiveSpace:
     """Except with AVAS, the orbitals keep the order and signs that they have in the mean field."""
+    names_atoms = isinstance(selection, Avas)
     if isinstance(selection, Avas):
         mean_field, selection = _with_avas_orbitals(mean_field, selection)
     coefficients = np.real_if_close(np.asarray(mean_field.mo_coeff))
@@ -78,6 +80,7 @@ def selected_space(mean_field: Any, selection: OrbitalChoice) -> ActiveSpace:
         np.take_along_axis(coefficients, active[:, None], axis=2),
         occupied,
         np.take_along_axis(coefficients, empty[:, None], axis=2),
+        names_atoms,
     )
 
 

@@ -1,7 +1,7 @@
-"""Rotations of a linear molecule's orbitals about its axis, from their basis functions."""
+"""Turns orbitals about a linear molecule's axis, or by any symmetry of their atoms."""
 
 import math
-from itertools import product
+from itertools import permutations, product
 from typing import Any
 
 import numpy as np
@@ -40,30 +40,62 @@ def quarter_turned(basis: OrbitalBasis) -> OrbitalBasis:
         return _turned(basis, system, expm(math.pi / 2 * _generator(system)))
 
 
-def images_along(basis: OrbitalBasis, other: OrbitalBasis) -> list[OrbitalBasis]:
-    """Turn or reflect the orbitals so that they point as the `other` ones do, in each way there is.
+def images_along(
+    basis: OrbitalBasis, other: OrbitalBasis, *, moves_atoms: bool
+) -> list[OrbitalBasis]:
+    """Turn or reflect the orbitals in each way that may make them point as the `other` ones do.
 
-    The atoms must stay in place, which leaves a choice only to an atom or a linear molecule.
+    Each atom stays in place, or with `moves_atoms` comes to that of one like it.
     """
     images = []
     with single_threaded_pyscf("comparing molecules") as pyscf:
         system = _system(pyscf, basis)
-        places = system.atom_coords() - system.atom_coord(0)
         momenta = np.repeat([*map(system.bas_angular, range(system.nbas))], np.diff(system.ao_loc))
-        before, after = (_principal_axes(system, each.active.real) for each in (basis, other))
-        for signs in product((1, -1), repeat=3):
-            move = after * signs @ before.T
-            if abs(places @ move.T - places).max() < _IN_PLACE:
+        ranges, places = system.aoslice_by_atom()[:, 2:], _about_centre(system)
+        if np.linalg.matrix_rank(places, _IN_PLACE) > 1:
+            moves = _moves_among(places)
+        else:
+            before, after = (_principal_axes(system, each.active.real) for each in (basis, other))
+            moves = [after * signs @ before.T for signs in product((1, -1), repeat=3)]
+        for move in moves:
+            sources = _atoms_before(system, move)
+            if sources and (moves_atoms or sources == sorted(sources)):
                 hand = round(np.linalg.det(move))  # A reflection is a rotation and an inversion.
                 turn = system.ao_rotation_matrix(hand * move.T) * hand**momenta
-                images.append(_turned(basis, system, turn))
+                rows = [row for atom in sources for row in range(*ranges[atom])]
+                images.append(_turned(basis, system, turn[rows]))
     return images
+
+
+def _about_centre(system: Any) -> Floats:
+    return np.asarray(system.atom_coords() - system.atom_coords().mean(axis=0))
+
+
+def _moves_among(places: Floats) -> list[Floats]:
+    """List the rotations and reflections that take two places, off one line, to any two."""
+
+    def frame(one: Floats, other: Floats, hand: int = 1) -> Floats:
+        return np.column_stack([one, other, hand * np.cross(one, other)])
+
+    pairs = [*permutations(places, 2)]
+    first = frame(*max(pairs, key=lambda pair: float(np.linalg.norm(np.cross(*pair)))))
+    moves = (frame(*pair, hand) @ np.linalg.inv(first) for pair in pairs for hand in (1, -1))
+    return [move for move in moves if abs(move @ move.T - np.eye(3)).max() < _IN_PLACE]
+
+
+def _atoms_before(system: Any, move: Floats) -> list[int] | None:
+    """Tell which atom a move about the centre brings to each, or None if it is no symmetry."""
+    places, names = _about_centre(system), np.array([*map(system.atom_symbol, range(system.natm))])
+    arrives = abs(places[:, None] - places @ move.T).max(axis=2) < _IN_PLACE
+    arrives &= names[:, None] == names
+    sources: list[int] = arrives.argmax(axis=1).tolist()
+    return sources if (arrives.sum(axis=1) == 1).all() else None
 
 
 def _principal_axes(system: Any, orbitals: Floats) -> Floats:
     """Find those of the orbitals' second moments. Unequal weights tell a level's orbitals apart."""
     weighted = orbitals * np.sqrt(2 + np.arange(orbitals.shape[1])) @ orbitals.T
-    with system.with_common_origin(system.atom_coord(0)):
+    with system.with_common_origin(system.atom_coords().mean(axis=0)):
         return np.linalg.eigh(np.tensordot(system.intor("int1e_rr"), weighted).reshape(3, 3))[1]
 
 

@@ -46,15 +46,15 @@ def _images(molecule: Molecule, own: OrbitalBasis, wanted: OrbitalBasis) -> list
         return []
     if molecule.target.irrep or codec.encode(own.mole["atom"]) != codec.encode(wanted.mole["atom"]):
         return []
-    is_chosen = molecule.target.keeps_reference or _fills_alike(molecule, own, wanted)
-    return images_along(own, wanted) if has_pyscf() and not is_chosen else []
+    if _fills_alike(molecule, own, wanted) or not has_pyscf():
+        return []
+    tells_atoms_apart = molecule.names_atoms or molecule.target.irrep is not None
+    return images_along(own, wanted, moves_atoms=not tells_atoms_apart)
 
 
 def _fills_alike(molecule: Molecule, *bases: OrbitalBasis) -> bool:
     """Tell whether two bases may have one mean field, so that the user has chosen them apart."""
-    if molecule.occupied is None:  # Another multiplicity has replaced its filling.
-        return True
-    for filled in molecule.occupied:
+    for filled in molecule.mean_field_filling or ():
         one, other = (np.hstack([each.core, each.active[:, list(filled)]]) for each in bases)
         if abs(one @ one.T - other @ other.T).max() > _SAME_LEVEL:
             return False

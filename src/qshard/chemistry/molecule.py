@@ -82,6 +82,10 @@ class Molecule(Struct, frozen=True, eq=False):
     """Whether qshard ran Hartree-Fock, so that the orbitals' last digits are no input."""
     is_unseen: bool = False
     """Whether no caller holds these real, restricted integrals, so that their signs may change."""
+    mean_field_filling: Occupation | None = None
+    """The determinant of the mean field that has these orbitals, whatever state is wanted."""
+    names_atoms: bool = False
+    """Whether AVAS chose the orbitals, so that equal atoms may have different roles."""
 
     @classmethod
     def from_integrals(

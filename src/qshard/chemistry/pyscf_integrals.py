@@ -50,6 +50,7 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
     every = np.hstack([space.core[0], space.active[0], space.empty[0]])
     around = surroundings_of(mean_field, every, space.core.shape[2], dispersion)
     molecule = replace(molecule, surroundings=around).with_occupation(*space.occupied)
+    molecule = replace(molecule, mean_field_filling=space.occupied, names_atoms=space.names_atoms)
     if is_hartree_fock:
         _check_energy(mean_field, space, molecule)
     return labelled(pyscf, molecule, mean_field, space.active)

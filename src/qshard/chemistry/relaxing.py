@@ -37,6 +37,7 @@ def in_order(
         one_body=terms.one_body,
         two_body=terms.two_body,
         occupied=reference_occupation(molecule),
+        mean_field_filling=None,
         point_group=None,
         orbital_basis=molecule.orbital_basis and basis,
         surroundings=Surroundings(lambda: found),
