@@ -14,3 +14,7 @@ as recording nothing, so the other thread's gates stay as they are. A list of qu
 decorators at import. Those few uses remain as for any device.
 
 **Test.** `test_a_callback_of_jax_neither_waits_for_a_quantum_function_nor_touches_it` in `tests/adapters/test_shared_state.py`
+
+The first fix did that only inside the device. Independent testing then showed the same program giving -0.362 for -1, as on 0.4.0: PennyLane rebinds a tape's
+parameters in the callback before it calls the device, and those gates entered the waiting quantum function. The rule now holds for the whole thread
+(`test_gates_that_pennylane_makes_in_a_callback_enter_no_other_quantum_function`).

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pennylane as qml
 import pytest
+from pennylane.ops.functions import bind_new_parameters
 
 from qshard import InputError
 from qshard.adapters import backend
@@ -125,3 +126,11 @@ def test_such_a_callback_still_records_gates_of_its_own():
         assert inside.wait(60)
     ended.set()
     assert results.get(timeout=60).operations == [qml.X(0), qml.adjoint(qml.S(1))]
+
+
+def test_gates_that_pennylane_makes_in_a_callback_enter_no_other_quantum_function():
+    gate, rebound = qml.RX(0.1, 0), queue.Queue()
+    with qml.queuing.AnnotatedQueue() as gates:
+        _thread.start_new_thread(lambda: rebound.put(bind_new_parameters(gate, [0.2])), ())
+        assert rebound.get(timeout=60).data == (0.2,)
+    assert not gates.queue

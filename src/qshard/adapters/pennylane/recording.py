@@ -3,17 +3,15 @@
 All threads share PennyLane's list of queues, and `stop_recording` swaps it without a lock. So the
 device takes the lock that a recording thread holds. But that thread may be waiting for a callback
 of JAX, which therefore cannot wait for the lock. Such a callback is a *bystander*: PennyLane is
-told that it records nothing, and the list is left alone.
+told that it records nothing, also before the device is called, and the list is left alone.
 """
 
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
-from contextvars import ContextVar
 
 import pennylane as qml
 
-_lacks_lock = ContextVar("lacks_lock", default=False)
 _is_recording, _stop_recording = qml.QueuingManager.recording, qml.QueuingManager.stop_recording
 
 
@@ -21,22 +19,24 @@ _is_recording, _stop_recording = qml.QueuingManager.recording, qml.QueuingManage
 def unrecorded() -> Iterator[None]:
     """Stop PennyLane's recording for this thread. Never wait for a cluster inside."""
     lock = qml.queuing.AnnotatedQueue._lock
-    is_callback = isinstance(threading.current_thread(), threading._DummyThread)
-    has_lock = lock.acquire(blocking=not is_callback)
-    token = _lacks_lock.set(not has_lock)
+    has_lock = lock.acquire(blocking=not _is_callback())
     try:
         with qml.QueuingManager.stop_recording():
             yield
     finally:
-        _lacks_lock.reset(token)
         if has_lock:
             lock.release()
 
 
+def _is_callback() -> bool:
+    """Tell whether this thread is one that Python did not start."""
+    return isinstance(threading.current_thread(), threading._DummyThread)
+
+
 def _is_bystander() -> bool:
-    """It ceases to be one while it has a queue of its own."""
+    """Tell whether this is a callback with neither the lock nor a queue of its own."""
     locks = qml.queuing.AnnotatedQueue._lock, qml.tape.QuantumTape._lock
-    return _lacks_lock.get() and not any(lock._is_owned() for lock in locks)
+    return _is_callback() and not any(lock._is_owned() for lock in locks)
 
 
 def _records_here() -> bool:
