@@ -23,5 +23,6 @@ That made a hard-linked backup, which shared the live tallies, be refused once i
 Independent testing then showed two more gaps. A folder that went back to before its name was first used left the name without a run. No command removes a name's folder, so one that has a tally and no files is now refused.
 `delete`, `sole-survivor`, `cluster import` of that name, or removing the tally frees the name. That also holds for a folder that was moved away by hand, which looks the same.
 And a ledger that was copied, or upgraded from 0.4.0, guarded no run until that was next written. Each leader now notes the end of every log in the background.
+A `reached` that takes no writes holds up no step, since it is only evidence. It was passed over in silence, and the log now names it once.
 
 **Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`.

@@ -1,6 +1,6 @@
 # One read error gave a ledger folder a new identity
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the operator's tools, by a model.
 
@@ -12,6 +12,6 @@ State: fixed
 A log that was really lost still gave a new identity, since it looked like a ledger of 0.4.0, and an earlier backup then raised no alarm. Independent testing of the ledger, by a model, showed that.
 A folder now notes each position in `cluster/leader/position` too, and a lost log goes on from there with the same identity and the next term. That costs one more sync of 52 bytes for each position.
 Keeping only the identity, in the lease, was rejected: without the last position the loss would raise a false alarm, or hide a rollback within the last generation.
-A site's etcd has no such note. It loses single keys only if somebody deletes them.
+A site's etcd has no such note. It loses single keys only if somebody deletes them, and a note would add a request to every report. One for each generation would be cheap, but would raise the alarm after each loss. Neither was built.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity`, and the tests of lost positions beside it.
+**Test.** `tests/storage/test_counted_positions.py::test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity`, and the tests of lost positions beside it. The case of a site's etcd is expected to fail.

@@ -100,6 +100,16 @@ def test_a_node_spares_the_files_before_the_clone_has_its_new_token(tmp_path):
     assert replace(ORIGINAL, leader=3, inherited_lease=6).owns(tmp_path, "original")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its lease has passed the note")
+def test_a_clone_is_known_after_a_long_term_in_which_nobody_had_the_mount(tmp_path):
+    (shards := tmp_path / "shards").mkdir()
+    ORIGINAL.note_lease(shards, 1)
+    for number in range(3):
+        (clone := DirectoryLedger(tmp_path / "clone")).cluster_log("leader").append(number, b"")
+    owner = CloneGuard(str(tmp_path / "unmounted"), Timeouts()).owner_of(clone, ORIGINAL)
+    assert not owner.owns(shards, "original")
+
+
 @pytest.mark.parametrize("has_successor", [False, True])
 def test_a_successors_note_gives_the_ledger_no_new_token(tmp_path, has_successor):
     ledger, timeouts = DirectoryLedger(tmp_path / "ledger"), Timeouts(heartbeat_s=0.01)

@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -91,6 +92,15 @@ def test_a_backup_from_before_the_positions_were_lost_does_not_hold_later_steps(
     backup = shutil.copytree(folder, tmp_path / "backup")
     shutil.rmtree(folder / "cluster/position")
     assert not holds(lead(backup), report(lead(folder)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a folder has the note")
+def test_a_sites_etcd_whose_positions_were_deleted_keeps_its_identity(tmp_path):
+    """A folder in a wrapper stands for a ledger of another kind."""
+    before, _ = report(found(tmp_path))
+    shutil.rmtree(tmp_path / "cluster/position")
+    after, _ = CountedPositions(Mock(wraps=DirectoryLedger(tmp_path))).read()
+    assert after.generation[:8] == before[:8]
 
 
 def lose_positions(folder, how):

@@ -98,6 +98,14 @@ def test_a_folder_that_goes_back_to_nothing_is_refused(folder, is_emptied, remed
     assert step_in(folder) == 1
 
 
+def test_a_tally_that_cannot_be_written_is_named_once_and_holds_nothing_up(tmp_path, caplog):
+    (tmp_path / "reached").touch()
+    commit_step(begun_run(DirectoryLedger(tmp_path).run_log("a")))
+    assert step_in(tmp_path) == 1
+    (message,) = caplog.messages
+    assert str(tmp_path / "reached") in message
+
+
 def test_a_leader_lowers_no_tally(folder):
     DirectoryLedger(folder).raise_tallies()
     with pytest.raises(UnreadableError, match="has gone back"):

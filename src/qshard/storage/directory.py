@@ -435,7 +435,9 @@ def has_shards_elsewhere(run: Path) -> bool:
 
 
 def _is_empty(folder: Path) -> bool:
-    return not any(folder.glob("*"))
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return not any(folder.iterdir())
+    return True
 
 
 def _is_in_a_ledger(run: Path) -> bool:

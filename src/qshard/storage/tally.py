@@ -3,11 +3,13 @@
 A tally is only evidence. One that is late, missing or damaged shows less, so none is synced.
 """
 
+import logging
 import os
 import struct
 import zlib
 from collections.abc import Collection
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
@@ -19,10 +21,13 @@ _RECORD = struct.Struct("<qI")
 _WRITER_BYTES = 8
 _OF_NAME = ".name"
 
+log = logging.getLogger(__name__)
+
 
 def write_signed_tally(path: Path, number: int, writer: int) -> None:
     """Note a number that is committed, and who says so, if the disk allows."""
-    _write(path, _record(number, str(writer)) + writer.to_bytes(_WRITER_BYTES, "little"))
+    with suppress(OSError):
+        _write(path, _record(number, str(writer)) + writer.to_bytes(_WRITER_BYTES, "little"))
 
 
 def read_signed_tally(path: Path) -> tuple[int, int]:
@@ -56,12 +61,14 @@ class LogTally:
         return LogTally(self._path.with_suffix(f".{folder_name}"))
 
     def note(self, number: int) -> None:
-        with suppress(OSError):
+        try:
             self._path.parent.mkdir(exist_ok=True)
             with suppress(FileNotFoundError):
                 if self._path.stat().st_nlink > 1:  # A hard-linked backup keeps its own number.
                     self._path.unlink()
             _write(self._path, _record(number, self._subject()))
+        except OSError as error:
+            _warn_once(self._path.parent, error.strerror)
 
     def read(self) -> int:
         with suppress(OSError):
@@ -104,6 +111,11 @@ class LogTally:
         return str(self._path.parent.stat().st_ino)
 
 
+@cache
+def _warn_once(folder: Path, cause: str | None) -> None:
+    log.warning("cannot write in %s, so a run may go back unnoticed: %s", folder, cause)
+
+
 def _record(number: int, subject: str) -> bytes:
     return _RECORD.pack(number, zlib.crc32(f"{number} {subject}".encode()))
 
@@ -114,7 +126,7 @@ def _number_in(record: bytes, subject: str) -> int:
 
 
 def _write(path: Path, data: bytes) -> None:
-    with suppress(OSError), os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
         file.write(data)
 
 

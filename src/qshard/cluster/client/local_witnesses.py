@@ -1,5 +1,6 @@
 """Comparing a stopped cluster's ledger with what the node folders on this machine remember."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from qshard.cluster.coordinator.alarm import read_override
@@ -12,9 +13,12 @@ from qshard.wire.cluster_file import ClusterFile
 
 def doubt_about(ledger: Ledger, cluster: ClusterFile) -> str:
     """Say why a folder or a site's etcd may have gone back, if a node's folder shows that."""
+    files: list[Path] = []
+    with suppress(OSError):  # Whoever may read the ledger need not be let into the nodes' folders.
+        files = sorted(Path(cluster.data_folder).glob(f"*/{POSITION_FILE}"))
     heard = {
         path.parent.name: seen
-        for path in sorted(Path(cluster.data_folder).glob(f"*/{POSITION_FILE}"))
+        for path in files
         if (seen := recall(path)).position != NOWHERE and seen.cluster == mark_of(cluster)
     }
     if not heard:

@@ -19,6 +19,7 @@ from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.cluster.node.identity import living_nodes
 from qshard.errors import InputError
 from qshard.storage.containment import RunCopy
+from qshard.storage.disk import disk_access
 from qshard.storage.etcd.access import peer_urls
 from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.ledger import Log, UnavailableError
@@ -108,7 +109,8 @@ def _has_imported(history: StoredHistory, folders: list[Folder]) -> bool:
 def _members_of(cluster: ClusterFile) -> list[Folder]:
     """The folders of the members that last ran with its secret, or else at its addresses."""
     data_folder, addresses = Path(cluster.data_folder), peer_urls(cluster)
-    members = sorted(data_folder.glob(f"*/{MEMBER_FOLDER}"))
+    with disk_access("list", data_folder):
+        members = sorted(data_folder.glob(f"*/{MEMBER_FOLDER}"))
     found = (MemberDisk(member, data.name) for member in members for data in held_folders(member))
     stored = {disk: describe(disk) for disk in found if disk.has_log() or disk.applied_index()}
     disks = [disk for disk in stored if _has_secret(disk, cluster)] or [
