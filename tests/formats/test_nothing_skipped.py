@@ -117,6 +117,13 @@ def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
         {"layout": {"beta": {"size": 2, "param_index": 2}, "gamma": {"size": 2, "param_index": 0}}},
         {"layout": {"beta": {"order": 2}, "gamma": {"order": 1}}},
         {"layout": {"beta": {"columns": [2, 3]}, "gamma": {"columns": [0, 1]}}},
+        {"layout": {"beta": {"qubit": 0, "index": 2}, "gamma": {"qubit": 1, "index": 0}}},
+        {"layout": {"beta": {"layer": 0, "slot": 2}, "gamma": {"layer": 1, "slot": 0}}},
+        {"layout": {"beta": {"slot": 2.0}, "gamma": {"slot": 0.0}}},
+        {"layout": {"beta": {"where": {"slot": 2}}, "gamma": {"where": {"slot": 0}}}},
+        {"layout": {"beta": "x[2:4]", "gamma": "x[0:2]"}},
+        {"layout": [{"name": "beta", "slot": 2}, {"name": "gamma", "slot": 0}]},
+        {"layout": [{"name": "gamma", "qubit": 1}, {"name": "beta", "qubit": 0}]},
         {"sizes": {"gamma": 2, "beta": 2}},
         {"names": dict(enumerate(QAOA[::-1]))},
         {"gamma": [1, 2], "beta": [3, 4]},
@@ -130,6 +137,18 @@ def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
 def test_an_entry_that_puts_params_in_doubt(entry, saved):
     with pytest.raises(InputError, match=r"never converted|another order"):
         formats.read_params(saved(json.dumps({"params": [1, 2, 3, 4], **entry})), QAOA)
+
+
+@pytest.mark.parametrize(
+    "layout",
+    [
+        {"beta": {"qubit": 1, "index": 0}, "gamma": {"qubit": 0, "index": 2}},
+        [{"name": "gamma", "start": 2}, {"name": "beta", "start": 0}],
+    ],
+)
+def test_a_layout_whose_places_are_the_circuits(layout, saved):
+    text = json.dumps({"params": [1, 2, 3, 4], "layout": layout})
+    assert [*formats.read_params(saved(text), QAOA)] == [1, 2, 3, 4]
 
 
 @pytest.mark.parametrize(

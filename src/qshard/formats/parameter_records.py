@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterator, Mapping
-from itertools import filterfalse
 from typing import Any
 
 import numpy as np
@@ -22,10 +21,12 @@ _KEY_OF_DESCRIPTION = re.compile(rf"{_OF_VALUES}(?:|_?meta(?:data)?|info|header|
 """Its object speaks of `params`. That of any other key, such as `scheduler`, has its own units."""
 _KEY_OF_BOUNDS = re.compile(r"(?i)bound|limit|domain")
 _KEY_OF_START = re.compile(r"(?i)start|begin|first|from|offset|lo|ind|idx|pos|slice|range")
-_KEY_OF_EXTENT = re.compile(
-    _KEY_OF_START.pattern + "|stop|end|size|shape|len|count|n(?:um|_|$)|dim"
+_KEY_OF_INDEX = re.compile(rf"{_OF_VALUES}(?:start|offset|ind(?:ex|ices)|idx|slice)$")
+_KEY_OF_SIZE = re.compile(r"stop|end|size|shape|len|count|n(?:um|_|$)|dim")
+_KEY_OF_EXTENT = re.compile(f"{_KEY_OF_START.pattern}|{_KEY_OF_SIZE.pattern}")
+_PLACES = re.compile(
+    r"(?:slice|range|params|values|theta|x(?=\[))?(?:[][()\d\s,:-]|\.\.|None|to|end)+"
 )
-_PLACES = re.compile(r"(?:slice|range|params)?(?:[][()\d\s,:-]|\.\.|None|to|end)+")
 """Such as `0:2`, `:2`, `0-1` or `slice(0, 2, None)`."""
 _RADIANS = re.compile(r"(?i)rad|radians?|as-is")
 _NO_UNIT_OF_ANGLES = re.compile(
@@ -58,11 +59,11 @@ def values_of_object(content: dict[str, Any], names: ParameterNames) -> Any:
                 raise InputError(f"{key!r} has {len(words)} names, but 'params' has not as many")
             return without_repeats(zip(words, values, strict=True))
     for key, value in entries:
-        words = [] if _KEY_OF_BOUNDS.search(key) else _words_in(value)
+        orders = [] if _KEY_OF_BOUNDS.search(key) else _orders_in(value)
         is_moved = _moves_places(key, value, len(values)) or _is_elsewhere(
             key, value, values, names
         )
-        if is_moved or _may_be_other_order(key, words, names):
+        if is_moved or any(_may_be_other_order(key, words, names) for words in orders):
             raise InputError(
                 f"{key!r} lists the inputs in another order than the circuit does, so it may be "
                 "that of 'params'; give their order as 'names', with an exact name for each value"
@@ -111,7 +112,6 @@ def _words_in(value: Any) -> list[str]:
 
 def _laid_out(layout: Mapping[str, Any]) -> list[str]:
     """Order an object's keys by their places or slices. Those with sizes keep their order."""
-    layout = next(_columns_of_places(layout), layout)
     if not all(map(_may_be_places, layout.values())):
         return []
     starts = {key: _first_place(each) for key, each in layout.items()}
@@ -123,16 +123,31 @@ def _laid_out(layout: Mapping[str, Any]) -> list[str]:
     return sorted(starts, key=lambda key: (starts[key] < 0, starts[key]))
 
 
-def _columns_of_places(layout: Mapping[str, Any]) -> Iterator[dict[str, Any]]:
-    """Yield what the objects of a layout have under one key, if only its values show places."""
-    entries = [*layout.values()]
-    if entries and all(isinstance(each, Mapping) for each in entries):
-        for key in filterfalse(_KEY_OF_EXTENT.match, entries[0]):
-            column = [each.get(key) for each in entries]
-            if all(map(_may_be_places, column)):
-                firsts = [*map(_first_place, column)]
-                if firsts.count(0) == 1 or _are_places(firsts):
-                    yield dict(zip(layout, column, strict=True))
+def _orders_in(value: Any) -> list[list[str]]:
+    """List a value's words in each order that it may state. A table's index alone settles that.
+
+    A table is an object of objects under their names, or a list of objects that hold them.
+    """
+    rows = [*value.values()] if isinstance(value, Mapping) else value
+    if not (isinstance(rows, list) and rows and all(isinstance(row, Mapping) for row in rows)):
+        return [_words_in(value)]
+    words = [_words_in([row]) for row in rows] if rows is value else [[key] for key in value]
+    cells = [dict(_entries(row)) for row in rows]
+    orders = {
+        key: [word for row in np.argsort(places, kind="stable") for word in words[row]]
+        for key in cells[0]
+        if not _KEY_OF_SIZE.match(key) and (places := _places_in([row.get(key) for row in cells]))
+    }
+    by_index = [order for key, order in orders.items() if _KEY_OF_INDEX.match(key)]
+    return by_index or [_words_in(value), *orders.values()]
+
+
+def _places_in(column: list[Any]) -> list[int]:
+    """Give each cell's first place, if the column may hold places."""
+    column = [int(x) if isinstance(x, float) and x.is_integer() else x for x in column]
+    firsts = [*map(_first_place, column)] if all(map(_may_be_places, column)) else []
+    are_places = firsts.count(0) == 1 or _are_places(firsts)
+    return firsts if are_places and min(firsts, default=0) >= 0 else []
 
 
 def _may_be_places(value: Any) -> bool:
