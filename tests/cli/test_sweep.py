@@ -164,6 +164,14 @@ def test_a_new_point_does_not_take_the_name_of_a_dropped_one(fields):
     assert [row.run for row in sweep([one, two], steps=2)] == [row.run for row in before]
 
 
+def test_a_point_that_lost_its_position_to_another_finds_its_run_later(fields):
+    sweep, _ = fields
+    one, two, three = (qshard.PauliSum.from_terms([(x, "X0")]) for x in (1.0, 2.0, 3.0))
+    sweep([one, two], steps=2)
+    added, _ = sweep([three, one], steps=2)
+    assert [(row.run, row.state) for row in sweep([three], steps=2)] == [(added.run, "done")]
+
+
 def test_points_and_starts_without_names_keep_their_runs_in_a_shorter_list(fields):
     sweep, _ = fields
     points = [qshard.PauliSum.from_terms([(x, "X0")]) for x in (1.0, 2.0, 3.0)]

@@ -21,7 +21,7 @@ class Label(NamedTuple):
     name: str
     aliases: tuple[str, ...] = ()
     among: int = 0
-    """The number of points, if its run may also be named by any position."""
+    """The number of positions, if its run may also be named by any of them."""
 
     def names(self) -> Iterator[str]:
         yield self.name
@@ -29,10 +29,11 @@ class Label(NamedTuple):
         yield from map(str, range(self.among))
 
     def widened(self, has_run: Callable[["Label"], bool]) -> "Label":
+        """Add the further positions that have runs, and enough free ones for all new points."""
         among = self.among
         while among and has_run(Label(str(among))):
             among += 1
-        return self._replace(among=among)
+        return self._replace(among=among and among + self.among)
 
 
 def labelled(sources: Iterable[Any] | Mapping[Any, Any]) -> dict[Label, Any]:
