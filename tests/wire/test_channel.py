@@ -1,10 +1,12 @@
 import asyncio
 import contextlib
+import gc
 import random
 import socket
 import ssl
 import time
 import tracemalloc
+import weakref
 from functools import partial
 
 import pytest
@@ -294,3 +296,31 @@ def test_a_caller_that_is_dropped_as_its_handshake_ends_logs_no_error(monkeypatc
     monkeypatch.setattr(Channel, "connection_made", drop)
     assert with_server(call) == []
     assert "AttributeError" not in caplog.text
+
+
+@pytest.mark.parametrize("ending", ["close", "abort", "damage"])
+def test_an_ended_connection_is_freed_without_a_search_for_garbage(ending):
+    """Each holds the buffers of TLS, and a leader may search only after thousands."""
+
+    async def main():
+        served = asyncio.Queue()
+
+        async def serve(channel):
+            served.put_nowait((weakref.ref(channel), asyncio.current_task()))
+            await channel.receive(60)
+
+        async with await listen(serve, HOST, 0, **SETTINGS) as server:
+            caller = await connect(*server.sockets[0].getsockname(), **SETTINGS)
+            channel, serving = await served.get()
+            caller.post(7) if ending == "damage" else getattr(caller, ending)()
+            await serving
+            async with asyncio.timeout(20):
+                while channel():
+                    await asyncio.sleep(0.01)
+            caller.abort()
+
+    gc.disable()
+    try:
+        asyncio.run(main())
+    finally:
+        gc.enable()

@@ -4,12 +4,15 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from copy import copy
+from functools import partial
 from typing import Any, Generic, cast
 
 from qshard.wire.addresses import EVERY_ADDRESS
-from qshard.wire.errors import WireError
+from qshard.wire.errors import AuthenticationError, WireError
 from qshard.wire.frames import Frames, Incoming
 from qshard.wire.gate import CallerQueue
+from qshard.wire.lookups import addresses_of
 from qshard.wire.tcp_info import TcpInfo, tcp_info
 from qshard.wire.timeouts import scaled_timeout_s
 from qshard.wire.tls import checking_the_secret, tls_context
@@ -38,6 +41,7 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
         self._heard_at = self._loop.time()
         self._unread_bytes = 0
         self._error: Exception | None = None
+        """Only copies are raised. A traceback would keep the channel and its buffers in a cycle."""
         self._news: asyncio.Future[None] | None = None
         self._alarm: asyncio.TimerHandle | None = None
         """It outlives the wait that set it, since a timer for each message is costly."""
@@ -60,7 +64,7 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
         self._feed(data)
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._error = self._error or error
+        self._error = self._error or copy(error)
         self._has_room.set()
         self._feed(b"")
         if self._alarm:
@@ -118,7 +122,7 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
         async with asyncio.timeout(timeout_s):
             await self._has_room.wait()
         if self._error:
-            raise self._error
+            raise copy(self._error)
 
     async def receive(self, timeout_s: float) -> Incoming:
         """The next message. Raises `TimeoutError` once nothing has come for `timeout_s`.
@@ -128,7 +132,7 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
         began_at, received = self._loop.time(), self._frames.received
         while not received:
             if self._error:
-                raise self._error
+                raise copy(self._error)
             if self._unread_bytes > _MAX_UNREAD_BYTES and not self.is_closing:
                 self._transport.resume_reading()
             self._unread_bytes = 0
@@ -181,7 +185,7 @@ class Channel(asyncio.Protocol, Generic[Incoming]):
             try:
                 self._frames.feed(data)
             except WireError as error:
-                self._error = error
+                self._error = copy(error)
         self._wake()
 
     def _ring(self) -> None:
@@ -197,13 +201,26 @@ async def connect(
     host: str, port: int, *, key: bytes, label: str, kind: Any, timeout_s: float
 ) -> Channel[Any]:
     """`kind` is the type, or tagged union, of the messages that this end receives."""
-    context = tls_context(key, label, is_server=False)
-    with checking_the_secret():
-        async with asyncio.timeout(timeout_s):
-            _, channel = await asyncio.get_running_loop().create_connection(
-                lambda: Channel[Any](kind), host, port, ssl=context, ssl_handshake_timeout=timeout_s
+    context, loop = tls_context(key, label, is_server=False), asyncio.get_running_loop()
+
+    async def dial(address: str) -> Channel[Any]:
+        make_channel = partial(Channel[Any], kind)
+        with checking_the_secret():
+            _, channel = await loop.create_connection(
+                make_channel, address, port, ssl=context, ssl_handshake_timeout=timeout_s
             )
-    return channel
+        return channel
+
+    async with asyncio.timeout(timeout_s):
+        *preferred, last = await addresses_of(host)
+        for address in preferred:
+            try:
+                return await dial(address)
+            except AuthenticationError:
+                raise
+            except OSError:
+                continue
+        return await dial(last)
 
 
 async def listen(
