@@ -37,6 +37,36 @@ def test_an_idle_leader_frees_its_ended_jobs(standing):
     eventually(lambda: leader.num_threads() <= threads + 5)
 
 
+OLD_GARBAGE = """
+import asyncio, gc, sys, weakref
+from types import SimpleNamespace
+
+from qshard.cluster.coordinator import main
+from qshard.wire.many_connections import note_large_garbage
+
+
+async def end_an_old_job(_):
+    job = asyncio.Event()
+    job.runner, left = job, weakref.ref(job)
+    gc.collect()
+    gc.disable()
+    del job
+    note_large_garbage()
+    async with asyncio.timeout(60):
+        while left():
+            await asyncio.sleep(0.01)
+
+
+main.CoordinatorProcess = lambda _: SimpleNamespace(run=end_an_old_job)
+main.main(SimpleNamespace(private=sys.argv[1] == "private"), None)
+"""
+
+
+@pytest.mark.parametrize("kind", ["private", "standing"])
+def test_every_leader_collects_the_garbage_that_a_job_leaves(kind):
+    assert subprocess.run([sys.executable, "-c", OLD_GARBAGE, kind]).returncode == 0
+
+
 HOLES = """
 import asyncio, importlib, sys
 from types import SimpleNamespace

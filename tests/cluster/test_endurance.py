@@ -35,10 +35,7 @@ def footprint(client, run):
     return np.array([own_mib, *counts])
 
 
-GROWS = pytest.mark.xfail(reason="the leader grows by 6.3 MiB", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("steps", [1000, pytest.param(20_000, marks=[pytest.mark.slow, GROWS])])
+@pytest.mark.parametrize("steps", [1000, pytest.param(20_000, marks=pytest.mark.slow)])
 def test_memory_descriptors_and_disk_stay_flat_through_recoveries(client, run, steps):
     events = train(client, run, ENDLESS, save_state=25, ranks=2)
     footprints = []

@@ -46,16 +46,22 @@ def _keep_collecting(loop: asyncio.AbstractEventLoop) -> None:
     loop.call_later(pause_s, _keep_collecting, loop)
 
 
+def run_collecting(
+    main: Coroutine[Any, Any, None], loop: asyncio.AbstractEventLoop | None = None
+) -> None:
+    """Do what `asyncio.run` does, and collect garbage after each `note_large_garbage`."""
+    gc.freeze()  # The modules never become garbage.
+    with asyncio.Runner(loop_factory=lambda: loop or asyncio.new_event_loop()) as runner:
+        runner.get_loop().call_soon(_keep_collecting, runner.get_loop())
+        runner.run(main)
+
+
 def run_with_many_connections(main: Coroutine[Any, Any, None]) -> None:
-    """Do what `asyncio.run` does, after tuning the whole process.
+    """Do what `run_collecting` does, after tuning the whole process.
 
     asyncio would give each connection a buffer of 256 KiB, and Python would search all their
     objects for garbage several times a second.
     """
     asyncio.sslproto.SSLProtocol.max_size = _TLS_BUFFER_BYTES
     gc.set_threshold(_OBJECTS_PER_COLLECTION, 1, 1)
-    gc.freeze()  # The modules never become garbage.
-    loop = asyncio.SelectorEventLoop(_GatheringSelector())
-    loop.call_soon(_keep_collecting, loop)
-    with asyncio.Runner(loop_factory=lambda: loop) as runner:
-        runner.run(main)
+    run_collecting(main, asyncio.SelectorEventLoop(_GatheringSelector()))

@@ -46,7 +46,7 @@ from qshard.wire import clock
 from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 from qshard.wire.errors import WireError
-from qshard.wire.many_connections import run_with_many_connections
+from qshard.wire.many_connections import run_collecting, run_with_many_connections
 
 _TERM_IS_OVER = 75
 _FROM_AGENTS = (
@@ -71,7 +71,7 @@ log = logging.getLogger(__name__)
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
     map_large_buffers()
-    run = asyncio.run if settings.private else run_with_many_connections
+    run = run_collecting if settings.private else run_with_many_connections
     run(CoordinatorProcess(settings).run(supervisor))
 
 
