@@ -8,14 +8,22 @@ import pytest
 from qshard.cluster.coordinator.claim import Claim, ClaimState
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.pace import PaceMeter, Sample
+from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.coordinator.straggler_policy import StragglerPolicy
+from qshard.cluster.node.gauges import pack_link_times
 from qshard.cluster.protocol.gauge import Gauge, Totals
+from qshard.state.ownership import Ownership
 from qshard.wire import clock
 
 
 class Machine:
     def __init__(self, name):
         self.name = name
+
+
+def group_of(machines):
+    names, counts = {each.name for each in machines}, dict.fromkeys(machines, 1)
+    return SimpleNamespace(counts=counts, names=names, ranks=3, worked_s=1.0, burdens=[1] * 3)
 
 
 class Steps:
@@ -33,9 +41,7 @@ class Steps:
     def until_one_is_set_aside(self, names, most=40):
         """The last of `names` computes 2.5 times as long. None if it stays."""
         machines, passes_s = [*map(Machine, names)], np.array([0.4, 0.4, 1.0])
-        group = SimpleNamespace(
-            counts=dict.fromkeys(machines, 1), names=set(names), ranks=3, worked_s=1.0
-        )
+        group = group_of(machines)
         self.policy.launched(machines, launch_s=1.0)
         for step in range(1, most):
             self.now += 1
@@ -66,7 +72,7 @@ def test_another_job_excuses_a_machine_only_while_it_works(monkeypatch, state, i
 def test_slow_cores_are_judged_by_how_much_longer_the_steps_take(monkeypatch, step_s, slow_steps):
     """Steps of 2 s have little arithmetic. It then takes 2.7 times as long on one machine."""
     steps, machines, totals = Steps(monkeypatch), [*map(Machine, "abc")], np.zeros((3, 8))
-    group = SimpleNamespace(counts=dict.fromkeys(machines, 1), names=set("abc"), ranks=3)
+    group = group_of(machines)
     steps.policy.launched(machines, launch_s=0.1)
     for step in range(-7, 20):
         group.worked_s, slow_s = (step_s, 0.8) if step > 0 else (2, 0.3)
@@ -86,7 +92,7 @@ def test_a_smaller_share_excuses_a_slower_link(monkeypatch, part, stays):
 
     monkeypatch.setattr(PaceMeter, "sample", sample)
     steps, machines = Steps(monkeypatch), [*map(Machine, "abc")]
-    group = SimpleNamespace(counts=dict.fromkeys(machines, 1), names=set("abc"), ranks=3)
+    group = group_of(machines)
     group.placed, group.parts = SimpleNamespace(shares=True), [0.4, 0.4, part]
     group.worked_s, group.gauges = 1.0, list
     steps.policy.launched(machines, launch_s=0.1)
@@ -94,3 +100,27 @@ def test_a_smaller_share_excuses_a_slower_link(monkeypatch, part, stays):
         steps.now += 1
         steps.policy.should_move(steps.job, group)
     assert ("c" not in steps.health.quarantined(steps.now)) == stays
+
+
+@pytest.mark.parametrize(
+    ("bounds", "inwards_ns", "stays"),
+    [((0, 2, 5, 8), 5, True), ((0, 2, 5, 8), 20, False), ((0, 2, 4, 6), 5, False)],
+    ids=["early", "slow both ways", "slow outwards"],
+)
+def test_a_rank_that_waits_for_fuller_ones_has_no_slow_link(monkeypatch, bounds, inwards_ns, stays):
+    """The early one's figures are those of three equal machines on two cores."""
+    steps, machines = Steps(monkeypatch), [*map(Machine, "abc")]
+    group = group_of(machines)
+    group.placed = SimpleNamespace(ranks=3, rank_bytes=1, machine_bytes=1, shares=())
+    group.placed.ownership = Ownership(17, bounds)
+    group.burdens = RankGroup("job", group.counts, group.placed, None, None).burdens
+    totals = np.array([[1, 1, 0.22, 0.06, 0.62, 0.96, 5e7, 5e7]] * 3)
+    totals[1:, 2:] = 0.33, 0.09, 0.54, 0.45, 8e7, 8e7
+    ns = {(1, 2): (18, 18), (0, 2): (inwards_ns, 4), (0, 1): (inwards_ns, 4)}
+    times = [pack_link_times(np.array(to), 1e-9 * np.array(each)) for to, each in ns.items()]
+    steps.policy.launched(machines, launch_s=0.1)
+    for step in range(1, 60):
+        steps.now += 1
+        group.gauges = [Gauge(1, Totals(*step * totals[at]), times[at]) for at in range(3)].copy
+        steps.policy.should_move(steps.job, group)
+    assert steps.health.quarantined(steps.now).keys() == (set() if stays else {"a"})

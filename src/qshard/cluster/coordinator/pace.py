@@ -26,6 +26,8 @@ _SKEW_WITHIN_PHASES = 0.1
 """Of the arithmetic: how far apart even equal machines reach their exchanges."""
 _MOST_SKEW = 0.2
 """Of the time in exchange. With less, skew cannot make one direction of a link look slow."""
+_MOST_UNEVENNESS = 0.15
+"""A machine whose ranks were given so much more or less to do is always late or early."""
 _EXPLAINS_ITS_LINKS = 2.0
 """A machine whose links are this slow says nothing about those at their other ends."""
 _LEAST_RUNNING = 0.05
@@ -70,8 +72,10 @@ class PaceMeter:
         pairs = self._pair_slowness.items()
         return {divmod(link, len(self._totals)): slowness for link, slowness in pairs}
 
-    def sample(self, gauges: Sequence[Gauge | None], loads: Floats) -> Sample:
-        """`loads` counts the ranks of all jobs on each machine."""
+    def sample(
+        self, gauges: Sequence[Gauge | None], loads: Floats, burdens: Sequence[float] = ()
+    ) -> Sample:
+        """`loads` counts the ranks of all jobs on each machine. `burdens` are the group's."""
         added, stopped_s, times = self._news_in(gauges)
         seconds, requests, passes_s, due_s, exchange_s, sending_s, *moved = added.T
         # Ranks share a machine's cores and link, so more of them excuse a longer time.
@@ -83,7 +87,11 @@ class PaceMeter:
         # An early machine's looks the reverse. Only a slow link is slow both ways.
         waiting = _ratio(exchange_s, seconds)
         skew = abs(waiting - median_of_others(waiting)) + _SKEW_WITHIN_PHASES * (1 - waiting)
-        link = np.where(skew <= _MOST_SKEW * waiting, np.fmax(out, in_), np.minimum(out, in_))
+        is_in_step = skew <= _MOST_SKEW * waiting
+        if burdens:  # On crowded cores the late ones are as long in exchange, which hides the skew.
+            usual = np.median(burdens)
+            is_in_step &= abs(np.array(burdens) - usual) < _MOST_UNEVENNESS * usual
+        link = np.where(is_in_step, np.fmax(out, in_), np.minimum(out, in_))
         link[transfer_s < np.maximum(_LEAST_BUSY_S, _LEAST_TRANSFER_S * (requests - 1))] = np.nan
         # Slow cores also pack, encrypt and send slowly, which no pass shows.
         moving_due_s = CORE_S_PER_BYTE * np.mean(moved, axis=0) / loads

@@ -204,6 +204,13 @@ class RankGroup:
         ranges = (range(first, end) for first, end in pairwise(self._bounds))
         return [sum(map(ownership.doubles_of, own)) / ownership.stored_doubles for own in ranges]
 
+    @cached_property
+    def burdens(self) -> list[float]:
+        """List, for each machine, what a rank holds for its cores. Only their ratios matter."""
+        slowness = self.placed.ownership.slowness
+        shares = zip(self.parts, pairwise(self._bounds), strict=True)
+        return [part * float(slowness[first]) / (end - first) for part, (first, end) in shares]
+
     def part_on(self, machine: Machine) -> float:
         return self.parts[self._machines.index(machine)]
 

@@ -152,7 +152,7 @@ class StragglerPolicy:
             return False
         self._sampled_at, loads = clock.now(), self._loads()
         counts = [max(count, loads[machine.name]) for machine, count in group.counts.items()]
-        sample = self._meter.sample(group.gauges(), np.array(counts, float))
+        sample = self._meter.sample(group.gauges(), np.array(counts, float), group.burdens)
         if self._ignores_slowness:
             sample.slowness[:] = np.nan
         self._remember(sample)
