@@ -1,13 +1,15 @@
 """A failure reaches the history, also if the leader dies before its next write."""
 
+import asyncio
 import os
 import signal
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator import job_runner
 from qshard.cluster.coordinator.job_runner import JobRunner
 from qshard.cluster.protocol import orders
 from qshard.wire import clock
@@ -82,3 +84,25 @@ def test_a_dead_machine_is_named_beside_its_broken_link_and_a_late_one_is_not(mo
     runner.key, runner._membership, runner._timeouts = "a", shared, Timeouts()
     message = runner._other_failure(SimpleNamespace(epoch=1, machines=("n0", "n1", "n2", "n3")))
     assert ". n0, n3: had ranks" in message and "n1: its link failed" in message
+
+
+def test_a_leader_that_has_just_started_lets_the_machines_call_before_it_names_any(monkeypatch):
+    """n1 has joined without ranks, n2 calls a second after the start, and n3 is dead."""
+    moments, timeouts = [100.0], Timeouts()
+    monkeypatch.setattr(clock, "now", lambda: moments[-1])
+    monkeypatch.setattr(job_runner, "find_orphans", AsyncMock(return_value=None))
+    shared = Mock(heard_at={}, listening_since=100.0)
+    shared.machines = {"n1": SimpleNamespace(hello=SimpleNamespace(failures={}), kept_ranks={})}
+
+    async def await_change(timeout_s):
+        moments.append(moments[-1] + timeout_s)
+        if moments[-1] >= 101:
+            shared.heard_at["n2"] = moments[-1]
+
+    shared.await_change = await_change
+    runner, job = JobRunner.__new__(JobRunner), Mock(machines=("n1", "n2", "n3"))
+    runner.key, runner._membership, runner._timeouts = "a", shared, timeouts
+    runner.group, runner._private, runner._allocator = None, False, Mock()
+    assert not asyncio.run(runner._inherit(job))
+    assert ". n3: had ranks" in job.failed.call_args.args[1]
+    assert moments[-1] <= 100 + timeouts.settle_s

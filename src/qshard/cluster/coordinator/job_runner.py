@@ -288,6 +288,8 @@ class JobRunner:
                 orphans = await find_orphans(self.key, self._membership, self._timeouts)
             if orphans:
                 await self._adopt(job, orphans)
+            else:
+                await self._await_first_calls(job)
         finally:
             self._membership.adopting.remove(self.key)
             self._allocator.update_soon()
@@ -303,6 +305,19 @@ class JobRunner:
             job.failed("crash", message + self._other_failure(job))
         return self.group is not None
 
+    async def _await_first_calls(self, job: Job) -> None:
+        """Give the job's machines time to reach a coordinator that has only just started."""
+        until = self._membership.listening_since + self._timeouts.settle_s
+        while self._absent(job) and (left_s := until - clock.now()) > 0:
+            await self._membership.await_change(min(left_s, self._timeouts.heartbeat_s))
+
+    def _absent(self, job: Job) -> list[str]:
+        """Name the machines that last had the job's ranks, and are neither joined nor heard."""
+        lately = clock.now() - _FRESH_HEARTBEATS * self._timeouts.heartbeat_s
+        heard = {name for name, moment in self._membership.heard_at.items() if moment > lately}
+        present = heard | self._membership.machines.keys()
+        return [name for name in job.machines if name not in present]
+
     def _other_failure(self, job: Job) -> str:
         """Say what else struck the last epoch. An earlier one's is in the history already."""
         machines = self._membership.machines
@@ -311,9 +326,7 @@ class JobRunner:
             for machine in machines.values()
             if (kept := machine.hello.failures.get(self.key)) and kept[0] == job.epoch
         ]
-        lately = clock.now() - _FRESH_HEARTBEATS * self._timeouts.heartbeat_s
-        heard = {name for name, moment in self._membership.heard_at.items() if moment > lately}
-        absent = listing(name for name in job.machines if not (name in machines or name in heard))
+        absent = listing(self._absent(job))
         message = absent and f". {absent}: had ranks, and did not join the new leader"
         if reports:
             name, report = root_cause(reports)
