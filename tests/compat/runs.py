@@ -211,12 +211,16 @@ TRAININGS |= {
 ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
 
 _WATER = "water.xyz --basis 6-31g --active-space 8,8"
+_UNEVEN_WATER = "O,0,0,0;H,0,0.757,0.587;H,0,-0.757002,0.587 --basis 6-31g --active-space 8,8"
 SEARCHES = {
     "exact-davidson": _fifth(f"exact {_WATER} --irrep A1 {_IRREP} --states 2 --vectors 8", 2, 45),
     "exact-lanczos": _fifth(f"exact {_WATER} --vectors 2 --save-state 1000", 2, 100),
     "exact-known": _fifth("exact lih --states 2", 1, 1),
     "exact-warm": _fifth("exact eight.fcidump --vectors 4 --warm-start ../runs/rotated-sector", 1),
     "exact-bounded": Training(f"exact ../../format-5/inputs/{_WATER} --vectors 4", 2, 3, format=6),
+    "exact-unsaved": Training(
+        f"exact {_UNEVEN_WATER} --irrep A1 --vectors 4 --save-state never", 2, 3, format=6
+    ),
 }
 """Each was stopped at its `stored_steps`, and went on to its end."""
 

@@ -28,13 +28,13 @@ ALWAYS_AT_THEIR_DEFAULTS = """
     AdaptLimits.pool_gradient Eigenvalue.spin_squared ElectronPass.charges ElectronPass.frame
     ElectronPass.modes Growth.has_converged Growth.is_last OptimizerSettings.beta2
     OptimizerSettings.epsilon OptimizerSettings.patience OptimizerSettings.perturbation
-    OptimizerState.stalled OptimizerState.trials_on_estimates Ownership.home PairPass.parities
+    OptimizerState.stalled OptimizerState.trials_on_estimates Ownership.home
     Recurrence.cycle RotatedRowsPass.overwrites RunSpec.labels RunSpec.origin Screening.negated
     SearchProgress.is_finished SearchProgress.penalty_weight SearchProgress.warm_estimate
     Space.irrep Start.known StoredEvent.nodes StoredEvent.seconds
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
-SINCE_THE_LAST_RELEASE = "EigenSearch.measures_leaving"
+SINCE_THE_LAST_RELEASE = ""
 """Only a release stores runs, so the next one must store some with these."""
 
 
