@@ -222,3 +222,21 @@ def test_stopping_a_directory_s_training_stops_its_search(arm, run, monkeypatch)
     arm("rank.request", "pause", step=3, times=100)
     found = qshard.solve(qshard.hubbard(4), run=run, states=2, steps=1, ranks=1, threads=1)
     assert found.exact_energies is None and found.status.step == 1
+
+
+@pytest.mark.parametrize("is_standing", [False, True])
+def test_a_search_that_an_earlier_release_left_is_not_believed(is_standing, standing, tmp_path):
+    """It has the name that such a release gave it, and stands for one that finds other energies."""
+    run, path = str(tmp_path / "a"), None
+    if is_standing:
+        (cluster := standing(timeouts=PATIENT)).start(0)
+        run, path = "a", cluster.path
+    with qshard.Connection(path) as connection:
+        same = {"cluster": connection, "ranks": 1, "threads": 1}
+        solve = partial(qshard.solve, "hubbard 2 u=3", run=run, states=2, steps=1, **same)
+        solve(exact=False)
+        left = f"exact-{connection.client.find(run).identity}-1"
+        left = left if is_standing else f"{run}/{left}"
+        qshard.exact("hubbard 2 u=1", run=left, states=2, steps=1, **same)
+        assert solve(exact=True).exact_energies == pytest.approx([-1, 0], abs=1e-10, rel=0)
+        assert connection.client.look_up(left)[1] is None

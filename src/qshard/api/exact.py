@@ -257,9 +257,7 @@ def _began_at(
 
 
 def _result(roots: list[Eigenvalue], name: str, system: System, status: RunStatus) -> ExactStates:
-    kind = None
-    if isinstance(system, Molecule) and not system.spinors:
-        kind = state_name(system)
+    kind = state_name(system) if isinstance(system, Molecule) and not system.spinors else None
     spins = [None if x.spin_squared is None else total_spin(x.spin_squared) for x in roots]
     if mixed := [
         k for k, spin in enumerate(spins) if spin is not None and not (2 * spin).is_integer()

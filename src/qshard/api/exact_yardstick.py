@@ -1,13 +1,11 @@
 """Has the ranks find the exact energies that a training is judged by, once it has ended."""
 
-import shutil
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from qshard.api.connection import Connection, log
-from qshard.api.runs import follow, search_name
+from qshard.api.runs import discard, follow, remove, search_name
 from qshard.api.wanted import Question, resolve
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.axial import with_any_momentum
@@ -72,6 +70,8 @@ class ExactYardstick:
         client = self._connection.client
         name = search_name(run, run.entry.steps.length)
         name = name if self._connection.cluster_file else str(Path(run.name, name))
+        discard(self._connection, name)  # Only releases up to 0.4.0 left one, and it may be wrong.
+        name += "-whole"
         while True:
             self._awaited = (ref := client.look_up(name)[0]).identity
             try:
@@ -116,11 +116,7 @@ class ExactYardstick:
             raise QshardError(f"its run {name} is {status.state}")
         wanted = [*wanted_states(connection, self._options, client.snapshot(events.run), question)]
         self._awaited = None
-        if connection.cluster_file:
-            with suppress(QshardError):  # Another command for the same training may have done so.
-                client.delete(name)
-        else:
-            shutil.rmtree(name, ignore_errors=True)
+        remove(connection, name)
         question.require_enough(wanted)
         return [status.energies[index] for index in wanted[: question.states]]
 

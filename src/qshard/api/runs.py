@@ -1,5 +1,6 @@
 """Looking at a run. It is a directory, or with `cluster` a name in that cluster's ledger."""
 
+import shutil
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
@@ -91,7 +92,16 @@ def discard(connection: Connection, name: str) -> None:
     """End and remove a run that qshard began for itself, unless it or the cluster is gone."""
     with suppress(QshardError):
         connection.client.stop(name)
-        connection.client.delete(name)
+        remove(connection, name)
+
+
+def remove(connection: Connection, name: str) -> None:
+    """Remove such a run that has ended, unless another command has done so."""
+    if connection.cluster_file:
+        with suppress(QshardError):
+            connection.client.delete(name)
+    else:
+        shutil.rmtree(name, ignore_errors=True)
 
 
 def search_name(run: RunRef, step: int | str) -> str:
