@@ -1,10 +1,14 @@
 """The same `solve` stores a run's problem again if no copy of it is left."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
 import qshard
 from qshard.api.notes import ChemistryNotes
+from qshard.storage.ledger import DamagedError
+from tests.compat import runs
 
 
 def damage_problem(run, cluster):
@@ -43,3 +47,10 @@ def test_another_command_does_not(cluster, tmp_path):
     with pytest.raises(qshard.QshardError, match="Give every option"):
         qshard.solve("lih", **asked)
     assert qshard.solve("lih", ansatz="givens", **asked).energy == first.energy
+
+
+@pytest.mark.xfail(strict=True, raises=DamagedError, reason="this release makes another problem")
+def test_the_same_command_mends_a_search_of_an_earlier_release(cluster, tmp_path):
+    run = shutil.copytree(runs.stored_runs()["exact-known"], tmp_path / "run")
+    damage_problem(run, cluster)
+    assert qshard.exact("lih", run=run, states=2, cluster=cluster).converged

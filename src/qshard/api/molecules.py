@@ -363,7 +363,7 @@ def _with_stored_bytes(
             return problem
     raise DamagedError(
         f"the problem of the run {run} cannot be read, and this command makes another. Give every "
-        f"option that the run began with, on the same kind of machine. The cause: {damage}"
+        f"option, the release and the kind of machine that the run began with. The cause: {damage}"
     )
 
 

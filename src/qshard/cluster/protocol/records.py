@@ -140,7 +140,10 @@ def _with_remedy(damage: str, spec: RunSpec) -> str:
     if spec.plan in damage:
         return f"{damage}. It is the simulation's plan. Simulate again with another --run"
     if spec.problem in damage:
-        return f"{damage}. It is the run's problem. The same qshard {kind.command} stores it again"
+        return (
+            f"{damage}. It is the run's problem. The same qshard {kind.command} stores it again, "
+            "if need be that of the release which began the run"
+        )
     return damage
 
 
