@@ -1,6 +1,7 @@
 """Large orders pass from machine to machine, and a machine that fails at that costs only time."""
 
 import asyncio
+from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
 import pytest
@@ -21,6 +22,23 @@ FILE = ClusterFile(
     data_folder="", coordinators=(Coordinator(HOST, 1),), ledger=SharedDirectory(""), timeouts=QUICK
 )
 LOAD = orders.Load("hash", bytes(range(256)) * 400, job="job")
+
+
+def run_with_ports(main):
+    """An agent's port closes with its process. Here it would admit callers while the loop ends."""
+
+    async def run_and_close():
+        loop, servers = asyncio.get_running_loop(), ExitStack()
+        create_server = loop.create_server
+
+        async def create_and_note(*arguments, **options):
+            return servers.enter_context(closing(await create_server(*arguments, **options)))
+
+        loop.create_server = create_and_note
+        with servers:
+            await main
+
+    run_on_idle_clock(run_and_close())
 
 
 class Tree:
@@ -72,7 +90,7 @@ def test_the_leader_sends_two_copies_and_later_orders_wait_their_turn():
             assert obeyed == [*map(codec.encode, (LOAD, replace(opening, count=number), work))]
         assert tree.served == 4 and tree.posted_bytes < 30 * 500
 
-    run_on_idle_clock(main())
+    run_with_ports(main())
 
 
 @pytest.mark.parametrize("fault", ["closed port", "never told", "damaged copy"])
@@ -91,7 +109,7 @@ def test_the_leader_stands_in_for_a_machine_that_fails_to_pass_an_order_on(fault
         assert await tree.until_each_obeyed(1) == [[codec.encode(LOAD)]] * 8
         assert tree.served == 2 + 4
 
-    run_on_idle_clock(main())
+    run_with_ports(main())
 
 
 def test_a_halt_overtakes_the_orders_that_it_ends_but_the_plan_still_comes():
@@ -103,7 +121,7 @@ def test_a_halt_overtakes_the_orders_that_it_ends_but_the_plan_still_comes():
             tree.leader.broadcast(order, tree.machines)
         assert await tree.until_each_obeyed(3) == [[*map(codec.encode, (halt, LOAD, after))]] * 3
 
-    run_on_idle_clock(main())
+    run_with_ports(main())
 
 
 def test_an_order_of_a_lost_leader_is_never_obeyed():
@@ -117,7 +135,7 @@ def test_an_order_of_a_lost_leader_is_never_obeyed():
         await asyncio.gather(*(each for each in asyncio.all_tasks() if "_fetch" in repr(each)))
         assert await tree.until_each_obeyed(1) == [[codec.encode(other)]] * 3
 
-    run_on_idle_clock(main())
+    run_with_ports(main())
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])
@@ -147,4 +165,4 @@ def test_a_large_order_is_kept_until_its_machines_have_answered():
         tree.leader.broadcast(replace(sent[0], ticket=1), tree.machines)
         assert len(tree.leader.large_orders._orders["job", "Open"]) == 1
 
-    run_on_idle_clock(main())
+    run_with_ports(main())
