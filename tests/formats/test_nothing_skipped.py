@@ -155,12 +155,17 @@ def test_a_layout_whose_places_are_the_circuits(layout, saved):
     ("parse", "text"),
     [
         (formats.parse_operator, "0.5 Z0\n#DIV/0! X0\n"),
+        (formats.parse_operator, "0.5 Z0\n#NV X0\n"),
         (formats.parse_fcidump, "&FCI NORB=1,NELEC=2 /\n#N/A 1 1 1 1\n-1 1 1 0 0\n0 0 0 0 0\n"),
     ],
 )
 def test_an_error_cell_is_no_comment(parse, text):
     with pytest.raises(InputError, match=r"line 2: .*spreadsheet's error"):
         parse(text)
+
+
+def test_a_comment_on_the_nv_centre_is_no_error_cell():
+    assert [*formats.parse_operator("#NV centre in diamond\n0.5 Z0\n").coefficients] == [0.5]
 
 
 @pytest.mark.parametrize(
