@@ -65,3 +65,18 @@ def test_nearly_zero_amplitudes_have_the_right_slope_or_none(size, interface):
 def test_nearly_zero_amplitudes_that_keep_their_ratio_have_a_slope(interface):
     ours, theirs = overlap_with([8e-17, 6e-17, 0.8, 0.6], [0.8, 0.6, 0, 0])
     close(derivative(ours, 0.0, interface), theirs(np.pi / 4) - theirs(-np.pi / 4))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state's slope does not show it")
+def test_the_phase_of_an_amplitude_that_leaves_zero_in_second_order_has_a_slope():
+    @qml.qnode(qml.device("qshard.qubit", wires=1))
+    def mean(x):
+        state = qml.math.stack(
+            [qml.math.cos(x * x) + 0j, qml.math.sin(x * x) * qml.math.exp(1j * x)]
+        )
+        qml.Hadamard(0)
+        qml.adjoint(qml.StatePrep(state, 0))
+        return qml.expval(qml.Y(0))
+
+    slope = (mean(1e-4) - mean(-1e-4)) / 2e-4
+    assert qml.grad(mean)(qml.numpy.array(0.0)) == pytest.approx(slope, abs=1e-3)
