@@ -7,6 +7,8 @@ import sys
 import pytest
 
 from qshard import faults
+from tests.support import pauses
+from tests.support.etcd import eventually
 
 
 @pytest.fixture
@@ -42,3 +44,30 @@ def test_only_a_process_that_was_told_the_folder_is_killed(tmp_path):
     told = os.environ | {faults.FOLDER_VARIABLE: str(tmp_path)}
     codes = [subprocess.run(command, env=each).returncode for each in (None, told, told)]
     assert codes == [0, -signal.SIGKILL, 0]
+
+
+LATE_STOP = """
+import sys
+from qshard import faults
+
+def act(action, act=faults._act):
+    sys.stdin.read()
+    act(action)
+
+faults._act = act
+faults.fault_point("here")
+"""
+
+
+def test_a_test_sees_a_pause_only_once_the_process_has_stopped(tmp_path, monkeypatch):
+    """The process has left its mark, and stops only when the test has found it still awake."""
+    monkeypatch.setenv(faults.FOLDER_VARIABLE, str(tmp_path))
+    pause, states = pauses.arm(tmp_path, "here", "pause"), pauses.thread_states
+    with subprocess.Popen([sys.executable, "-c", LATE_STOP], stdin=subprocess.PIPE) as process:
+        monkeypatch.setattr(
+            pauses, "thread_states", lambda pid: (states(pid), process.stdin.close())[0]
+        )
+        eventually(lambda: pause.firings)
+        found = states(process.pid)
+        process.kill()
+    assert "T" in found

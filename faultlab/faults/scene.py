@@ -1,5 +1,6 @@
 """What a fault is, and what it may lay hands on."""
 
+import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -14,6 +15,7 @@ from faultlab.rig.cluster import Cluster
 from faultlab.rig.jobs import Job
 from faultlab.rig.lab import Lab
 from faultlab.rig.load import RUN_MAY_BE_NEW
+from faultlab.rig.sandbox import send
 from qshard import faults
 
 _STEPS_TO_REACH_A_POINT = 30
@@ -90,12 +92,8 @@ class Scene:
         return self.lab.sandbox.process(armed.firings[0].pid)
 
     def wake(self, paused: psutil.Process | None) -> None:
-        """A point leaves its mark just before it pauses, so first wait for the pause."""
-        if paused:
-            with suppress(psutil.NoSuchProcess):
-                resting = psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE
-                self.lab.wait_until("it pauses", lambda: paused.status() in resting)
-                paused.resume()
+        await_pause(self.lab, paused)
+        send(signal.SIGCONT, [paused])
 
     def ranks(self) -> list[Json]:
         """As `qshard status` lists them."""
@@ -121,3 +119,11 @@ class Scene:
             return False
 
         self.lab.wait_until(f"{what} is reached", has_fired)
+
+
+def await_pause(lab: Lab, process: psutil.Process | None) -> None:
+    """A point leaves its mark just before it pauses, and a SIGCONT in between would be lost."""
+    if process:
+        with suppress(psutil.NoSuchProcess):
+            resting = psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE
+            lab.wait_until("it pauses", lambda: process.status() in resting)

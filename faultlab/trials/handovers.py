@@ -9,6 +9,7 @@ from typing import Literal, TypeAlias
 
 from msgspec.structs import replace
 
+from faultlab.faults.scene import await_pause
 from faultlab.faults.slowness import shape, unplugged
 from faultlab.record import Fired
 from faultlab.rig.cluster import QUICK, Cluster, Setup
@@ -56,6 +57,7 @@ BLOWS: dict[str, Callable[[Cluster, str], AbstractContextManager[None]]] = {
 def strike_at(firing: Firing, cluster: Cluster, victim: str, blow: str) -> Iterator[None]:
     """Strike a machine while a process has stopped itself at a stage, and then let that go on."""
     waiting = cluster.lab.sandbox.process(firing.pid)
+    await_pause(cluster.lab, waiting)
     with BLOWS[blow](cluster, victim):
         if blow == "cut" or firing.where["node"] != victim:
             send(signal.SIGCONT, [waiting])

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from qshard import faults
 from qshard.cluster.client import Client
+from tests.support import pauses
 from tests.support.clusters import ENDLESS, LENIENT, QUICK, StandingCluster, reference_run
 
 
@@ -20,7 +21,7 @@ def arm(tmp_path, monkeypatch):
     """Arms points for the processes that the test starts afterwards."""
     reference_run(1)  # Compiles the kernels, which no test's deadline allows for.
     monkeypatch.setenv(faults.FOLDER_VARIABLE, str(tmp_path / "faults"))
-    return functools.partial(faults.arm, tmp_path / "faults")
+    return functools.partial(pauses.arm, tmp_path / "faults")
 
 
 @pytest.fixture
