@@ -10,6 +10,7 @@ from faultlab.record import Fired
 from faultlab.rig.cluster import Cluster, Setup
 from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Lab
+from faultlab.rig.live_files import found_in
 from faultlab.rig.sandbox import send
 from faultlab.trials.handovers import RANKS, TIMEOUTS, Party, strike_at
 from qshard.faults import Fault, arm
@@ -55,7 +56,7 @@ def strike_each_stage(lab: Lab, party: Party, blow: str) -> None:
     notices = [notice["message"] for notice in job.outcome(lab).notices]
     was_used = any("goes on from a saved position" in message for message in notices)
     lab.observe(7, "some step went on from a position", was_used)
-    lab.wait_until("no position is left", lambda: not any(lab.folder.glob("nodes/**/position-*")))
+    lab.wait_until("no position is left", lambda: not found_in(lab.folder, "nodes/**/position-*"))
     cluster.shut_down()
 
 
@@ -101,7 +102,7 @@ def _save_and_lose(cluster: Cluster, name: str) -> None:
 
 
 def _remove_positions(cluster: Cluster, name: str) -> None:
-    for folder in list(cluster.folder_of(name).glob("shards/*/position-*")):
+    for folder in found_in(cluster.folder_of(name), "shards/*/position-*"):
         shutil.rmtree(folder, ignore_errors=True)
 
 

@@ -1,6 +1,5 @@
 """Backing up, restoring and reading a stopped cluster, as the guide says."""
 
-import re
 import shutil
 import subprocess
 import sys
@@ -14,7 +13,7 @@ import qshard as api
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.errors import InputError
 from tests.storage.etcd.test_offline_copy import read_offline
-from tests.support.clusters import fingerprint, reference_run, steps_in, train
+from tests.support.clusters import fingerprint, logged, reference_run, steps_in, train
 from tests.support.commands import qshard
 from tests.support.etcd import EtcdCluster, commit_steps, eventually
 
@@ -62,7 +61,7 @@ def test_a_cluster_is_restored_from_a_backup(standing, tmp_path, capfd, ledger, 
         copy(tmp_path / f"{Path(name).name}.backup", tmp_path / name)
     start()
     advice = rf"known to node n{size}.*To discard those steps, create (\S+)"
-    Path(eventually(lambda: re.search(advice, capfd.readouterr().err))[1]).touch()
+    Path(eventually(lambda: logged(advice))[1]).touch()
     assert len(steps_in(cluster.client.history("a"))) == 5
     list(train(cluster.client, "a", 8))
     assert fingerprint(cluster.client, "a") == reference_run(8)

@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from faultlab.rig.live_files import found_in
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.etcd.witness import POSITION_FILE, recall
@@ -103,7 +104,7 @@ def test_a_cluster_names_a_lost_page(standing):
     cluster = standing()
     cluster.start(0)
     list(train(cluster.client, "a", 70, ranks=1))
-    for path in cluster.folder.rglob("steps-00000000*"):
+    for path in found_in(cluster.folder, "**/steps-00000000*"):
         path.unlink()
     with pytest.raises(qshard.QshardError, match=r"steps 1 to 64: .* is missing") as raised:
         qshard.history("a", cluster=cluster.path)
@@ -127,7 +128,7 @@ def test_a_node_that_was_down_removes_the_files_of_deleted_runs_only(standing, l
     reused = fingerprint(client, "reused")
     cluster.kill(0)
     cluster.start(0, 1, slots=2)
-    eventually(lambda: {*shards.glob("*/*/*")} == spared)
+    eventually(lambda: {*found_in(shards, "*/*/*")} == spared)
     assert not client.verify("kept").problems and not client.verify("reused").problems
     assert fingerprint(client, "reused") == reused
 
@@ -138,13 +139,13 @@ def test_a_deletion_that_its_leader_left_half_done_is_completed(standing, arm):
     list(train(cluster.client, "a", 1, min_ranks=4))
     cluster.client.delete("a")
     assert fault.firings and not cluster.client.cluster_status().runs
-    assert not [*cluster.folder.rglob("ledger/runs/a/run-*")]
-    eventually(lambda: not [*cluster.folder.glob("nodes/*/shards/*")])
+    assert not found_in(cluster.folder, "**/ledger/runs/a/run-*")
+    eventually(lambda: not found_in(cluster.folder, "nodes/*/shards/*"))
 
 
 def left_in(folder):
     """All but the leader's own note, which belongs to no run."""
-    return [path for path in folder.glob("**/shards/*") if not path.match(".lease-????????")]
+    return [each for each in found_in(folder, "**/shards/*") if not each.match(".lease-????????")]
 
 
 def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, monkeypatch):
@@ -349,5 +350,5 @@ def test_a_returning_node_removes_the_states_that_were_replaced_meanwhile(standi
     folder = cluster.folder / "nodes/n1/shards"
     assert [*folder.glob("a/*/*.shard")]
     cluster.start(1)
-    eventually(lambda: not [*folder.glob("a/*")])
+    eventually(lambda: not found_in(folder, "a/*"))
     assert not any(cluster.client.verify(run).problems for run in "ab")

@@ -1,7 +1,5 @@
 """Nodes and clients of another release than the leader's are told so, and hold nothing up."""
 
-import os
-import re
 from contextlib import closing
 from itertools import count
 from ssl import SSLEOFError
@@ -23,6 +21,7 @@ from tests.support.clusters import (
     ENDLESS,
     LENIENT,
     assert_matches_reference_run,
+    logged,
     said,
     steps_in,
     train,
@@ -42,9 +41,8 @@ def test_a_node_of_another_release_gets_no_work_but_ends_with_the_cluster(
     (tmp_path / "sitecustomize.py").write_text("import qshard\nqshard.__version__ = ''\n")
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-        cluster.start(1)
-    # `readouterr` empties the file, and would lose a line that is written meanwhile.
-    eventually(lambda: re.search(b"n1 (is left out|joined)", os.pread(2, 1 << 20, 0)))
+        cluster.launch(1)
+    eventually(lambda: logged("n1 (is left out|joined)"))
     assert "n1 is left out: it runs an earlier release" in capfd.readouterr().err
     assert_matches_reference_run(cluster.client, "a", list(train(cluster.client, "a", 2)))
     assert [node.name for node in cluster.client.cluster_status().nodes] == ["n0"]

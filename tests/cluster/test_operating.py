@@ -10,7 +10,17 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 import qshard as api
-from tests.support.clusters import ENDLESS, QUICK, hold, role, said, train, until, until_step
+from tests.support.clusters import (
+    ENDLESS,
+    QUICK,
+    hold,
+    logged,
+    role,
+    said,
+    train,
+    until,
+    until_step,
+)
 from tests.support.commands import QSHARD, SmallProblem, qshard, qshard_json
 from tests.support.etcd import eventually, free_ports
 
@@ -183,21 +193,14 @@ def test_a_late_report_is_the_cause_and_not_the_link_that_its_machine_closed(sta
     agent = role(cluster.nodes[1], "node.agent")
     hold(agent)
     psutil.Process(firing.pid).resume()
-    lines = []
-
-    def is_link_blamed():
-        lines.extend(capfd.readouterr().err.splitlines())
-        return any("n0 membership: n0 reports a failure (link)" in line for line in lines)
-
-    eventually(lambda: broken.firings and is_link_blamed())
+    eventually(lambda: broken.firings and logged(r"n0 membership: n0 reports a failure \(link\)"))
     time.sleep(0.5)  # The least time by which the true report is later.
     agent.resume()
     [cause] = said(until(events, lambda event: event.step == 3), "failed")
     assert cause.startswith("n1: rank 1: ") and "Input/output error" in cause
-    lines += capfd.readouterr().err.splitlines()
-    logged = [line for line in lines if "Input/output" in line]
+    lines = [line for line in capfd.readouterr().err.splitlines() if "Input/output" in line]
     for writer in "n1 rank_loop: r, epoch", "n1 agent: reports", "n0 membership: n1 reports":
-        assert any(writer in line for line in logged)
+        assert any(writer in line for line in lines)
 
 
 def test_reports_that_are_not_the_cause_are_logged(standing, arm, capfd):
@@ -217,6 +220,6 @@ def test_reports_that_are_not_the_cause_are_logged(standing, arm, capfd):
     agent.resume()
     assert cause.startswith("n0: ")
     assert not said(events, "failed")
-    logged = capfd.readouterr().err
+    log = capfd.readouterr().err
     for writer in "n1 agent:", "n0 membership: n1":
-        assert f"{writer} reports a failure (crash): rank 1 " in logged
+        assert f"{writer} reports a failure (crash): rank 1 " in log

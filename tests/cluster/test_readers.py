@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import qshard
+from faultlab.rig.live_files import found_in
 from qshard.cli.runs import export
 from tests.support.clusters import ENDLESS, train, until_step
 from tests.support.etcd import eventually
@@ -22,7 +23,7 @@ def test_a_search_that_is_deleted_under_its_reader_is_called_deleted(standing, t
         reading = pool.submit(qshard.analyze, **where)
         eventually(lambda: cluster.client.cluster_status().jobs)
         cluster.client.delete("a")
-        eventually(lambda: not any(tmp_path.glob("shards/**/*.shard")))
+        eventually(lambda: not found_in(tmp_path, "shards/**/*.shard"))
         cluster.client.lift("n0")
         with pytest.raises(qshard.InputError, match="has been deleted"):
             reading.result()

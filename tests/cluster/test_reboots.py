@@ -1,7 +1,6 @@
 """A ledger that returns from a snapshot is refused by whoever knows better, however late."""
 
 import asyncio
-import os
 import re
 import shutil
 import socket
@@ -30,16 +29,11 @@ from tests.cluster.test_rollback import (
     take_snapshot,
     train_to,
 )
-from tests.support.clusters import QUICK, descendant, fingerprint, reference_run
+from tests.support.clusters import QUICK, descendant, fingerprint, logged, reference_run
 from tests.support.etcd import eventually, free_ports
 
 PATIENT = replace(QUICK, silence_s=8e4, connect_s=8e4, lease_s=8e4)
 SEEN = witness.Testimony((3, 500), "generation", 0, "12345678")
-
-
-def logged(pattern):
-    """Search all that the nodes have logged. `capfd` would lose a line that is being written."""
-    return re.search(pattern, os.pread(2, 1 << 22, 0).decode(errors="replace"))
 
 
 def await_refusal(leader, pattern):

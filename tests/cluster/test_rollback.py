@@ -23,7 +23,15 @@ from qshard.cluster.etcd.witness import recall
 from qshard.errors import QshardError
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.access import own_client
-from tests.support.clusters import LENIENT, QUICK, fingerprint, reference_run, steps_in, train
+from tests.support.clusters import (
+    LENIENT,
+    QUICK,
+    fingerprint,
+    logged,
+    reference_run,
+    steps_in,
+    train,
+)
 from tests.support.etcd import eventually, stored_values
 
 A, B, C, WORKER = range(4)
@@ -379,7 +387,7 @@ def test_a_ledger_folder_that_goes_back_in_place_is_refused(standing, capfd, wit
     with ThreadPoolExecutor(1) as pool:
         asking = pool.submit(commit_times, cluster)
         advice = rf"known to [^.]*{witness}.*To discard those steps, create (\S+)"
-        word = eventually(lambda: asking.done() or re.search(advice, capfd.readouterr().err))
+        word = eventually(lambda: asking.done() or logged(advice))
         assert not asking.done()
         Path(word[1]).touch()
         assert len(asking.result()) == 3
@@ -502,4 +510,4 @@ def test_a_node_learns_of_entries_that_no_client_has_asked_about(standing, capfd
     shutil.rmtree(ledger)
     snapshot.rename(ledger)
     cluster.start(A, slots=4)
-    eventually(lambda: "known to node n0" in capfd.readouterr().err)
+    eventually(lambda: logged("known to node n0"))

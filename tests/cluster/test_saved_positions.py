@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from faultlab.rig.live_files import found_in
 from qshard.cluster.protocol.options import Options
 from tests.cluster.test_durable_jobs import bits_of, new_kind, recur  # noqa: F401
 from tests.cluster.test_handovers import GROWING
@@ -50,7 +51,7 @@ class ForcedSave:
 
 
 def position_files(cluster):
-    return sorted(cluster.folder.glob("**/position-*/*"))
+    return found_in(cluster.folder, "**/position-*/*")
 
 
 def lose_with_its_disk(cluster, name):

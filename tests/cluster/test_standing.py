@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from faultlab.rig.live_files import found_in
 from qshard.cluster.admin.standing import cluster_down, cluster_up, init_cluster
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.election import Lease
@@ -36,6 +37,7 @@ from tests.support.clusters import (
     are_gone,
     assert_matches_reference_run,
     descendant,
+    logged,
     reference_run,
     role,
     said,
@@ -197,7 +199,7 @@ def test_a_rolled_back_disk_and_a_lagging_one_wait_for_the_member_that_knows(
     with ThreadPoolExecutor() as pool:
         back = None if workers else pool.submit(until, events, lambda event: event.time > cut_at)
         cluster.start(*workers, 1, 2, slots=2)
-        eventually(lambda: "have seen later entries" in capfd.readouterr().err)
+        eventually(lambda: logged("have seen later entries"))
         cluster.start(0, slots=2)
         seen += back.result() if back else []
     seen += until_step(events, step=cluster.client.status("a").step + 2)
@@ -305,7 +307,7 @@ def test_stored_files_are_checked_where_they_lie(standing, tmp_path, shared):
     assert "000003.shard is short" in problem
     assert cluster.client.verify("a", repair=True).repaired
     shards = cluster.client.status("a").manifest["shards"]
-    assert all(list(tmp_path.glob(f"**/a/{shard['file']}")) for shard in shards)
+    assert all(found_in(tmp_path, f"**/a/{shard['file']}") for shard in shards)
     cluster.kill(1)
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 1)
     assert len(cluster.client.verify("a").problems) == (0 if shared else 2)
@@ -318,7 +320,7 @@ def test_a_stopped_run_is_deleted_with_its_files_and_its_name_is_free(standing, 
     with pytest.raises(InputError, match="a is running"):
         cluster.client.delete("a")
     cluster.client.stop("a")
-    assert list(tmp_path.glob("nodes/n1/shards/a/*/*"))
+    assert found_in(tmp_path, "nodes/n1/shards/a/*/*")
     command = [sys.executable, "-m", "qshard", "delete", "a", "--cluster", cluster.path]
     assert [subprocess.run(command, check=False).returncode for _ in range(2)] == [0, 2]
     assert not cluster.client.cluster_status().runs

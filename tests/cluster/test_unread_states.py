@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from faultlab.rig.live_files import found_in
 from qshard.cluster.protocol.records import goal_of
 from qshard.procedures.exact import stored_states
 from tests.cluster.test_exact_runs import LATTICE, PATIENT, bits_of
@@ -72,7 +73,7 @@ def test_states_outlive_a_machine_that_stays_away_and_one_that_loses_its_files(s
         assert [*pool.map(analysis, [cluster] * 2)] == [expected] * 2
     assert (homes(cluster, "a"), repairs(cluster, "a")) == ((left,), 1)
     attempt = stored_states(cluster.client.look_up("a")[1])[0].attempt
-    (folder,) = cluster.path.parent.rglob(attempt)
+    (folder,) = found_in(cluster.folder, f"**/{attempt}")
     shutil.rmtree(folder)
     assert analysis(cluster) == expected and repairs(cluster, "a") == 2
 

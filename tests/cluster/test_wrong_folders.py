@@ -13,7 +13,7 @@ from qshard.cluster.client import Client
 from qshard.cluster.client.trouble import LedgerTrouble
 from qshard.cluster.etcd.former_folder import FormerFolder
 from qshard.errors import QshardError
-from tests.support.clusters import train
+from tests.support.clusters import logged, train
 from tests.support.etcd import eventually, free_ports
 
 
@@ -37,7 +37,7 @@ def runs_of(cluster):
 def test_a_start_on_the_wrong_empty_folder_founds_no_ledger(stopped, tmp_path, capfd, is_meant):
     stopped.start(0, data_folder=str(tmp_path / "wrong"))
     advice = r"kept them in \S+/nodes/n0/etcd.*To begin an empty ledger, create (\S+)"
-    word = eventually(lambda: re.search(advice, capfd.readouterr().err))
+    word = eventually(lambda: logged(advice))
     assert not (tmp_path / "wrong/n0/etcd/data").exists()
     if is_meant:
         Path(word[1]).touch()
@@ -60,7 +60,7 @@ def test_a_ledger_that_never_had_a_run_does_not_hide_the_real_one(standing, tmp_
     cluster.kill(0)
     cluster.start(0, data_folder=str(wrong))
     advice = r"kept them in \S+/nodes/n0/etcd.*To begin an empty ledger, create (\S+)"
-    Path(eventually(lambda: re.search(advice, capfd.readouterr().err))[1]).touch()
+    Path(eventually(lambda: logged(advice))[1]).touch()
     assert not runs_of(cluster)
     eventually(lambda: not (wrong / "n0/etcd/unused").exists())
 

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from faultlab.rig.live_files import found_in
 from tests.compat import runs, specification
 from tests.support.commands import QSHARD, qshard, qshard_json
 from tests.support.etcd import eventually
@@ -84,7 +85,7 @@ def start_and_check(number, file):
         # The notice says whether it was used. Another release or placement starts the step again.
         kinds = {row["kind"] for row in qshard_json("history", unfinished, "--notices", *cluster)}
         assert ("position" in kinds) == (number >= 5)
-        eventually(lambda: not [*Path(file).parent.rglob("position-*")])
+        eventually(lambda: not found_in(Path(file).parent, "**/position-*"))
     runs.assert_as_expected(finished, "stored", finished, *cluster)
     for name in unfinished, finished:
         (verdict,) = qshard_json("verify", name, *cluster)
@@ -110,9 +111,9 @@ def _replan(name, cluster):
 
 def _delete_and_reuse(name, other, file):
     cluster = "--cluster", file
-    assert [*file.parent.rglob(f"shards/{name}/*/*.shard")]
+    assert found_in(file.parent, f"**/shards/{name}/*/*.shard")
     qshard("delete", name, *cluster)
-    assert not [*file.parent.rglob(f"shards/{name}/*/*.shard")]
+    assert not found_in(file.parent, f"**/shards/{name}/*/*.shard")
     assert qshard_json("cluster", "status", file)[0]["runs"] == [other]
     qshard("solve", "lih", "--run", name, "--steps", 2, "--ranks", 1, *cluster)
     for each in name, other:

@@ -1,13 +1,15 @@
 """Real clusters on loopback, and a small run to train on them."""
 
 import functools
+import os
+import re
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from operator import itemgetter
 
 import numpy as np
@@ -15,9 +17,12 @@ import psutil
 from msgspec.structs import replace
 
 from qshard.cluster.client import Client
+from qshard.cluster.client.leader import Leader
 from qshard.cluster.node.children import thread_states
+from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Committed, Notice
 from qshard.cluster.protocol.options import Options
+from qshard.cluster.protocol.status import ClusterStatus
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.wire.cluster_file import (
@@ -63,6 +68,11 @@ def steps_in(events):
 
 def said(events, kind):
     return [event.message for event in events if isinstance(event, Notice) and event.kind == kind]
+
+
+def logged(pattern):
+    """Search all that the nodes have logged. `capfd` would lose a line that is being written."""
+    return re.search(pattern, os.pread(2, 1 << 22, 0).decode(errors="replace"))
 
 
 def until(events, condition):
@@ -230,6 +240,18 @@ class StandingCluster:
         for index in indices if min(self.nodes) < len(self.file.coordinators) else ():
             node = self.nodes[index]
             eventually(functools.partial(_has_dialled, node, Descendants(node)))
+        # A leader waits for machines that it knows to be loading, but not for one that has dialled.
+        if workers := {f"n{index}" for index in indices if index >= len(self.file.coordinators)}:
+            eventually(lambda: not self._unknown_to_leader(workers))
+
+    def _unknown_to_leader(self, names):
+        """None are while nobody leads. `client` would wait for a leader, and remember it."""
+        with closing(Leader(self.file)) as leader:
+            for _ in self.file.coordinators:
+                with suppress(OSError):
+                    status = leader.ask_once(calls.Survey(with_runs=True), ClusterStatus)
+                    return names - {node.name for node in status.nodes}
+        return set()
 
     def processes(self, index):
         return [self.nodes[index], *self.nodes[index].children(recursive=True)]
