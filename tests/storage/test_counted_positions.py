@@ -11,7 +11,7 @@ import pytest
 from qshard.cluster.coordinator import ledger_positions
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.storage.directory import DirectoryLedger
-from qshard.storage.ledger import UnavailableError, UnreadableError
+from qshard.storage.ledger import NOWHERE, UnavailableError, UnreadableError
 from tests.support.runs import begun_run, commit_step, create_run, fill_disk
 
 
@@ -65,6 +65,15 @@ def test_a_full_disk_can_still_be_reported_from(folder, at_point):
     before = report(leader := lead(folder))
     at_point("ledger.writing", fill_disk)
     assert report(leader) == before != report(leader)
+
+
+def test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback(folder, tmp_path, at_point):
+    create_run(DirectoryLedger(folder).run_log("a"))
+    later = report(lead(shutil.copytree(folder, tmp_path / "later")))
+    at_point("ledger.writing", fill_disk)
+    record, position = (leader := CountedPositions(DirectoryLedger(folder))).read()
+    assert position == NOWHERE and not record.covers(*later, position)
+    assert report(leader)[1] > NOWHERE
 
 
 def forbid_positions(patch):

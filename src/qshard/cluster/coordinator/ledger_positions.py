@@ -117,8 +117,14 @@ class CountedPositions:
             if not self._was_led():  # It is new, or is not mounted.
                 return CountedRecord(""), NOWHERE
             origin = _UPGRADED_WITH_RUNS if self._ledger.run_logs() else _UPGRADED_EMPTY
-            with suppress(FencedError):
-                self._store(register, self._recovered() or _first_record(origin))
+            record = self._recovered() or _first_record(origin)
+            try:
+                with suppress(FencedError):
+                    self._store(register, record)
+            except UnavailableError as error:
+                if not is_full_disk(error.__cause__):
+                    raise
+                return record, NOWHERE  # Only a leader can delete a run to make room.
         return record, _position_of(register)
 
     def peek(self) -> tuple[GenerationRecord, Position]:
