@@ -8,10 +8,12 @@ from contextlib import ExitStack
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster.etcd import launch
+from qshard.cluster.coordinator.witnesses import mark_of
+from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.offline_copy import StoppedLedger
 from qshard.storage.ledger import UnavailableError
+from qshard.storage.register import Register
 from qshard.storage.view import RunView
 from tests.storage.etcd.test_damaged_members import BLOCK, await_applied, overwrite
 from tests.support.etcd import EtcdCluster, commit_steps, eventually
@@ -168,6 +170,26 @@ def test_the_folders_of_removed_members_do_not_stand_in_for_missing_ones(tmp_pat
         shutil.rmtree(folder)
     steps, doubt = read_offline(cluster.file)
     assert steps == [1, 2] and "only 1 of etcd's 3 members" in doubt
+
+
+def test_a_witness_counts_unless_it_was_silenced_or_is_of_another_cluster(tmp_path):
+    def is_heeded(stamp, mark):
+        witness.remember(
+            retired / witness.POSITION_FILE, witness.Testimony((9, 9), "later", stamp, mark)
+        )
+        return "retired has seen later entries" in read_offline(file)[1]
+
+    with cluster_in_nodes(tmp_path, 1) as cluster:
+        Register(cluster.ledger.cluster_log("alarm"), int).store(5)
+        commit_steps(cluster, 2)
+    (retired := tmp_path / "retired").mkdir()
+    file, own = cluster.file, mark_of(cluster.file)
+    assert is_heeded(5, own) and not is_heeded(4, own)
+    assert is_heeded(5, "stranger"), "the secret in the file may be the one that differs"
+    witness.remember(
+        tmp_path / "node0" / witness.POSITION_FILE, witness.Testimony(generation="", cluster=own)
+    )
+    assert not is_heeded(5, "stranger")
 
 
 def test_the_ports_of_the_etcd_that_applies_a_log_are_never_free(tmp_path, monkeypatch):

@@ -3,7 +3,7 @@
 from contextlib import suppress
 from pathlib import Path
 
-from qshard.cluster.coordinator.alarm import read_override
+from qshard.cluster.coordinator.alarm import OVERRIDE_LOG, read_override
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.cluster.coordinator.witnesses import mark_of
 from qshard.cluster.etcd.witness import POSITION_FILE, recall
@@ -27,7 +27,7 @@ def doubt_about(ledger: Ledger, cluster: ClusterFile) -> str:
         reading = CountedPositions(ledger).peek()
     except UnreadableError as error:
         return str(error)
-    silenced_before = read_override(ledger).value or 0
+    silenced_before = read_override(ledger.cluster_log(OVERRIDE_LOG)).value or 0
     for node, seen in heard.items():
         if seen.stamp >= silenced_before and not seen.is_covered_by(*reading):
             return f"the node {node} has seen later entries"

@@ -27,11 +27,12 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import GenerationRecord
-from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, UnavailableError
+from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, Log, UnavailableError
 from qshard.storage.register import Register
 from qshard.wire import clock
 from qshard.wire.cluster_file import OwnEtcd
 
+OVERRIDE_LOG = "alarm"
 _OBJECTION_FILE = "ledger.objection"
 """In the node's folder: the testimony that has ended a leader, for the next process there."""
 _LEADER = "the leader"
@@ -106,7 +107,7 @@ class Alarm:
             or record.generation != self.record.generation
             or next(self._checks) % _CHECKS_PER_READING == 0
         ):
-            override = self._witnesses.silenced_before = read_override(self._ledger).value or 0
+            override = self._witnesses.silenced_before = self._read_override().value or 0
         lacking = {seen for seen in lacking if seen.stamp >= override}
         if lacking:
             names = self._witnesses.objection(lambda seen: seen not in lacking)
@@ -192,7 +193,7 @@ class Alarm:
     def _obey(self) -> None:
         if not self._word.exists():
             return
-        register, reading = read_override(self._ledger), self._positions.read()
+        register, reading = self._read_override(), self._positions.read()
         before = register.value or 0
         names = self._witnesses.objection(
             lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
@@ -208,6 +209,9 @@ class Alarm:
             )
         self._word.unlink()
 
+    def _read_override(self) -> Register[int]:
+        return read_override(self._ledger.cluster_log(OVERRIDE_LOG))
+
     def _holds(self, seen: Testimony) -> bool:
         record, own, position = self._checked
         is_silenced = seen.stamp < self._witnesses.silenced_before
@@ -215,9 +219,9 @@ class Alarm:
         return is_silenced or is_foreign or seen.is_covered_by(record, position)
 
 
-def read_override(ledger: Ledger) -> Register[int]:
+def read_override(alarm_log: Log) -> Register[int]:
     """Read the stamp of the last `sole-survivor`. A damaged one silences nobody."""
-    register = Register(ledger.cluster_log("alarm"), int)
+    register = Register(alarm_log, int)
     with suppress(DamagedError):
         register.load()
     return register

@@ -7,6 +7,8 @@ from pathlib import Path
 
 from cryptography import x509
 
+from qshard.cluster.coordinator.alarm import OVERRIDE_LOG, read_override
+from qshard.cluster.coordinator.witnesses import mark_of
 from qshard.cluster.etcd import witness
 from qshard.cluster.etcd.importing import readable_copies
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
@@ -146,13 +148,28 @@ def _has_secret(disk: MemberDisk, cluster: ClusterFile) -> bool:
     return False
 
 
+def _witnesses_of(cluster: ClusterFile, old: OldLedger) -> dict[str, witness.Testimony]:
+    """Read what the node folders remember, but for what a coordinator would not heed.
+
+    If none has the mark of this file's secret, the cluster had another, and all marks count.
+    """
+    files = sorted(Path(cluster.data_folder).glob(f"*/{witness.POSITION_FILE}"))
+    heard, own = {path.parent.name: witness.recall(path) for path in files}, mark_of(cluster)
+    if any(seen.cluster == own for seen in heard.values()):
+        heard = {node: seen for node, seen in heard.items() if seen.cluster in ("", own)}
+    silenced_before = 0
+    with suppress(UnavailableError):
+        silenced_before = read_override(old.agreed.cluster_log(OVERRIDE_LOG)).value or 0
+    return {node: seen for node, seen in heard.items() if seen.stamp >= silenced_before}
+
+
 def _cause_for_doubt(cluster: ClusterFile, history: StoredHistory, old: OldLedger) -> str:
     """Why these files may be behind. A member cannot know what the others did after it stopped."""
     newest, errors = furthest(history.folders), list(history.errors.values())
     shown = old.proven if old.position >= newest.position else newest.position
-    for path in sorted(Path(cluster.data_folder).glob(f"*/{witness.POSITION_FILE}")):
-        if not witness.recall(path).is_covered_by(history.record, shown):
-            return f"the node {path.parent.name} has seen later entries"
+    for node, seen in _witnesses_of(cluster, old).items():
+        if not seen.is_covered_by(history.record, shown):
+            return f"the node {node} has seen later entries"
     here, voters = len(history.folders), len(newest.members or cluster.coordinators)
     if here < voters:
         return f"this machine has the files of only {here} of etcd's {voters} members"
