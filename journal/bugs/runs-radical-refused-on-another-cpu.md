@@ -23,4 +23,4 @@ We began 11 cases under SkylakeX kernels and repeated them under Haswell's and S
 Two refusals remain, and `resume` goes on with both. One is that exception for AVAS and irreps. The other is a mean field that is no image of the stored one:
 rounding leads square H4 to pair its atoms along two sides, or to a solution with D2h symmetry. 0.4.0 refused that too. Another choice of solution would change the orbitals of stored runs.
 
-**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the tests after it, in `tests/api/test_sameness.py`. That of the square's other solution is an expected failure.
+**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the tests after it, in `tests/api/test_sameness.py`. Those of the two refusals are expected failures.

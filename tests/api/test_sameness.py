@@ -444,6 +444,14 @@ def test_no_image_exchanges_the_atoms_that_avas_may_have_named():
     assert in_equivalent_orbitals(unnamed, other) is not unnamed
 
 
+@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="the named atoms are not known")
+def test_a_cation_goes_on_in_other_axes_if_avas_names_only_its_centre(cluster, tmp_path):
+    molecule = qshard.load_molecule(METHANE, charge=1, spin=1, basis="6-31g", avas="C 2s")
+    order = [0, 1, 2, 4, 5, 3, 7, 8, 6, 9, 10, 15, 16, 11, 12, 13, 14]
+    for each in molecule, with_functions_exchanged(molecule, order):
+        qshard.solve(each, steps=1, run=tmp_path, cluster=cluster)
+
+
 @pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="neither is the other's image")
 def test_a_square_goes_on_where_hartree_fock_ends_in_another_solution(cluster, tmp_path, mocker):
     """Rounding decides whether it pairs the atoms along the sides or along a diagonal."""
