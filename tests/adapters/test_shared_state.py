@@ -5,6 +5,7 @@ import cProfile
 import queue
 import sys
 import threading
+import traceback
 from pathlib import Path
 
 import numpy as np
@@ -134,3 +135,33 @@ def test_gates_that_pennylane_makes_in_a_callback_enter_no_other_quantum_functio
         _thread.start_new_thread(lambda: rebound.put(bind_new_parameters(gate, [0.2])), ())
         assert rebound.get(timeout=60).data == (0.2,)
     assert not gates.queue
+
+
+def measured_midway():
+    qml.cond(qml.measure(0), qml.X)(1)
+    return qml.probs(op=qml.Hermitian(np.array([[0, 1], [1, 2]]), 1))
+
+
+@pytest.mark.parametrize(
+    ("function", "method"),
+    [
+        (lambda x: [qml.RX(x, 0), measured_midway()][1], "parameter-shift"),
+        (lambda x: [qml.RX(qml.math.stack([x]), 0), qml.expval(qml.Z(0))][1], "parameter-shift"),
+        (lambda x: [qml.RX(x, 0), qml.expval(qml.measure(0))][1], "best"),
+    ],
+)
+def test_the_device_makes_operators_only_under_the_lock(monkeypatch, function, method):
+    lock, append, unlocked = qml.queuing.AnnotatedQueue._lock, qml.QueuingManager.append, set()
+
+    def appending(op, **more):
+        callers = [frame.f_code.co_name for frame, _ in traceback.walk_stack(None) if is_own(frame)]
+        unlocked.update(() if lock._is_owned() else callers[:1])
+        append(op, **more)
+
+    def is_own(frame):
+        return frame.f_globals["__name__"].startswith("qshard.")
+
+    monkeypatch.setattr(qml.QueuingManager, "append", appending)
+    node = qml.QNode(function, qml.device("qshard.qubit", ranks=1), diff_method=method)
+    qml.jacobian(node)(qml.numpy.array(0.3))
+    assert not unlocked

@@ -185,7 +185,8 @@ def _translated(
     count: int,
 ) -> tuple[Circuit, PauliSum | None]:
     """`traced(value, k)` is a number that stands for parameter k. The QNode has `count`."""
-    tapes, postprocessing = _transformed(qnode, args, kwargs)
+    with unrecorded():
+        tapes, postprocessing = _transformed(qnode, args, kwargs)
     if len(tapes) != 1:
         raise InputError(f"the QNode's transforms make {len(tapes)} circuits of it, not one")
     [tape], _ = allocate_wires(tapes[0], qnode.device.wires)

@@ -135,7 +135,8 @@ class TapeExecution:
             return np.float64(outcome.variance) + is_square * outcome.energy * outcome.energy
         if isinstance(measurement, kinds.ProbabilityMP):
             qubits = [self._qubit_of[wire] for wire in measurement.wires or self._wires]
-            prepared = self._prepared(measurement.diagonalizing_gates())
+            with unrecorded():
+                prepared = self._prepared(measurement.diagonalizing_gates())
             if 0 < len(qubits) <= MAX_MARGINAL_QUBITS:
                 return self._backend.probabilities(*prepared, qubits[::-1])
             weights = np.moveaxis(np.abs(self._state(*prepared)) ** 2, qubits, range(len(qubits)))
@@ -235,7 +236,8 @@ class TapeExecution:
     def _operator(self, measurement: Any) -> PauliSum:
         observable = measurement.obs
         if observable is None:
-            observable = qml.Hermitian(np.diag(measurement.eigvals()), measurement.wires)
+            with unrecorded():
+                observable = qml.Hermitian(np.diag(measurement.eigvals()), measurement.wires)
         return shared_pauli_sum(observable, self._qubit_of)
 
     def _prepared(self, basis_change: Sequence[Any] = ()) -> tuple[Circuit, Floats]:

@@ -62,12 +62,12 @@ def _shift(tape: Any, *args: Any, **options: Any) -> Any:
         wanted, trainable = source.measurements, tape.trainable_params
         return type(source)(operations, wanted, source.shots, trainable)
 
+    shift = qml.gradients.param_shift.tape_transform
     with unrecorded():
         gates = [
             _ShiftedGate(*op.data, gate=op) if lacks_rule(op) else op for op in tape.operations
         ]
-    shift = qml.gradients.param_shift.tape_transform
-    shifted, postprocessing = shift(with_gates(tape, gates), *args, **options)
+        shifted, postprocessing = shift(with_gates(tape, gates), *args, **options)
     plain = [
         [op.hyperparameters["gate"] if type(op) is _ShiftedGate else op for op in each.operations]
         for each in shifted
@@ -215,5 +215,6 @@ def _split_batches(tape: Any) -> Any:
     for its matrix.
     """
     if tape.batch_size == 1 or (tape.batch_size is not None and has_trained_gates(tape)):
-        return qml.transforms.broadcast_expand(tape)
+        with unrecorded():
+            return qml.transforms.broadcast_expand(tape)
     return (tape,), null_postprocessing

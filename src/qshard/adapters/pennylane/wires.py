@@ -25,13 +25,15 @@ def settle_wires(tape: Any, wires: Any = None) -> Any:
         return (tape,), null_postprocessing
     [tape], _ = allocate_wires(tape, wires)
     [tape], _ = preprocess.validate_device_wires(tape, wires, name="qshard.qubit")
-    return qml.defer_measurements(_with_all_wires(tape), allow_postselect=False)
+    with unrecorded():
+        return qml.defer_measurements(_with_all_wires(tape), allow_postselect=False)
 
 
 @qml.transform  # type: ignore[untyped-decorator]
 def allocate_wires(tape: Any, wires: Any = None) -> Any:
     if any(op.name == "Allocate" for op in tape.operations):
-        return preprocess.device_resolve_dynamic_wires(tape, wires, allow_resets=False)
+        with unrecorded():
+            return preprocess.device_resolve_dynamic_wires(tape, wires, allow_resets=False)
     return (tape,), null_postprocessing
 
 
