@@ -2,6 +2,7 @@
 
 import _thread
 import cProfile
+import profile
 import queue
 import sys
 import threading
@@ -165,3 +166,12 @@ def test_the_device_makes_operators_only_under_the_lock(monkeypatch, function, m
     node = qml.QNode(function, qml.device("qshard.qubit", ranks=1), diff_method=method)
     qml.jacobian(node)(qml.numpy.array(0.3))
     assert not unlocked
+
+
+def test_a_profiler_that_keeps_a_stack_sees_every_call_and_return():
+    @qml.qnode(qml.device("default.qubit"))
+    def turned(angle):
+        qml.RX(angle, 0)
+        return qml.expval(qml.Z(0))
+
+    assert [*profile.Profile().runcall(convert, turned, 0.3).params] == [0.3]

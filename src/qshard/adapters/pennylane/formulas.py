@@ -1,6 +1,5 @@
 """A node for autograd's tracer that records each traced number as a formula in the parameters."""
 
-import cProfile
 import inspect
 import math
 import sys
@@ -195,7 +194,7 @@ _BRANCHING = (
 def refusing_plain_values() -> Iterator[None]:
     """Refuses if the user's code takes a parameter out of the trace, after which nothing shows.
 
-    Autograd reports that to no node, so calls are watched. A profiler pauses meanwhile.
+    Autograd reports that to no node, so calls are watched, by the hook that no profiler has.
     """
     places: list[str] = []
 
@@ -203,19 +202,17 @@ def refusing_plain_values() -> Iterator[None]:
         if event == "call" and (frame.f_code.co_name in _EXITS or frame.f_code is getval.__code__):
             places.extend(_users_exit(frame))
 
-    profiler: Any = sys.getprofile()
-    is_builtin = isinstance(profiler, cProfile.Profile)
-    if not (profiler is None or is_builtin or callable(profiler)):
+    hook: Any
+    hook, before = (sys.settrace, sys.gettrace()) if sys.getprofile() else (sys.setprofile, None)
+    if not (before is None or callable(before)):
         raise InputError(
-            "a QNode cannot be traced under this profiler; convert it before that starts"
+            "a QNode cannot be traced under two profilers; convert it before one starts"
         )
-    sys.setprofile(watch)
+    hook(watch)
     try:
         yield
     finally:
-        sys.setprofile(None if is_builtin else profiler)
-        if is_builtin:
-            profiler.enable()
+        hook(before)
     if places:
         raise InputError(
             f"the QNode takes the plain value of a parameter at {places[0]}, and a branch or a "
