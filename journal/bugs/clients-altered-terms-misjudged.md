@@ -1,6 +1,6 @@
 # Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the clients, by a model. The second half showed in the test of the first.
 

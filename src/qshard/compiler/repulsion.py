@@ -3,7 +3,7 @@
 import numpy as np
 
 from qshard.arithmetic.terms import terms_of
-from qshard.arrays import Ints
+from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import SYMMETRY_TOLERANCE, SpinOrder, qubit_map
 from qshard.compiler.operators.integrals import Integrals, integrals_of
 from qshard.model.pauli import PauliSum
@@ -11,12 +11,16 @@ from qshard.state.layout import Shape
 
 _PRINTED_ROUNDING = 1e-4
 """How far apart equal integrals may be, if they come from terms with six decimals."""
+_TERMS_IN_AN_ERROR, _LARGEST_CUT = 24, 1.1e-3
+"""Cutting or rounding moves a term by less than the least that is left, and so three integrals."""
+_MOST_SPOILED = 0.2
 
 
 def is_spin_free(hamiltonian: PauliSum, orbitals: int, spin_order: SpinOrder) -> bool:
     """Whether one (pq|rs) serves all pairs of spins, as it does if both have the same orbitals."""
     qubits = qubit_map(orbitals, spin_order)
-    return _repel_alike(_integrals(hamiltonian, qubits), qubits, SYMMETRY_TOLERANCE)
+    exchanged, paired = _misfits(_integrals(hamiltonian, qubits), qubits)
+    return bool(max(abs(exchanged).max(), abs(paired).max()) <= SYMMETRY_TOLERANCE)
 
 
 def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: SpinOrder) -> bool:
@@ -32,8 +36,21 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
         return False
     integrals = _integrals(operator, qubits := qubit_map(orbitals, spin_order))
     repulsions = np.einsum("pqpq->pq", integrals.two_body[0])[np.ix_(*qubits)]
-    is_molecule = not len(integrals.rest.x) and bool((repulsions > _PRINTED_ROUNDING).all())
-    return is_molecule and not _repel_alike(integrals, qubits, _PRINTED_ROUNDING)
+    spoiled = integrals.rest.x  # Cutting or rounding leaves a few groups of terms no integral.
+    is_molecule = spoiled.all() and len(spoiled) <= _MOST_SPOILED * len(operator.x)
+    if not (is_molecule and (repulsions > _PRINTED_ROUNDING).all()):
+        return False
+    if len(spoiled):
+        pairs = np.bitwise_xor.outer(*[1 << np.arange(qubits.size)] * 2)
+        integrals.two_body[:, np.isin(np.bitwise_xor.outer(pairs, pairs), spoiled)] = np.nan
+    exchanged, paired = map(np.nan_to_num, _misfits(integrals, qubits))
+    tolerance = _PRINTED_ROUNDING
+    if orbitals > 2:  # Two have too few terms to tell other orbitals from a cut or a penalty.
+        cut = min(abs(operator.coefficients).min(), _LARGEST_CUT)
+        tolerance = max(tolerance, _TERMS_IN_AN_ERROR * cut)
+        same = np.einsum("pr,qs->pqrs", *[np.eye(orbitals)] * 2)
+        paired[0] -= paired[0, 0, 0, 1, 0, 1] * (same - same.swapaxes(2, 3))  # As Sz squared adds.
+    return bool(abs(exchanged).max() > _PRINTED_ROUNDING or abs(paired).max() > tolerance)
 
 
 def _integrals(hamiltonian: PauliSum, qubits: Ints) -> Integrals:
@@ -41,11 +58,15 @@ def _integrals(hamiltonian: PauliSum, qubits: Ints) -> Integrals:
     return integrals_of(terms_of(hamiltonian, shape), shape, int((1 << qubits[0]).sum()))
 
 
-def _repel_alike(integrals: Integrals, qubits: Ints, tolerance: float) -> bool:
-    up, down = qubits
+def _misfits(integrals: Integrals, qubits: Ints) -> tuple[Floats, Floats]:
+    """Find what an exchange of the spins changes, and how like spins differ from unlike ones.
+
+    Both are indexed by the integrals' real or imaginary part, a spin, and four orbitals.
+    """
+    (up, down), exchanged, paired = qubits, [], []
     for part in integrals.two_body:
         mixed = part[np.ix_(up, down, up, down)]
-        errors = [part[np.ix_(*[spin] * 4)] - mixed + mixed.swapaxes(2, 3) for spin in (up, down)]
-        if np.abs([*errors, mixed - mixed.transpose(1, 0, 3, 2)]).max() > tolerance:
-            return False
-    return True
+        alike = np.array([part[np.ix_(*[spin] * 4)] for spin in (up, down)])
+        exchanged.append([alike[0] - alike[1], mixed - mixed.transpose(1, 0, 3, 2)])
+        paired.append(alike - mixed + mixed.swapaxes(2, 3))
+    return np.array(exchanged), np.array(paired)

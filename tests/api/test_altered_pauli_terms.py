@@ -1,0 +1,49 @@
+"""Pauli terms that were cut, rounded or penalised still show whether the spins share orbitals."""
+
+import numpy as np
+import pytest
+from pyscf import gto
+
+import qshard
+from qshard.chemistry import jordan_wigner
+from qshard.compiler.repulsion import is_unrestricted_molecule
+
+ALTERATIONS = ["none", "cut at 1e-3", "cut at 1e-4", "3 decimals", "4 decimals", "penalty"]
+
+
+def altered(molecule, order, how):
+    terms = jordan_wigner(molecule, order)
+    weights = terms.coefficients
+    if how == "penalty":
+        return terms + qshard.Penalties(sz=0.1).operator(molecule, order)
+    if how.startswith("cut"):
+        weights = np.where(abs(weights) > float(how.split()[-1]), weights, 0)
+    if how.endswith("decimals"):
+        weights = weights.round(int(how[0]))
+    return qshard.PauliSum.from_masks(terms.x, terms.z, weights)
+
+
+def unrestricted_chain(atoms, spacing):
+    """Neighbours have opposite spins, so an even chain's spins have mirrored orbitals."""
+    chain = gto.M(
+        atom=[("H", (0, 0, spacing * k)) for k in range(atoms)], spin=atoms % 2, verbose=0
+    )
+    field = chain.UHF().run([np.diag(np.arange(atoms) % 2 == k).astype(float) for k in (0, 1)])
+    return qshard.load_molecule(field)
+
+
+@pytest.mark.parametrize("how", ALTERATIONS)
+@pytest.mark.parametrize("order", ["interleaved", "blocked"])
+@pytest.mark.parametrize("name", ["lih", "h2o"])
+def test_restricted_orbitals_stay_restricted(name, order, how):
+    molecule = qshard.load_molecule(name)
+    assert not is_unrestricted_molecule(altered(molecule, order, how), molecule.orbitals, order)
+
+
+@pytest.mark.parametrize("how", ALTERATIONS)
+@pytest.mark.parametrize(
+    ("atoms", "spacing"), [(2, 1.2), (2, 2.0), (3, 0.8), (4, 1.1), (4, 2.0), (5, 1.0), (6, 1.3)]
+)
+def test_unrestricted_orbitals_stay_unrestricted(atoms, spacing, how):
+    terms = altered(unrestricted_chain(atoms, spacing), "interleaved", how)
+    assert is_unrestricted_molecule(terms, atoms, "interleaved")
