@@ -5,23 +5,20 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Open
 
+- [`convert` keeps an angle that a device's rewriting drops](adapters-convert-keeps-dropped-angles.md)
 - [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
-- [On three ranks of a plan for four, the first machine is set aside for a slow link](first-of-three-ranks-judged-slow.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
-- [Deleted runs returned when the right folders came back in turn](ledger-right-folders-revive-deleted-runs.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
-- [The leader grows a little through 20,000 steps and 200 failures](stress-leader-grows-through-20000-steps.md)
-- [AVAS on one of methane's hydrogen atoms ends in a traceback](targets-avas-on-one-of-equal-atoms.md)
+- [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
 - [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 
 ## Partly fixed
 
 - [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
-- [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
@@ -33,11 +30,10 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
-- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
 - [One read error gave a ledger folder a new identity](ledger-read-error-changes-identity.md)
+- [Deleted runs returned when the right folders came back in turn](ledger-right-folders-revive-deleted-runs.md)
 - [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
-- [A position that could not be written turned the alarm off](ledger-unwritable-position-silences-the-alarm.md)
 - [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
 - [A machine that always computed H psi wrongly could pass the test of a new machine](ranks-defect-in-h-psi-passes-rehearsal.md)
 - [The test of a new machine left out the optimizer, density matrices and the pool](ranks-optimizer-and-densities-untested.md)
@@ -51,6 +47,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Cannot be fixed here
 
+- [The phase of an amplitude that leaves zero in second order has no slope](adapters-phase-of-a-zero-has-no-slope.md)
 - [CASSCF of H2S with `FciSolver` ended above PySCF's own](chemist-k15-h2s-casscf-ends-higher.md)
 - [`train` from an excited eigenstate is converged at once](chemist-k9-stationary-start-converged.md)
 - [A ready `EstimatorPub` loses small terms, and `to_circuit` takes a product formula](connectors-k14-qiskit-small-terms-and-evolution.md)
@@ -91,11 +88,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`convert` refused `theta /= 2` in a loop](adapters-convert-refuses-float-updated-in-place.md)
 - [`convert` refused a QNode that read `weights.shape`](adapters-convert-refuses-shape-of-weights.md)
 - [`convert` took the other branch of `isinstance(x, float)`](adapters-convert-takes-branch-on-type-of-float.md)
+- [`convert` failed under some profilers](adapters-convert-under-profilers.md)
 - [An evolution whose time turns complex had the gradient of its real part](adapters-evolution-turns-complex.md)
 - [A unitary matrix in single precision was refused at some angles](adapters-float32-unitary-refused-at-some-angles.md)
+- [A pending result of a jitted QNode hung the next QNode](adapters-jax-callback-deadlock.md)
 - [Under jit, a matrix that is not unitary was called not finite](adapters-matrix-not-unitary-under-jit.md)
 - [`MultiplexerStatePreparation` of a positive state lost the gradient of its phases](adapters-multiplexer-loses-phase-gradient.md)
 - [Gradients were NaN at zero amplitudes and equal singular values](adapters-nan-gradient-at-zero-amplitudes.md)
+- [Exact probabilities in an observable's basis broke another thread's QNode](adapters-operators-made-outside-the-lock.md)
 - [Values for a whole ParameterVector were refused for a false cause](adapters-parameter-vector-as-a-key.md)
 - [Brackets in Qiskit's angles were multiplied out](adapters-qiskit-bracket-multiplied-out.md)
 - [A reversed controlled gate whose parts nearly commute ran in its old order](adapters-reversed-gate-with-small-angles.md)
@@ -193,6 +193,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An energy and a gradient asked at once broke that problem's gradients for good](client-threads-poison-plan.md)
 - [Of two starts of one run at one moment, one hung and the other could not be stopped](client-two-starts-second-hangs.md)
 - [ADAPT-VQE on a spin lattice kept its warm start's filling](clients-adapt-warm-start-keeps-old-filling.md)
+- [Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted](clients-altered-terms-misjudged.md)
 - [Beside a batch of states, a batch of matrices controlled on 0 was controlled on 1](clients-batch-of-states-loses-control-values.md)
 - [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
@@ -205,6 +206,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`export` wrote the Hamiltonian with the penalties of training](clients-export-includes-automatic-penalty.md)
 - [An FCIDUMP of over 31 orbitals could not be given an active space](clients-fcidump-over-31-orbitals-no-active-space.md)
 - [Under JAX, the product of a Hessian with a small vector was zero](clients-jax-hvp-small-tangent-is-zero.md)
+- [`overlap` refused one model at two couplings](clients-overlap-of-a-model-refused.md)
 - [Names in a parameter file's comments were ignored if they had a unit, a capital or a remark](clients-params-comment-with-units-ignored.md)
 - [A PennyLane `Molecule` with its own exponents got the standard basis](clients-pennylane-molecule-own-basis-ignored.md)
 - [Two Qiskit angles that print alike got one value](clients-qiskit-angles-that-print-alike.md)
@@ -224,6 +226,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`Superposition` and a sparse `StatePrep` failed under `jax.jit`](clients-superposition-crashes-under-jit.md)
 - [A point that was added to a sweep took the first point's run](clients-sweep-added-point-takes-the-run.md)
 - [A sweep reported a failed point at step 0](clients-sweep-failed-point-at-step-zero.md)
+- [A sweep of some of its earlier points refused them](clients-sweep-of-fewer-points-refused.md)
 - [A new point of a sweep failed on the run of a dropped one](clients-sweep-point-takes-a-dropped-name.md)
 - [In OpenQASM, a `default` before the matching `case` won](clients-switch-default-before-case.md)
 - [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
@@ -234,6 +237,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Nine jobs did not end at a load of 200 (K138)](cluster-K138-audit-on-starved-cores.md)
 - [A started simulation was refused when its workers left (K145)](cluster-K145-started-simulation-refused.md)
 - [A repeated drain or lift took effect twice after 256 others (K30)](cluster-K30-late-drain-applied-twice.md)
+- [A tiny job measured the cores as a hundred times too slow](cluster-a-tiny-job-measured-slow-cores.md)
 - [A run without `--ranks` stayed on one rank after its machines had returned](cluster-auto-ranks-never-grow-back.md)
 - [On a cluster, a damaged run could be neither deleted nor mended by its command](cluster-damage-does-not-reach-the-client.md)
 - [`cluster down` could kill a node that had just obeyed it](cluster-down-kills-a-node-that-obeyed.md)
@@ -241,6 +245,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster down` left a cluster running whose coordinator was just being restarted](cluster-down-misses-a-restarting-coordinator.md)
 - [`cluster down` exited 0 though it had told no node on another machine](cluster-down-succeeds-with-nobody-told.md)
 - [Machines that were drained and withdrawn stayed in the lease for ever](cluster-drained-names-grow-the-lease.md)
+- [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
 - [`cluster status --json` left runs out under a new leader](cluster-status-json-left-runs-out.md)
 - [`cluster status` listed a search at step "27 of 1099511627776"](cluster-status-showed-an-endless-length.md)
@@ -319,6 +324,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
 - [An unfinished search's upper bound lay 331 mHa too low](exact-quick-estimate-of-another-spin.md)
 - [`exact` refused a CAS object with several roots](exact-refuses-averaged-cas.md)
+- [The result of `exact` named its run by a relative path](exact-result-names-a-relative-run.md)
 - [A symmetry that got no guess was left out of a search](exact-symmetry-without-a-guess-left-out.md)
 - [A tolerance below rounding was missed in silence](exact-tolerance-below-rounding.md)
 - [`exact` trusted its guesses, and skipped ground states](exact-trusted-its-guesses.md)
@@ -335,6 +341,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`export` on a full disk left a cut file](export-on-a-full-disk-cut-a-file.md)
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
 - [The final figures of `solve` depended on the ranks that the run ended on](final-figures-depended-on-the-last-ranks.md)
+- [On three ranks of a plan for four, the first machine is set aside for a slow link](first-of-three-ranks-judged-slow.md)
 - [The client's full CI skipped a degenerate state](full-ci-of-the-client-skipped-a-degenerate-state.md)
 - [The client's full CI failed, or lost digits, for linear molecules with a deep core](full-ci-of-the-client-with-a-deep-core.md)
 - [A simulation that was given half storage could not resume](half-storage-simulation-not-resumed.md)
@@ -342,6 +349,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A handover was missing from the history after a change of leader](handover-missing-from-history.md)
 - [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
 - [Nearly cylindrical orbitals gave a Δ state for Σ, and moved close levels](higher-states-with-nearly-cylindrical-orbitals.md)
+- [Calls to a name whose lookup hangs took every thread](hung-lookup-takes-every-thread.md)
 - [`cluster import` called a damaged run copied](import-calls-a-damaged-run-copied.md)
 - [`cluster import` drained the nodes of the running cluster](import-drains-nodes.md)
 - [An import dropped the plan before an ADAPT run's last growth](import-dropped-the-plan-before-a-growth.md)
@@ -375,12 +383,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
 - [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
 - [An included file's `OPENQASM 2.0;` changed the version of the whole program](inputs-include-changes-version.md)
+- [A column of qubits hid the index of a JSON layout](inputs-json-column-hid-the-index.md)
 - [An operator saved as a Python dictionary took 45 times its size in memory](inputs-k22-literal-takes-all-memory.md)
 - [A bit that was measured or assigned through a `let` kept its old value](inputs-measured-bit-through-alias.md)
 - [Parameters by name were refused if an array was called `params`, or was printed in a dictionary](inputs-named-arrays-refused.md)
 - [Qiskit Nature's constant term, and PennyLane's tensors, were refused](inputs-nature-constant-refused.md)
 - [A compressed `.npz` was unpacked whole, whatever its size](inputs-npz-ignores-size-limit.md)
 - [`np.cos(0.3)` was read as 0.3](inputs-numpy-function-dropped.md)
+- [A comment on the NV centre was taken for a spreadsheet's error](inputs-nv-comment-taken-for-an-error.md)
 - [Degrees beside JSON parameters went unnoticed](inputs-params-json-degrees-unnoticed.md)
 - [Names beside JSON parameters were ignored](inputs-params-json-names-ignored.md)
 - [A reversed controlled gate that was controlled again, or renamed, still ran in its old order](inputs-qiskit-control-of-reversed-controlled-gate.md)
@@ -395,6 +405,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
 - [ASE's charges and magnetic moments were dropped](inputs-xyz-ase-charges-dropped.md)
+- [A plain installation could not run the demo](install-plain-needs-scipy.md)
 - [A metal with k-points got other electrons](k-points-metal-gets-extra-electrons.md)
 - [PySCF's padding of a dependent basis became orbitals](k-points-padding-becomes-orbitals.md)
 - [A process that outlived an upgrade could store old code under the new sources' key](kernel-cache-filled-by-an-old-process.md)
@@ -442,6 +453,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A plan that was found in place was not synced](ledger-found-blob-not-synced.md)
 - [Coordinators that were short of processor time took over a minute to found a ledger](ledger-founding-starves-itself.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
+- [A ledger folder that had filled under 0.4.0 got no leader](ledger-full-folder-of-0.4.0-is-not-led.md)
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
 - [A ledger got a new identity if its first generation ended within a second](ledger-identity-changed-after-a-short-first-generation.md)
 - [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)
@@ -464,6 +476,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`--offline` believed one damaged member, and called it complete](ledger-offline-believes-one-damaged-member.md)
 - [`--offline` took the folders of removed members for those of missing ones](ledger-offline-counts-removed-members.md)
 - [`--offline` could not read an intact database beside a damaged old log](ledger-offline-fails-on-damaged-old-log.md)
+- [`--offline` heeded a witness that `sole-survivor` had silenced](ledger-offline-heeds-a-silenced-witness.md)
+- [`--offline` crashed for a user who may not enter the nodes' folders](ledger-offline-needs-the-node-folders.md)
 - [`--offline` gave the old steps of a restored ledger folder](ledger-offline-serves-a-restored-folder.md)
 - [Releases of etcd that do not work were accepted](ledger-old-etcd-is-accepted.md)
 - [An old `sole-survivor` silenced later witnesses](ledger-old-override-silences-later-witnesses.md)
@@ -472,6 +486,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One damaged copy was imported alone, in place of two sound ones](ledger-one-damaged-copy-imported-alone.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
+- [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [The check of an import blocked every cold start](ledger-read-back-blocks-every-cold-start.md)
 - [A failed ext4 showed a step that was not on the disk](ledger-read-only-disk-shows-unsaved-step.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
@@ -506,6 +521,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A member whose log gave a read error never joined anew](ledger-unreadable-log-member-never-rejoins.md)
 - [A ledger that was founded by mistake went on stopping the real one](ledger-unwanted-ledger-stays-a-witness.md)
 - [A ledger folder lost a detached run's steps with no alarm](ledger-unwatched-steps-raise-no-alarm.md)
+- [A position that could not be written turned the alarm off](ledger-unwritable-position-silences-the-alarm.md)
 - [After an upgrade, three sound etcd members waited for an operator](ledger-upgrade-waits-for-old-copy.md)
 - [An upgraded cluster in which a host had been replaced could fail to start](ledger-upgraded-cluster-with-old-member-never-starts.md)
 - [A waiting member with a damaged log filled its disk with copies](ledger-waiting-member-fills-disk-with-copies.md)
@@ -729,15 +745,20 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Compilers ignored a node's cores and memory](stress-compilers-ignore-memory-limit.md)
 - [The plan of a wide molecule was not counted](stress-hamiltonian-memory-not-counted.md)
 - [The huge pages of many small vectors were not counted](stress-huge-page-padding-not-counted.md)
+- [The leader grows a little through 20,000 steps and 200 failures](stress-leader-grows-through-20000-steps.md)
 - [The leader grew with each drain and each `resume`](stress-leader-grows-with-each-restart.md)
 - [Waiting requests filled a node's memory](stress-waiting-requests-fill-a-node.md)
 - [Tables with only one reading were refused](tables-with-one-reading-refused.md)
 - [A nuclear gradient included the slope of a slight penalty](targets-K116-gradient-under-a-slight-penalty.md)
 - [An atom in a linear group had no axis](targets-atom-in-dooh-gets-nan.md)
+- [AVAS on one of several equal atoms crashed, or spoiled the orbitals](targets-avas-on-one-of-equal-atoms.md)
 - [A state of another Lz at the same energy got no penalty](targets-degenerate-rival-got-no-penalty.md)
 - [Orbitals that changed places lost the irrep that was asked for](targets-exchanged-orbitals-lose-the-irrep.md)
+- [The remedy for a refused gradient did not help a CAS object with density fitting](targets-gradient-remedy-lacks-density-fitting.md)
+- [An interrupted `delete` left a training's search behind](targets-interrupted-delete-orphans-a-search.md)
 - [An irrep that needs a triple excitation was refused](targets-irrep-of-a-triple-excitation-refused.md)
 - [Several states of a small lattice stopped at a saddle](targets-lattice-states-stop-at-a-saddle.md)
+- [`solve` believed a search that 0.4.0 had left unfinished](targets-left-search-of-an-earlier-release-is-believed.md)
 - [Where S exceeded Sz, `FciSolver`'s CI matrix had another energy than it reported](targets-lowered-state-has-another-energy.md)
 - [In half of a π pair, a state with Lz² = 4 passed for Σ](targets-lz-meter-blind-to-paired-electrons.md)
 - [Optimised orbitals were refused for a penalty on Lz that was not needed](targets-needless-penalty-bars-optimised-orbitals.md)
@@ -746,14 +767,17 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Right runs of 0.4.0 were refused](targets-right-old-runs-refused.md)
 - [The search of an interrupted `solve` outlived `stop` and `delete`](targets-search-outlives-its-solve.md)
 - [`FciSolver` took any square matrix for a rotation of the orbitals](targets-solver-takes-any-matrix-for-a-rotation.md)
+- [`FciSolver` raised raw errors for a list or a matrix that is not square](targets-solver-transformation-raises-raw-errors.md)
 - [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
+- [Tests went on before their workers had joined](tests-a-worker-had-dialled-but-not-joined.md)
 - [An expected failure passed if its node joined late](tests-deletion-before-a-node-joined.md)
 - [A test of reading a stopped member failed now and then on an empty snapshot](tests-empty-snapshot-fails-offline-copy.md)
 - [A test of handovers failed once under load](tests-handover-failed-once.md)
 - [The simulation's judge excused a change that a running run dropped](tests-judge-excused-a-dropped-change.md)
 - [A test of a joining machine raced with a restart on twice the ranks](tests-lift-raced-a-restart.md)
+- [Tests could miss a line of a log, or fail on a folder that had just gone](tests-looks-at-changing-logs-and-folders.md)
 - [A test of a site's etcd failed if it ran after a later one](tests-mark-of-another-test.md)
 - [The mutant that ignores a chunk's tag was sometimes not caught](tests-mutant-without-tags-still-guarded.md)
 - [Two tests could take a port of another test's cluster](tests-overlapping-ports.md)
@@ -768,6 +792,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A random history hung in its own snapshot](tests-snapshot-met-a-vfork.md)
 - [Three tests had become weaker than in release 4f6ec22](tests-three-had-become-weaker.md)
 - [Two tests of late processes depended on the machine's speed](tests-two-races-under-load.md)
+- [Tests could wake a process before it had paused](tests-woke-a-process-before-it-paused.md)
 - [A test of damaged etcd members sometimes gave the operator's word too early](tests-word-given-too-early.md)
 - [Tests took a job server for the fork server when process ids wrapped round](tests-wrapped-process-ids.md)
 - [A repeated `train` accepted a warm start that had moved by under 1e-7](train-accepted-a-moved-warm-start.md)
