@@ -164,6 +164,18 @@ def test_an_error_cell_is_no_comment(parse, text):
         parse(text)
 
 
+@pytest.mark.parametrize(
+    "rest",
+    [
+        {"commit": "9c0b7a1", "id": "5b1a07c2-0c4b-41a9-8b2a-3c0b9a7d6e5f"},
+        {"state": "done", "manifest": {"plan": "3c0b9a7d"}, "ranks": [{"host": "c-b-a"}]},
+    ],
+)
+def test_hashes_and_the_fields_of_a_status_mention_no_inputs(rest, saved):
+    path = saved(json.dumps({"params": [1, 2, 3], **rest}))
+    assert [*formats.read_params(path, ["a", "b", "c"])] == [1, 2, 3]
+
+
 def test_a_comment_on_the_nv_centre_is_no_error_cell():
     assert [*formats.parse_operator("#NV centre in diamond\n0.5 Z0\n").coefficients] == [0.5]
 

@@ -20,6 +20,7 @@ _REMARK = re.compile(
     r"|converged|initial|final|random|small|large|scan(?:ned)?|sweep|swept|varied|point|values"
 )
 """Such a word heads no column, so `gamma fixed` is no header of two."""
+_HASH = re.compile(r"(?<![^\W_])(?=[a-f]*\d)[\da-f]{7,}(?:-[\da-f]{4,})*(?![^\W_])")
 _CAPITAL_WITHIN = re.compile("(?<=[a-z])(?=[A-Z])")
 _Letters: TypeAlias = tuple[str, ...]
 """A word's runs of letters, in lower case."""
@@ -81,8 +82,9 @@ class InputMentions:
             if not first and (place := self._names.place(word)) is not None:
                 found.append((at, [place]))
                 continue
-            indices = tuple(index - first for index in _indices(word))
-            whole, split = _letters(word), _letters(_CAPITAL_WITHIN.sub(" ", word))
+            text = _HASH.sub("", word)
+            indices = tuple(index - first for index in _indices(text))
+            whole, split = _letters(text), _letters(_CAPITAL_WITHIN.sub(" ", text))
             for letters in [*self._arrays_in(whole)] or self._arrays_in(split):
                 places = self._arrays[letters]
                 if indices and len(places) > 1:

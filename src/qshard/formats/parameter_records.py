@@ -33,6 +33,8 @@ _NO_UNIT_OF_ANGLES = re.compile(
     r"(?i)|none|1|dimensionless|hartrees?|ha|eh|m?ev|a\.?u\.?|atomic.*|[aå]ngstr[oö]ms?|bohr"
     r"|k(?:j|cal).*|cm.*|[mnf]?s|sec.*"
 )
+_OF_STATUS = "manifest", "coordinator", "ranks", "message", "progress"
+"""What `qshard status --json` says of a run's files and machines."""
 _SET, _UNSET = ("true", "yes", "1", "1.0"), ("false", "no", "0", "0.0")
 
 
@@ -45,7 +47,8 @@ def values_of_object(content: dict[str, Any], names: ParameterNames) -> Any:
     """Read names and values, or a record such as `qshard status --json` prints."""
     if not is_a_record(list(content), names):
         return content
-    rest = {key: _plain(value) for key, value in content.items()}
+    own = _OF_STATUS if content.keys() >= {"state", "manifest"} else ()
+    rest = {key: _plain(value) for key, value in content.items() if key not in own}
     values, entries = rest.pop("params"), [*_entries(rest)]
     _refuse_other_units(entries, [*_entries(rest, _KEY_OF_DESCRIPTION)], names)
     if not isinstance(values, list):
@@ -200,10 +203,12 @@ def _refuse_other_units(
         prose = " ".join(word for word in words if names.first_place(word) is None)
         has_word = has_other_unit(prose) and (not isinstance(value, str) or has_other_unit(value))
         is_own = has_other_unit(key) or re.match(r"(?i)angle|param|rad", key) or (key, value) in own
-        if (is_own and _states_other_unit(key, value)) or (has_word and not is_settled):
+        is_stated = is_own and _states_other_unit(key, value)
+        if is_stated or (has_word and not is_settled):
             raise InputError(
                 f"{key!r} is {str(value)[:80]}, but values are never converted, and gates take "
                 "radians. Give them as the circuit takes them, without that key"
+                + ("" if is_stated else '. If it speaks of something else, add "unit": "radians"')
             )
 
 
