@@ -14,6 +14,7 @@ So the writes that begin an epoch or record a handover now store the machines of
 Independent testing of that, by a model, found that a neighbour's report of the broken link hid the dead machine, and that one which joined late was named. Both causes are now given, and a machine that the coordinator hears is left out.
 A coordinator that had only just started still named sound machines that had not called it yet. It now listens for `settle_s` from its start before it names any.
 No wait tells a dead machine from one that is later still, so the notice says only that it did not join.
+The tester's script still rejects a notice that names the dead machine as absent, and then quotes a neighbour's report of the broken link. Both are true, and the report could be of a second fault, so it stays.
 
 **Cost.** One new field in a message, and the stored field `activity.machines`. Each entry of a running run grows by its machines' names. A run that has lost a machine restarts up to `settle_s` later under a coordinator that has just started.
 

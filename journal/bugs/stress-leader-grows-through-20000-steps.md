@@ -4,7 +4,7 @@ State: fixed
 
 **Found by** the project's own slow test of endurance.
 
-**How it showed.** The coordinator's own memory grew by 6.3 to 8.1 MiB, where the test allows 6. We took it for a creep with steps or failures, but the bytes in use only rose and fell.
+**How it showed.** The coordinator's own memory grew by 6.3 to 8.1 MiB, where the test allows 6. Release 0.4.0 fails it too, with 8.1. We took it for a creep with steps or failures, but the bytes in use only rose and fell.
 Two probes showed more. A standing leader grew by 95 MiB in 1,500 connections that each asked for a status. A private one went from 53 to 116 MiB in 30 resumes with 6 MiB of integrals.
 
 **Cause.** There were two, and both left garbage until Python next searched for it.
