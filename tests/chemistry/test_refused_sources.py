@@ -71,3 +71,11 @@ def test_molecular_data_with_a_core_potential_and_no_energy_needs_its_electrons(
     with pytest.raises(qshard.InputError, match="lack the innermost shell"):
         qshard.load_molecule(data)
     assert qshard.load_molecule(data, electrons=(1, 1)).electrons == (1, 1)
+
+
+def test_electrons_may_be_stated_beside_a_geometry_of_text(tmp_path):
+    openfermion = pytest.importorskip("openfermion")
+    data = openfermion.MolecularData("LiH", "sto-3g", 1, filename=str(tmp_path / "lih"))
+    data.n_electrons, data.nuclear_repulsion = 4, 1.0
+    data.one_body_integrals, data.two_body_integrals = -np.eye(3), np.zeros((3,) * 4)
+    assert qshard.load_molecule(data).electrons == (2, 2)

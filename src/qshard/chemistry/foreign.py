@@ -47,8 +47,8 @@ def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Mol
         molecule = Molecule.from_integrals(source.nuclear_repulsion, one, two, counts)
         if electrons is None and source.hf_energy:
             _refuse_a_counted_core(molecule, float(source.hf_energy))
-        if electrons is None and source.n_electrons == sum(source.protons) - source.charge:
-            _require_innermost_shell(molecule, max(source.protons, default=0))
+        if electrons is None and source.n_electrons == np.sum(source.protons) - source.charge:
+            _require_innermost_shell(molecule, np.max(source.protons, initial=0))
         return molecule
     if not (kind.startswith("ffsim.") and "Hamiltonian" in kind):
         raise InputError(
