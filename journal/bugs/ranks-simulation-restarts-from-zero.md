@@ -16,7 +16,9 @@ In a first version each rank named the files that it lacked if any was lost, and
 
 **What is left.** If a machine with files has no rank, since it is busy, drained or lost, or the ranks are too few, the simulation still begins again, with the right answer.
 Ending that would take a new protocol between agents, with its own room on the disks and its own failures, to save only time. A shard folder avoids it.
+Independent testing, by a model, showed that a notice with no spare does not help either, if the stage in hand ends within it: that stage is saved on the disk that leaves.
+A position would not do, since the stage's commit drops it, and it needs as many ranks again. No fix was tried.
 
 **Cost.** One more small exchange when a stage is loaded.
 
-**Test.** `tests/rank/test_own_disks.py`, and `tests/cluster/test_saved_stages.py`, whose last test is an expected failure.
+**Test.** `tests/rank/test_own_disks.py`, and `tests/cluster/test_saved_stages.py`, whose last two tests are expected failures.

@@ -81,3 +81,17 @@ def test_another_rank_count_goes_on_from_the_saved_state(standing):
     whole, _ = simulate(cluster, "run")
     found, heard = simulate(cluster, "run", ranks=1)
     assert found == whole and not said(heard, "damaged")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stage is saved on the leaver")
+def test_a_stage_that_ends_within_a_notice_outlives_the_machine(standing, arm):
+    cluster = standing(timeouts=replace(QUICK, silence_s=600, pause_s=600, stall_s=600))
+    cluster.start(0, 1)
+    saving = arm("shard.writing", "pause", rank=0)
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(simulate, cluster, "run", 2, 1)
+        rank = descendant(eventually(lambda: saving.firings)[0].pid)
+        cluster.client.drain("n1")
+        rank.resume()
+        _, heard = running.result()
+    assert not said(heard, "damaged")

@@ -1,10 +1,14 @@
 """A launch leaves whole machines idle as spares, and fits the run's saved position."""
 
 import time
+from collections import Counter
 
 import pytest
 
 from qshard import codec
+from qshard.cluster.coordinator.allocation import allocate
+from qshard.cluster.coordinator.assignment import Offer
+from qshard.cluster.coordinator.claim import Claim, Demand
 from qshard.cluster.coordinator.seating import Seating
 from qshard.forecast.measured import speeds_at
 from tests.cluster.test_measured_speeds import change_lease
@@ -31,6 +35,21 @@ from tests.support.etcd import eventually
 )
 def test_ranks_are_dealt(seating, capacities, ranks, dealt):
     assert seating.deal(capacities, ranks) == dealt
+
+
+@pytest.mark.parametrize(
+    ("home", "counts"),
+    [
+        pytest.param("abc", {"a": 1, "b": 1, "c": 1, "large": 1}, id="whole"),
+        pytest.param("abcz", {"a": 1, "b": 1, "large": 2}, id="one has gone"),
+    ],
+)
+def test_a_machine_with_files_that_are_of_use_is_not_kept_as_a_spare(home, counts):
+    machines = {name: Offer(1, 1, 100) for name in "abc"} | {"large": Offer(3, 1, 100)}
+    claim = Claim(home=Counter(home), seating=Seating(spares=1))
+    claim.ask(Demand(4, 1, 1))
+    allocate([claim], machines, {})
+    assert claim.counts == counts
 
 
 def test_spare_slots_lie_on_an_idle_machine_that_takes_ranks_over(standing, arm):

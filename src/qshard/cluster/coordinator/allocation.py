@@ -271,7 +271,9 @@ class _AllocationPass:
             return self._matched(demand, room, np.array(at_home))
         counts = np.zeros(len(order), np.int64)
         capacities = self._ranks_in(demand, room)[order].tolist()
-        counts[order] = claim.seating.deal(capacities, demand.ranks)
+        homes = {at for at in np.flatnonzero(~lacks_files[order]).tolist() if capacities[at]}
+        can_load = len(claim.home) == len(homes) <= demand.ranks
+        counts[order] = claim.seating.deal(capacities, demand.ranks, homes if can_load else ())
         return {self._names[index]: int(counts[index]) for index in np.flatnonzero(counts)}
 
     def _eligible(self, demand: Demand) -> np.typing.NDArray[np.bool_]:

@@ -1,6 +1,6 @@
 """How a job's ranks are dealt to the machines that have room for them."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from qshard.forecast.machines import spread
@@ -14,13 +14,16 @@ class Seating(NamedTuple):
     counts: tuple[int, ...] = ()
     """The ranks on each machine that saved its position. No others can go on from that."""
 
-    def deal(self, capacities: Sequence[int], ranks: int) -> list[int]:
-        """Give each machine its number of ranks. Earlier machines are preferred."""
+    def deal(self, capacities: Sequence[int], ranks: int, needed: Container[int] = ()) -> list[int]:
+        """Give each machine its number of ranks. Earlier machines are preferred.
+
+        Those at the `needed` indices are not kept idle as spares.
+        """
         if sum(self.counts) == ranks and (as_saved := self._as_saved(capacities)):
             return as_saved
         used, surplus, idle = list(capacities), sum(capacities) - ranks, 0
         for index in reversed(range(len(used))):
-            if idle < self.spares and idle + used[index] <= surplus:
+            if index not in needed and idle < self.spares and idle + used[index] <= surplus:
                 idle, used[index] = idle + used[index], 0
         return spread(used, ranks)
 
