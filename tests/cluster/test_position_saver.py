@@ -1,7 +1,8 @@
 """Whether a notice is worth a saved position, early in a request."""
 
+import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -38,3 +39,21 @@ def test_earlier_work_counts_if_it_would_be_lost_too(
     with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
         now.return_value += 10
         assert saver._must_save_for(["leaver"]) == is_saved
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its own request is counted")
+def test_the_work_for_which_a_position_is_awaited_includes_earlier_stages(monkeypatch):
+    """It is saved 10 s into a stage that follows an unsaved one of 600."""
+    monkeypatch.setattr(clock, "now", now := Mock(return_value=0.0))
+    monkeypatch.setattr("qshard.cluster.coordinator.positions.inputs_of", Mock())
+    report = Mock(problem="", attempts=())
+    monkeypatch.setattr("qshard.cluster.coordinator.positions._reports_in", lambda _: [report])
+    job, group = Mock(saved_position=None, speeds=None), Mock(counts={})
+    job.entry.steps.recent, job.entry.saved_position = (), None
+    positions = Positions(job)
+    with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
+        now.return_value += 600
+    with positions.awaiting(Mock(began_at=now(), ticket=group.paused_work.ticket), Ask(None), {}):
+        now.return_value += 10
+        asyncio.run(positions.save(group, AsyncMock()))
+    assert job.keep_position.call_args.args[0].work_seconds == 610

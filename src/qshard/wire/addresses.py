@@ -1,5 +1,6 @@
 """Which address a cluster's ports bind to, so that its hosts reach them by IPv4 or IPv6."""
 
+import errno
 import socket
 from collections.abc import Sequence
 from contextlib import ExitStack
@@ -7,7 +8,7 @@ from ipaddress import ip_address, ip_network
 
 import psutil
 
-from qshard.errors import InputError
+from qshard.errors import InputError, RefusedError
 from qshard.wire.cluster_file import LOOPBACK
 
 EVERY_ADDRESS = "::"
@@ -23,6 +24,13 @@ def reserve_port(stack: ExitStack) -> int:
     holder = stack.enter_context(socket.socket())
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     holder.bind((LOOPBACK, 0))
+    with socket.socket() as probe:  # Binding works even while the interface is down.
+        probe.setblocking(False)
+        if probe.connect_ex(holder.getsockname()) == errno.ENETUNREACH:
+            raise RefusedError(
+                "refused: the loopback interface is down, and qshard's processes talk to each "
+                f"other on {LOOPBACK}. Bring it up, as with: ip link set lo up"
+            )
     return int(holder.getsockname()[1])
 
 

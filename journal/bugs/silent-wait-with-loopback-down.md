@@ -1,0 +1,13 @@
+# With loopback down, a local command waited ten minutes in silence
+
+State: fixed
+
+**Found by** independent testing of the core, by a model. Release 0.4.0 has it too.
+
+**How it showed.** In a new network namespace, `solve` printed nothing for 600 s, and then advised checking a standing cluster's nodes.
+
+**Cause.** A port can be bound while the interface is down. So the private cluster started, and its client took the unreachable network for a leader that was not ready yet.
+
+**Fix.** Reserving a port on loopback now tries to reach it, and refuses with the remedy if there is no route.
+
+**Test.** `tests/wire/test_addresses.py::test_a_private_cluster_is_refused_at_once_if_loopback_is_down`
