@@ -79,3 +79,12 @@ def test_electrons_may_be_stated_beside_a_geometry_of_text(tmp_path):
     data.n_electrons, data.nuclear_repulsion = 4, 1.0
     data.one_body_integrals, data.two_body_integrals = -np.eye(3), np.zeros((3,) * 4)
     assert qshard.load_molecule(data).electrons == (2, 2)
+
+
+def test_a_core_hamiltonian_may_take_no_argument():
+    field = gto.M(atom="H 0 0 0; H 0 0 0.7", verbose=0).RHF().run()
+    plain, shifted = qshard.load_molecule(field), field.get_hcore() + 0.5 * field.get_ovlp()
+    field.get_hcore = lambda: shifted
+    np.testing.assert_allclose(
+        qshard.load_molecule(field).one_body - plain.one_body, [np.eye(2) / 2] * 2, 0, 1e-12
+    )

@@ -202,6 +202,15 @@ def test_a_net_charge_or_spin_of_the_atoms_must_be_stated(comment, cell, option)
     assert getattr(parse_geometry(text, **{option: 2}), option) == 2
 
 
+@pytest.mark.parametrize(
+    "comment",
+    ['origin="0.5 0.5 1.0"', 'moments_of_inertia="0.6 1.1 1.7"', 'nuclear_charges="8 1 1"'],
+)
+def test_three_other_numbers_are_no_charges_of_three_atoms(comment):
+    atoms = "O 0 0 0\nH 0 0.76 0.59\nH 0 -0.76 0.59"
+    assert parse_geometry(f"3\n{comment}\n{atoms}") == parse_geometry(atoms)
+
+
 def test_columns_that_cancel_or_are_idle_change_nothing():
     text = f"2\n{COLUMNS}:charges:R:1:tags:I:1\nLi 0 0 0 0.4 1\nH 0 0 1.6 -0.4 1"
     assert parse_geometry(text) == parse_geometry("Li 0 0 0; H 0 0 1.6")

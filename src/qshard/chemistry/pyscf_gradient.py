@@ -1,5 +1,6 @@
 """PySCF's CASSCF object for optimised orbitals, and its nuclear gradient from density matrices."""
 
+from inspect import signature
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,13 @@ GIVE_MEAN_FIELD = (
 )
 
 
+def core_hamiltonian_of(field: Any) -> Any:
+    """Call `get_hcore` for the field's own atoms. One that a user has set may take no argument."""
+    return (
+        field.get_hcore(field.mol) if signature(field.get_hcore).parameters else field.get_hcore()
+    )
+
+
 def has_own_terms(mean_field: Any, step_bohr: float = 0.1) -> bool:
     """Tell whether a mean field adds to its `Mole`'s one-electron or nuclear energy.
 
@@ -37,7 +45,7 @@ def has_own_terms(mean_field: Any, step_bohr: float = 0.1) -> bool:
             getattr(getattr(mean_field, x), "__func__", None) is getattr(bare, x) for x in names
         ):
             return False
-        if not system.natm or np.shape(mean_field.get_hcore(system)) != (system.nao, system.nao):
+        if not system.natm or np.shape(core_hamiltonian_of(mean_field)) != (system.nao, system.nao):
             return True
 
         def is_that_of(mole: Any, name: str, value: Any) -> bool:
@@ -49,7 +57,7 @@ def has_own_terms(mean_field: Any, step_bohr: float = 0.1) -> bool:
         shows_fields = any(map(system.bas_angular, range(system.nbas)))
         for name in names:
             here, there = (
-                x.get_hcore(x.mol) if name == "get_hcore" else x.energy_nuc()
+                core_hamiltonian_of(x) if name == "get_hcore" else x.energy_nuc()
                 for x in (mean_field, field)
             )
             is_stored = shows_fields and is_that_of(system, name, there)

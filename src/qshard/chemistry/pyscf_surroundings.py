@@ -8,7 +8,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry.active_space import real_array
-from qshard.chemistry.pyscf_gradient import has_own_terms
+from qshard.chemistry.pyscf_gradient import core_hamiltonian_of, has_own_terms
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.chemistry.pyscf_orbitals import orbital_basis
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError, Surroundings
@@ -28,7 +28,7 @@ def surroundings_of(
         return Surroundings(partial(_refuse, obstacle))
     orbitals, field = np.array(orbitals), _detached(mean_field)
     core_hamiltonian, constant = (
-        np.array(field.get_hcore(field.mol)),
+        np.array(core_hamiltonian_of(field)),
         float(field.energy_nuc() + dispersion),
     )
     adds_terms = has_own_terms(field)

@@ -13,7 +13,7 @@ _NAMES = {
     "charge": r"charge|chr?g|oxidation|mulliken|l(?:o|oe|ö)wdin|hirshfeld|bader|chelp|ddec|mbis"
     r"|gasteiger|(?<![a-z])(?:q|npa|nbo|cm5|r?esp|apt|eeq|qeq)(?![a-z])",
 }
-_OTHER_QUANTITY = re.compile("pol|vol|ratio|width|energ|force|shield|popul|radi|c6")
+_OTHER_QUANTITY = re.compile("pol|vol|ratio|width|energ|force|shield|popul|radi|c6|inertia|origin$")
 """As in `hirshfeld_volumes` or `dipole_moment`."""
 _ROUNDED_SUM = 0.1
 _WHOLE_CHARGE, _LARGEST_CHARGE = 2e-3, 4
@@ -40,6 +40,8 @@ def net_quantities(comment: str, rows: list[list[str]]) -> Iterator[str]:
 
 def _kinds(name: str, cells: list[list[str]]) -> list[str]:
     """List what a column may hold, by its name or else by its values."""
+    if name.startswith("nuclear_"):
+        return []
     if _OTHER_QUANTITY.search(name) and not re.search("charge|magmom|spin", name):
         return []
     named = [kind for kind, names in _NAMES.items() if re.search(names, name)]
