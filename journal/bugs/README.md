@@ -10,6 +10,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
+- [A position's missing ranks are awaited only for as long as its last stage took](position-is-awaited-only-for-its-last-stage.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
@@ -381,11 +382,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`angle[n]`, `uint[n]` and `bit[n]` lost their width in `/` and `<<`](inputs-fixed-width-arithmetic.md)
 - [A product that went on with a bracket in the next line was split into two terms](inputs-formula-wrapped-before-bracket-split.md)
 - [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
+- [`--params` refused qshard's own status](inputs-hashes-taken-for-mentions.md)
 - [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
 - [An included file's `OPENQASM 2.0;` changed the version of the whole program](inputs-include-changes-version.md)
 - [A column of qubits hid the index of a JSON layout](inputs-json-column-hid-the-index.md)
 - [An operator saved as a Python dictionary took 45 times its size in memory](inputs-k22-literal-takes-all-memory.md)
 - [A bit that was measured or assigned through a `let` kept its old value](inputs-measured-bit-through-alias.md)
+- [A `MolecularData` with a geometry of text and stated electrons ended in a TypeError](inputs-moleculardata-of-text-crashed.md)
 - [Parameters by name were refused if an array was called `params`, or was printed in a dictionary](inputs-named-arrays-refused.md)
 - [Qiskit Nature's constant term, and PennyLane's tensors, were refused](inputs-nature-constant-refused.md)
 - [A compressed `.npz` was unpacked whole, whatever its size](inputs-npz-ignores-size-limit.md)
@@ -401,6 +404,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A model in small units was called converged far above its ground state](inputs-small-units-fcisolver-and-fcidump-converged.md)
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [Tables with one reading were refused](inputs-tables-with-one-reading-refused.md)
+- [A `get_hcore` without arguments, and an XYZ comment with an origin, were refused](inputs-two-small-refusals.md)
 - [Two whole-number parameters in a CSV row were refused](inputs-whole-parameters-between-commas-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
@@ -706,6 +710,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
 - [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
 - [A silent receiver of a handover was blamed for a stall](silent-receiver-blamed-for-a-stall.md)
+- [With loopback down, a local command waited ten minutes in silence](silent-wait-with-loopback-down.md)
 - [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)
 - [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
 - [A leader that was cut off dropped a queued run, and recorded nothing](simulation-cut-off-leader-drops-run.md)
@@ -717,6 +722,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A requeued job trained the run of another, cancelled job](slurm-requeued-job-trains-another-jobs-run.md)
 - [One dead or hung node kept a SLURM job from being requeued](slurm-silent-node-prevents-requeue.md)
 - [The SLURM script missed its time limit while it waited for its nodes](slurm-time-limit-missed-while-starting.md)
+- [The idle spare was a machine that held the run's saved vectors](spare-was-the-machine-with-the-files.md)
 - [The notice that `plan` asks for was too short for two withdrawals in one step (K166)](spot-K166-notice-too-short-for-two-withdrawals.md)
 - [No position was saved after a handover and a change of leader in one step](spot-no-position-after-handover-and-new-leader.md)
 - [A notice early in a stage saved no position, though earlier stages were at stake](spot-notice-early-in-a-stage-saved-nothing.md)
