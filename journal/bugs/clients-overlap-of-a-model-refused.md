@@ -1,6 +1,6 @@
 # `overlap` refused one model at two couplings
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the clients, by a model. It was never released.
 
@@ -8,8 +8,11 @@ State: fixed
 
 **Cause.** Integrals without orbital coefficients were compared by their repulsion alone, and only a repulsion between densities counted as a model's.
 
-**Fix.** They are also in one basis if their one-electron integrals are equal, and the operators' norms are not. Equal one-electron integrals alone would not
+**Fix.** They are also in one basis if they differ only in the repulsion between densities, and in the operators' norms. Equal one-electron integrals alone would not
 do: a turn of degenerate orbitals keeps them, but it also keeps the norm. If both parts differ, nothing tells a model from two geometries, so the refusal stays,
 and names `ci_matrix`.
 
-**Test.** `tests/api/test_compared_models.py`
+Our first version let the whole repulsion differ. Independent testing of the clients, by a model, then got 0.786 for 0.9996 from a Hubbard ring's Hartree-Fock orbitals at two values of U:
+the other U changed the norm, and so hid a turn of degenerate orbitals. Two values of J are therefore still refused.
+
+**Test.** `tests/api/test_compared_models.py`, in which the other J is an expected failure

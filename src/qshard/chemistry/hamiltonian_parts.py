@@ -36,18 +36,23 @@ def repulsion_of(operator: PauliSum) -> PauliSum:
 def suit_one_basis(first: PauliSum, second: PauliSum, qubits: int) -> bool:
     """Tell by their terms alone whether two Hamiltonians are in the same orbitals.
 
-    A field leaves the repulsion alone. A model's couplings leave a lone electron's terms alone. So
-    may a turn of degenerate orbitals, but that also keeps the sum of the terms' squares.
+    A field leaves the repulsion alone. A model's U changes only the repulsion between densities. So
+    may an exchange of degenerate orbitals, but that keeps the sum of the terms' squares.
     """
     one, other = map(repulsion_of, (first, second))
-    if all(abs(x.coefficients[x.x != 0]).sum() < _ACCURACY for x in (one, other)):
+    if _is_between_densities(one) and _is_between_densities(other):
         return True  # Only sites repel like that.
+    has_same_exchange = _is_between_densities(one - other)
     one, other = (x * (1 / (abs(x.coefficients).max(initial=0) or 1.0)) for x in (one, other))
     if abs((one - other).coefficients).max(initial=0) < _ROUNDED:
         return True
     size, other_size = (np.linalg.norm(each.coefficients) for each in (first, second))
     has_same_hopping = abs(_for_one_electron(first - second, qubits)).max() < _ACCURACY * size
-    return bool(has_same_hopping and abs(size - other_size) > _ROUNDED * size)
+    return bool(has_same_hopping and has_same_exchange and abs(size - other_size) > _ROUNDED * size)
+
+
+def _is_between_densities(repulsion: PauliSum) -> bool:
+    return bool(abs(repulsion.coefficients[repulsion.x != 0]).sum() < _ACCURACY)
 
 
 def bare_hamiltonian(basis: OrbitalBasis, order: SpinOrder) -> PauliSum | None:
