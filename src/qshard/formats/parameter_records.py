@@ -14,7 +14,9 @@ from qshard.formats.parameter_tables import words_of
 
 _OF_VALUES = r"(?i)(?:(?:param(?:eter)?|angle|value)s?[ _-]?)?"
 _KEY_OF_NAMES = re.compile(r"(?:param(?:eter)?_?)?(?:names|labels|keys|columns|order)|parameters")
-_KEY_OF_PLACES = re.compile(rf"{_OF_VALUES}(?:order|ind(?:ex|ices)|idx|perm(?:utation)?)")
+_KEY_OF_PLACES = re.compile(
+    rf"{_OF_VALUES}(?:order|ind(?:ex|ices)|idx|perm(?:utation)?|(?:position|slot)s?)"
+)
 _KEY_OF_UNIT = re.compile(rf"{_OF_VALUES}units?")
 _KEY_OF_SCALE = re.compile(rf"{_OF_VALUES}(?:scal(?:e|ing)(?:_?factor)?|(?:pre)?factor|multiplier)")
 _KEY_OF_DESCRIPTION = re.compile(rf"{_OF_VALUES}(?:|_?meta(?:data)?|info|header|attr\w*|format)")
@@ -22,7 +24,8 @@ _KEY_OF_DESCRIPTION = re.compile(rf"{_OF_VALUES}(?:|_?meta(?:data)?|info|header|
 _KEY_OF_BOUNDS = re.compile(r"(?i)bound|limit|domain")
 _KEY_OF_START = re.compile(r"(?i)start|begin|first|from|offset|lo|ind|idx|pos|slice|range")
 _KEY_OF_INDEX = re.compile(rf"{_OF_VALUES}(?:start|offset|ind(?:ex|ices)|idx|slice)$")
-_KEY_OF_SIZE = re.compile(r"stop|end|size|shape|len|count|n(?:um|_|$)|dim")
+_KEY_OF_CIRCUIT = re.compile(r"(?i)qubit|wire|gate|layer|site|orbital")
+_KEY_OF_SIZE = re.compile(r"stop|end|size|shape|len|count|n(?:um(?!ber$)|_|$)|dim")
 _KEY_OF_EXTENT = re.compile(f"{_KEY_OF_START.pattern}|{_KEY_OF_SIZE.pattern}")
 _PLACES = re.compile(
     r"(?:slice|range|params|values|theta|x(?=\[))?(?:[][()\d\s,:-]|\.\.|None|to|end)+"
@@ -127,22 +130,34 @@ def _laid_out(layout: Mapping[str, Any]) -> list[str]:
 
 
 def _orders_in(value: Any) -> list[list[str]]:
-    """List a value's words in each order that it may state. A table's index alone settles that.
+    """List a value's words in each order that it may state.
 
+    Beside a table's own index, the order of its rows, qubits and gates says nothing.
     A table is an object of objects under their names, or a list of objects that hold them.
     """
     rows = [*value.values()] if isinstance(value, Mapping) else value
     if not (isinstance(rows, list) and rows and all(isinstance(row, Mapping) for row in rows)):
         return [_words_in(value)]
     words = [_words_in([row]) for row in rows] if rows is value else [[key] for key in value]
-    cells = [dict(_entries(row)) for row in rows]
+    cells = [dict(_cells(row)) for row in rows]
     orders = {
-        key: [word for row in np.argsort(places, kind="stable") for word in words[row]]
-        for key in cells[0]
-        if not _KEY_OF_SIZE.match(key) and (places := _places_in([row.get(key) for row in cells]))
+        path: [word for row in np.argsort(places, kind="stable") for word in words[row]]
+        for path in cells[0]
+        if not _KEY_OF_SIZE.match(path[-1])
+        and (places := _places_in([row.get(path) for row in cells]))
     }
-    by_index = [order for key, order in orders.items() if _KEY_OF_INDEX.match(key)]
-    return by_index or [_words_in(value), *orders.values()]
+    if not any(len(path) == 1 and _KEY_OF_INDEX.match(path[0]) for path in orders):
+        return [_words_in(value), *orders.values()]
+    return [order for path, order in orders.items() if not _KEY_OF_CIRCUIT.match(path[0])]
+
+
+def _cells(row: Mapping[str, Any], *path: str) -> Iterator[tuple[tuple[str, ...], Any]]:
+    """Yield the values at any depth, each with the keys that lead to it."""
+    for key, value in row.items():
+        if isinstance(value, Mapping):
+            yield from _cells(value, *path, key)
+        else:
+            yield (*path, key), value
 
 
 def _places_in(column: list[Any]) -> list[int]:
