@@ -1,6 +1,6 @@
 # Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the clients, by a model. The second half showed in the test of the first.
 
@@ -17,3 +17,5 @@ terms may be spoiled, and their integrals are left out. A coarser cut, or only t
 spin, which are right in either case.
 
 **Test.** `tests/api/test_altered_pauli_terms.py`
+
+Independent testing then showed H2 with four decimals. Two orbitals now get the allowance for rounding. Their penalty is an expected failure.

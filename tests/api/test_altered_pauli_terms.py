@@ -47,3 +47,22 @@ def test_restricted_orbitals_stay_restricted(name, order, how):
 def test_unrestricted_orbitals_stay_unrestricted(atoms, spacing, how):
     terms = altered(unrestricted_chain(atoms, spacing), "interleaved", how)
     assert is_unrestricted_molecule(terms, atoms, "interleaved")
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "3 decimals",
+        "4 decimals",
+        pytest.param(
+            "penalty",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few terms"),
+        ),
+    ],
+)
+def test_two_restricted_orbitals_stay_restricted(how):
+    molecules = (
+        qshard.load_molecule(f"H 0 0 0; H 0 0 {length}") for length in (0.6, 0.74, 0.9, 1.5)
+    )
+    terms = [altered(molecule, "interleaved", how) for molecule in molecules]
+    assert not any(is_unrestricted_molecule(each, 2, "interleaved") for each in terms)

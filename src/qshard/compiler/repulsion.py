@@ -44,7 +44,9 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
         pairs = np.bitwise_xor.outer(*[1 << np.arange(qubits.size)] * 2)
         integrals.two_body[:, np.isin(np.bitwise_xor.outer(pairs, pairs), spoiled)] = np.nan
     exchanged, paired = map(np.nan_to_num, _misfits(integrals, qubits))
-    tolerance = _PRINTED_ROUNDING
+    is_rounded = (operator.coefficients.round(k) == operator.coefficients for k in (3, 4, 5))
+    unit = max(10.0**-k * each.all() for k, each in enumerate(is_rounded, 3))
+    tolerance = max(_PRINTED_ROUNDING, _TERMS_IN_AN_ERROR * unit)
     if orbitals > 2:  # Two have too few terms to tell other orbitals from a cut or a penalty.
         cut = min(abs(operator.coefficients).min(), _LARGEST_CUT)
         tolerance = max(tolerance, _TERMS_IN_AN_ERROR * cut)
