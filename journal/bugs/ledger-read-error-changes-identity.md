@@ -11,6 +11,7 @@ State: partly fixed
 **Fix.** The coordinator waits, and names the file and the remedy, as it does for a run. The cluster's other logs were read for the same mistake: an unreadable `cluster/owner` only leaves shard files behind, and an unreadable `cluster/alarm` silences nobody while it lasts.
 A log that was really lost still gave a new identity, since it looked like a ledger of 0.4.0, and an earlier backup then raised no alarm. Independent testing of the ledger, by a model, showed that.
 A folder now notes each position in `cluster/leader/position` too, and a lost log goes on from there with the same identity and the next term. That costs one more sync of 52 bytes for each position.
+An independent test found that a hard-linked backup shared the note, so a write now leaves a linked one to the backup.
 Keeping only the identity, in the lease, was rejected: without the last position the loss would raise a false alarm, or hide a rollback within the last generation.
 A site's etcd has no such note. It loses single keys only if somebody deletes them, and a note would add a request to every report. One for each generation would be cheap, but would raise the alarm after each loss. Neither was built.
 

@@ -148,6 +148,14 @@ def test_lost_positions_hide_no_rollback(tmp_path, how, is_lost_first):
     assert not holds(lead(backup), later)
 
 
+def test_a_hard_linked_backup_keeps_its_own_last_position(tmp_path):
+    report(leader := found(folder := tmp_path / "new"))
+    backup = shutil.copytree(folder, tmp_path / "backup", copy_function=os.link)
+    later = report(leader)
+    lose_positions(backup, "removed")
+    assert not holds(lead(backup), later)
+
+
 def test_nothing_is_reported_while_only_the_position_takes_no_writes(folder, monkeypatch):
     before = report(leader := lead(folder))
     with monkeypatch.context() as patch:

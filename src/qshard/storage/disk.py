@@ -3,7 +3,7 @@
 import errno
 import os
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from qshard.storage.ledger import UnavailableError
@@ -31,6 +31,13 @@ def make_folder(folder: Path, mode: int = 0o777) -> None:
     except FileExistsError:
         raise OSError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), str(folder)) from None
     sync_folder(folder.resolve().parent)
+
+
+def leave_to_backup(path: Path) -> None:
+    """Unlink a file that is about to be written in place, if a hard-linked backup shares it."""
+    with suppress(FileNotFoundError):
+        if path.stat().st_nlink > 1:
+            path.unlink()
 
 
 def sync_ancestors(folder: Path) -> None:

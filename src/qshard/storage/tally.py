@@ -13,7 +13,7 @@ from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
-from qshard.storage.disk import disk_access
+from qshard.storage.disk import disk_access, leave_to_backup
 from qshard.storage.ledger import KEPT_ENTRIES, UnreadableError
 
 _RECORD = struct.Struct("<qI")
@@ -63,9 +63,7 @@ class LogTally:
     def note(self, number: int) -> None:
         try:
             self._path.parent.mkdir(exist_ok=True)
-            with suppress(FileNotFoundError):
-                if self._path.stat().st_nlink > 1:  # A hard-linked backup keeps its own number.
-                    self._path.unlink()
+            leave_to_backup(self._path)
             _write(self._path, _record(number, self._subject()))
         except OSError as error:
             _warn_once(self._path.parent, error.strerror)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd.witness import Testimony, recall, remember
 from qshard.storage.directory import DirectoryLedger
-from qshard.storage.disk import is_full_disk
+from qshard.storage.disk import is_full_disk, leave_to_backup
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import (
     NOWHERE,
@@ -159,6 +159,7 @@ class CountedPositions:
         if self._folder:
             with suppress(OSError):
                 (path := self._folder.position_file).parent.mkdir(exist_ok=True)
+                leave_to_backup(path)
                 remember(path, Testimony(_position_of(register), record.generation))
 
     def _recovered(self) -> CountedRecord | None:
