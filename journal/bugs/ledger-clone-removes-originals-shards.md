@@ -16,6 +16,6 @@ would make every restart leave its saved states for good.
 
 An independent test then showed that a clone whose leader lacks the mount removed the amplitudes of an original that had run since. At each heartbeat one worker now keeps the note too, and every node reads it before it removes a file.
 A note names its leader and is compared with the lease as that leader inherited it, since a clone's lease may pass the note before a worker joins. Taking a missing note for a clone would have left every saved state of such a cluster behind.
-One gap is left: a clone that no node with the mount joins until it has been led for longer than its original ran, and has then changed its leader. Closing it needs the history of all terms in the note's comparison.
+One gap is left: a clone that no node with the mount joins until it has been led for longer than its original ran, and has then changed its leader. An independent test has shown it. Closing it needs the history of all terms in the note's comparison.
 
 **Test.** `tests/cluster/test_clones.py`, whose case of that gap is expected to fail. `tests/storage/etcd/test_traceless_faults.py::test_a_clone_does_not_own_the_shard_files_of_an_original_that_has_not_run_since` is expected to fail.

@@ -1,6 +1,6 @@
 # A ledger folder that had filled under 0.4.0 got no leader
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the ledger, by a model.
 
@@ -10,4 +10,7 @@ State: fixed
 
 **Fix.** On a full disk the ledger is led without a position until that entry fits. Witnesses of a later ledger still raise the alarm.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback`.
+An independent test showed that this serves only the first terms. The new tallies and positions take the blocks that the lease has given up, and then nobody can lead.
+Holding back the tallies was tried, and did not help, since the positions take those blocks too. Holding back the positions would let steps be reported without one.
+
+**Test.** `tests/storage/test_counted_positions.py::test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback`. `tests/storage/test_full_upgrade.py` is expected to fail.

@@ -16,6 +16,6 @@ That had [a cause of its own](ledger-deleted-fork-bars-its-live-original.md), wh
 
 Two cases still revive a run. A ledger that has had a leader or a `sole-survivor` may have been restored in order to get that run back, and nothing tells that from a mistake. No safe fix is possible there.
 And after a second start on the old copy, the right folder does not cover the first stale generation, which may have trained the run. The record would have to say which generations changed nothing.
-Ending all coordinators before any gets its right folder avoids both.
+An independent test showed that a cold start from some stale folders and a right one is such a second start. Ending all coordinators, and starting none on the old copy again, avoids both cases.
 
 **Test.** `tests/storage/etcd/test_late_deletions.py`, whose case of a second start is expected to fail. It may fail only by reviving, and never by a loss.
