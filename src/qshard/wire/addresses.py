@@ -1,9 +1,8 @@
 """Which address a cluster's ports bind to, so that its hosts reach them by IPv4 or IPv6."""
 
-import errno
 import socket
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from ipaddress import ip_address, ip_network
 
 import psutil
@@ -21,16 +20,10 @@ def reserve_port(stack: ExitStack) -> int:
 
     The port is bound but not listened on, so servers that name it can use it, one after another.
     """
+    _require_loopback()
     holder = stack.enter_context(socket.socket())
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     holder.bind((LOOPBACK, 0))
-    with socket.socket() as probe:  # Binding works even while the interface is down.
-        probe.setblocking(False)
-        if probe.connect_ex(holder.getsockname()) == errno.ENETUNREACH:
-            raise RefusedError(
-                "refused: the loopback interface is down, and qshard's processes talk to each "
-                f"other on {LOOPBACK}. Bring it up, as with: ip link set lo up"
-            )
     return int(holder.getsockname()[1])
 
 
@@ -77,6 +70,16 @@ def exchange_address(network: str, listen: str) -> str:
         f"exchange_network {network} is reached at {on_network[0]}, but the cluster listens on "
         f"{listen}. Set listen to 0.0.0.0, or to {EVERY_ADDRESS} for IPv6"
     )
+
+
+def _require_loopback() -> None:
+    """A port may be bound while the interface is down, and its callers would wait in vain."""
+    with suppress(OSError, KeyError):  # A sandbox may hide its interfaces.
+        if "up" not in psutil.net_if_stats()["lo"].flags.split(","):
+            raise RefusedError(
+                "refused: the loopback interface is down, and qshard's processes talk to each "
+                f"other on {LOOPBACK}. Bring it up, as with: ip link set lo up"
+            )
 
 
 def _families(host: str) -> set[socket.AddressFamily]:
