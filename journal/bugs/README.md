@@ -20,6 +20,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 - [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
+- [Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted](clients-altered-terms-misjudged.md)
+- [`overlap` refused one model at two couplings](clients-overlap-of-a-model-refused.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
@@ -30,6 +32,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Nothing said that a cold start needs room for a third copy](ledger-cold-start-needs-a-third-copy.md)
 - [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
+- [A ledger folder that had filled under 0.4.0 got no leader](ledger-full-folder-of-0.4.0-is-not-led.md)
 - [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
 - [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
 - [One read error gave a ledger folder a new identity](ledger-read-error-changes-identity.md)
@@ -194,7 +197,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An energy and a gradient asked at once broke that problem's gradients for good](client-threads-poison-plan.md)
 - [Of two starts of one run at one moment, one hung and the other could not be stopped](client-two-starts-second-hangs.md)
 - [ADAPT-VQE on a spin lattice kept its warm start's filling](clients-adapt-warm-start-keeps-old-filling.md)
-- [Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted](clients-altered-terms-misjudged.md)
 - [Beside a batch of states, a batch of matrices controlled on 0 was controlled on 1](clients-batch-of-states-loses-control-values.md)
 - [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
@@ -207,7 +209,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`export` wrote the Hamiltonian with the penalties of training](clients-export-includes-automatic-penalty.md)
 - [An FCIDUMP of over 31 orbitals could not be given an active space](clients-fcidump-over-31-orbitals-no-active-space.md)
 - [Under JAX, the product of a Hessian with a small vector was zero](clients-jax-hvp-small-tangent-is-zero.md)
-- [`overlap` refused one model at two couplings](clients-overlap-of-a-model-refused.md)
 - [Names in a parameter file's comments were ignored if they had a unit, a capital or a remark](clients-params-comment-with-units-ignored.md)
 - [A PennyLane `Molecule` with its own exponents got the standard basis](clients-pennylane-molecule-own-basis-ignored.md)
 - [Two Qiskit angles that print alike got one value](clients-qiskit-angles-that-print-alike.md)
@@ -457,7 +458,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A plan that was found in place was not synced](ledger-found-blob-not-synced.md)
 - [Coordinators that were short of processor time took over a minute to found a ledger](ledger-founding-starves-itself.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
-- [A ledger folder that had filled under 0.4.0 got no leader](ledger-full-folder-of-0.4.0-is-not-led.md)
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
 - [A ledger got a new identity if its first generation ended within a second](ledger-identity-changed-after-a-short-first-generation.md)
 - [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)

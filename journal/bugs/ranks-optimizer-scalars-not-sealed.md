@@ -27,4 +27,7 @@ It later showed one more as soon as that was written: the mean of an operator, w
 
 The first series ends 5%, 0% and 4% above 0.4.0, within its ranges. Only the check of rotated bases stands out from the noise. H psi was slower with it in all nine pairs: its medians rose from 1.97, 1.49 and 1.84 s to 2.08, 1.62 and 1.95 s.
 
+Shortly before the release, 0.4.0 and 2e4310de took turns three times on a noisier host. The medians were 10.0 (8.7-11.0), 4.35 (3.6-5.6) and 6.41 s (6.2-6.7) for the former, and
+9.25 (8.7-9.5), 4.17 (3.8-4.3) and 6.16 s (6.0-6.4) for the latter. Their processor times agreed to 0.1%.
+
 **Test.** `tests/rank/test_resting_values.py`
