@@ -20,7 +20,9 @@ Our first mend for CH4+ gave the dipole of one of water's bonds for an active sp
 A molecule now keeps its mean field's filling apart from its target's. And no image exchanges atoms if AVAS or an irrep may have told them apart.
 We began 11 cases under SkylakeX kernels and repeated them under Haswell's and Sandybridge's, with `solve` and `exact`. All kept their state's name, and had PySCF's dipole for their density.
 
-Two refusals remain, and `resume` goes on with both. One is that exception for AVAS and irreps. The other is a mean field that is no image of the stored one:
+Three refusals remain, and `resume` goes on with each. One is that exception for AVAS and irreps. Another is a mean field that is no image of the stored one:
 rounding leads square H4 to pair its atoms along two sides, or to a solution with D2h symmetry. 0.4.0 refused that too. Another choice of solution would change the orbitals of stored runs.
+Independent testing of the clients, by a model, found the third in tilted Li3. Hartree-Fock converges loosely along its Jahn-Teller mode, so two processors' orbitals differ by 1e-6, and are refused as a mirror image.
+0.4.0 went on, with a dipole that moved by 4e-6. We have tried no fix.
 
-**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the tests after it, in `tests/api/test_sameness.py`. Those of the two refusals are expected failures.
+**Test.** `test_a_radical_goes_on_where_rounding_fills_another_orbital_of_a_level` and the tests after it, in `tests/api/test_sameness.py`. Those of the three refusals are expected failures.

@@ -452,6 +452,14 @@ def test_a_cation_goes_on_in_other_axes_if_avas_names_only_its_centre(cluster, t
         qshard.solve(each, steps=1, run=tmp_path, cluster=cluster)
 
 
+@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="only 1e-7 counts as rounding")
+def test_a_geometry_goes_on_where_hartree_fock_converges_loosely(cluster, tmp_path, mocker):
+    machines = water(), water(noise=1e-6)
+    mocker.patch("qshard.chemistry.molecule_from_geometry", side_effect=machines)
+    for steps in 1, 2:
+        qshard.solve(WATER, steps=steps, run=tmp_path, cluster=cluster)
+
+
 @pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="neither is the other's image")
 def test_a_square_goes_on_where_hartree_fock_ends_in_another_solution(cluster, tmp_path, mocker):
     """Rounding decides whether it pairs the atoms along the sides or along a diagonal."""
