@@ -777,6 +777,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
+- [A test's clone kept a node that had followed the original](tests-a-clone-kept-its-originals-witness.md)
 - [Tests went on before their workers had joined](tests-a-worker-had-dialled-but-not-joined.md)
 - [An expected failure passed if its node joined late](tests-deletion-before-a-node-joined.md)
 - [A test of reading a stopped member failed now and then on an empty snapshot](tests-empty-snapshot-fails-offline-copy.md)

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** It is a comment if a word follows that has a lower-case letter of no Pauli string or determinant.
 
 **Test.** `test_a_comment_on_the_nv_centre_is_no_error_cell` in `tests/formats/test_nothing_skipped.py`
+
+Our first version took `1e-3` for such a word, as independent testing showed. A word now has only letters.

@@ -160,6 +160,7 @@ def test_a_layout_whose_places_are_the_circuits(layout, saved):
     [
         (formats.parse_operator, "0.5 Z0\n#DIV/0! X0\n"),
         (formats.parse_operator, "0.5 Z0\n#NV X0\n"),
+        (formats.parse_operator, "0.5 Z0\n#NV 1e-3 X0\n"),
         (formats.parse_fcidump, "&FCI NORB=1,NELEC=2 /\n#N/A 1 1 1 1\n-1 1 1 0 0\n0 0 0 0 0\n"),
     ],
 )

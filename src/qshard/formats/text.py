@@ -25,7 +25,7 @@ _GZIP_MAGIC = b"\x1f\x8b"
 _SPELLINGS = str.maketrans("dD\N{MINUS SIGN}", "ee-")
 _COMMENT = re.compile("#[^\n]*")
 _ERROR_CELL = re.compile(
-    r"#(?:N/[AD]|NV(?! +\w*[ce-hj-tvw])"  # Before a word of prose, that is diamond's defect.
+    r"#(?:N/[AD]|NV(?! +[A-Za-z]*[ce-hj-tvw])"  # Before a word of prose, that is diamond's defect.
     r'|(?:DIV/0|REF|VALUE|NUM|NULL|SPILL|CALC|ERROR)!|NAME\?)(?=[\s,;"]|$)'
     r'|#[¡¿]?(?:[^\Wa-z]|/){3,20}[!?](?=[\t,;"])'
 )
