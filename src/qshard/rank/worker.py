@@ -103,6 +103,7 @@ class Worker:
         mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
         self.team, self.timeline = self._state.team, self._state.timeline
+        self.stopwatch = self._state.stopwatch
         self._replay, self._node = self._state.replay, node
         self._replay.at_pause_point = at_pause_point
         self._plan, self._mesh, self._folder = program.plan, mesh, shard_folder

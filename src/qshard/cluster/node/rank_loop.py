@@ -37,6 +37,7 @@ from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Operate, PositionReply, Step
+from qshard.rank.trace import tracing
 from qshard.rank.worker import Worker
 from qshard.storage.directory import require_same_run
 from qshard.storage.ledger import checked_name
@@ -254,7 +255,9 @@ class Rank:
         fault_context(step=mesh.step, request=type(request).__name__.lower())
         fault_point("rank.request")
         self._estimator.begin(request)
-        report = self._worker.handle(request, work.is_recorded, work.checksum)
+        worker, node = self._worker, self._setup.settings.name
+        with tracing(mesh, worker.stopwatch, worker.timeline, node, self._launch.run or ""):
+            report = worker.handle(request, work.is_recorded, work.checksum)
         self._estimator.end()
         if self._gauge_writer:
             self._gauge_writer.write_if_due()

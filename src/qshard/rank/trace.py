@@ -1,0 +1,125 @@
+"""Records what a rank does in each request, by looking at it twenty times a second.
+
+Tracing is off unless `QSHARD_TRACE` names a folder, since its files grow with every step. Turn it
+on to see where a step's time goes, with `benchmarks.step_table` (journal/where-the-time-goes.md).
+"""
+
+import os
+import sys
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from traceback import walk_stack
+from typing import Literal, TypeAlias
+
+import msgspec
+import psutil
+from msgspec import Struct
+
+from qshard.exchange import collectives
+from qshard.exchange.mesh import Mesh
+from qshard.rank.progress import Timeline
+from qshard.rank.stopwatch import Stopwatch
+
+FOLDER_VARIABLE = "QSHARD_TRACE"
+_LOOK_S = 0.05
+
+Activity: TypeAlias = Literal["computing", "sending", "disk", "awaiting data", "awaiting a sum"]
+"""A rank is sending while it is blocked in an exchange whose bytes move, in either direction."""
+
+
+class Interval(Struct, array_like=True):
+    """A stretch of one activity. It begins where the one before it ends."""
+
+    activity: Activity
+    end: float
+    """As Unix time."""
+    rank_cpu_s: float
+    """Used by all threads of the rank."""
+    idle_s: float
+    """Of the machine's mean core."""
+
+
+class RequestTrace(Struct):
+    """One line of a trace file."""
+
+    run: str
+    step: int
+    rank: int
+    node: str
+    began: float
+    phases: list[tuple[str, float]]
+    """Each with the Unix time at which it was entered."""
+    intervals: list[Interval]
+    bytes_sent: int
+    awaited_s: dict[int, float]
+    """By peer: for how long it kept one of this rank's threads waiting."""
+
+
+@contextmanager
+def tracing(
+    mesh: Mesh, stopwatch: Stopwatch, timeline: Timeline, node: str, run: str
+) -> Iterator[None]:
+    """Trace the request that this thread answers inside, if tracing is on."""
+    if not (folder := os.environ.get(FOLDER_VARIABLE)):
+        yield
+        return
+    began, sent_before, sampler = time.time(), mesh.bytes_sent, _Sampler(mesh, stopwatch)
+    sampler.start()
+    try:
+        yield
+    finally:
+        sampler.finish()
+    to_unix = time.time() - time.monotonic()
+    phases = [(name, at.compute_s + at.exchange_s + to_unix) for name, at in timeline.entered]
+    found = sampler.intervals, mesh.bytes_sent - sent_before, sampler.awaited_s
+    trace = RequestTrace(run, mesh.step, mesh.rank, node, began, phases, *found)
+    path = Path(folder, f"rank-{mesh.rank}.jsonl").expanduser()
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("ab") as file:
+        file.write(msgspec.json.encode(trace) + b"\n")
+
+
+class _Sampler(threading.Thread):
+    """Looks at the thread that has made it."""
+
+    def __init__(self, mesh: Mesh, stopwatch: Stopwatch) -> None:
+        super().__init__(daemon=True)
+        self._mesh, self._stopwatch, self._subject = mesh, stopwatch, threading.get_ident()
+        self._is_finished = threading.Event()
+        self.intervals: list[Interval] = []
+        self.awaited_s = defaultdict[int, float](float)
+
+    def finish(self) -> None:
+        self._is_finished.set()
+        self.join()
+
+    def run(self) -> None:
+        before, progress, is_last = _clocks(), self._mesh.progress, False
+        while not is_last:
+            is_last = self._is_finished.wait(_LOOK_S)
+            now, progress, earlier = _clocks(), self._mesh.progress, progress
+            activity = self._activity(has_moved=progress != earlier)
+            wall_s, cpu_s, idle_s = (new - old for new, old in zip(now, before, strict=True))
+            if self.intervals and self.intervals[-1].activity == activity:
+                last = self.intervals.pop()
+                cpu_s, idle_s = cpu_s + last.rank_cpu_s, idle_s + last.idle_s
+            self.intervals.append(Interval(activity, now[0], round(cpu_s, 4), round(idle_s, 4)))
+            for peer in self._mesh.waiting_on:
+                self.awaited_s[peer] += wall_s
+            before = now
+
+    def _activity(self, has_moved: bool) -> Activity:
+        stack = walk_stack(sys._current_frames()[self._subject])
+        if any(frame.f_code.co_filename == collectives.__file__ for frame, _ in stack):
+            return "awaiting a sum"
+        if (label := self._stopwatch.label) == "exchange":
+            return "sending" if has_moved else "awaiting data"
+        return "disk" if label == "save" else "computing"
+
+
+def _clocks() -> tuple[float, float, float]:
+    return time.time(), time.process_time(), psutil.cpu_times().idle / (os.cpu_count() or 1)
