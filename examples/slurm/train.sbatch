@@ -16,6 +16,8 @@
 #SBATCH --open-mode=append
 #SBATCH --signal=B:USR1@120
 set -euo pipefail
+umask o= # Other users get no access, nor to the log that SLURM has made.
+for stream in "/proc/$$/fd/"[12]; do [[ ! -f $stream ]] || chmod o= "$stream" || true; done
 
 home=${QSHARD_HOME:-$PWD/qshard-runs}
 slots=${QSHARD_SLOTS:-1}

@@ -1,6 +1,6 @@
 # Run folders, metrics and a site's etcd are open without the secret (K154, K155)
 
-State: no promise broken
+State: partly fixed
 
 **Found by** a model, which read the manual's limits.
 
@@ -8,7 +8,11 @@ State: no promise broken
 
 **Cause.** Files and a site's etcd are guarded by their owners' permissions. Prometheus cannot prove the secret, and a caller cannot be told from an intruder before its handshake.
 
-**Fix.** None. Groups share runs through their umask, so private modes would break them. Encrypting the ledger would take a new format, and a lost secret would then lose every run.
+**Fix.** Folders are made with mode 0770 and files with 0660 (`permissions.py`). Private modes had been rejected because groups share runs through
+their umask, but these keep that. Closing the run's folder alone is not enough: a user may have made it, or it may be an earlier release's.
+PySCF makes its HDF5 scratch files by the umask, in the temporary folder, so the umask is tightened while qshard calls it. The SLURM script closes its log.
+
+The rest stays. Encrypting the ledger would take a new format, and a lost secret would then lose every run.
 The metrics' port is opened only on request, and only a firewall can stop a flood.
 
-**Test.** The first two are expected to fail in `tests/cluster/test_stated_limits.py`.
+**Test.** `tests/cli/test_permissions.py`. Reading a site's etcd is expected to fail in `tests/cluster/test_stated_limits.py`.

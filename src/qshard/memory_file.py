@@ -12,4 +12,5 @@ def open_memory_file() -> io.FileIO:
     descriptor = ctypes.CDLL(None, use_errno=True).memfd_create(b"qshard", _CLOSE_ON_EXEC)
     if descriptor < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    os.fchmod(descriptor, 0o600)
     return io.FileIO(descriptor, "r+")

@@ -90,7 +90,6 @@ def test_another_client_of_etcd_cannot_read_the_ledger(tmp_path):
     assert not any(b"an energy" in b64decode(value) for value in filter(None, values))
 
 
-@limit(reason="files follow the umask")
 def test_other_users_cannot_read_a_run(client, run):
     before = os.umask(0o022)
     try:

@@ -19,6 +19,7 @@ from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.paths import local_path
 from qshard.rank import queries
 from qshard.rank.requests import Evaluate, Outcome, Prepare, RequestSeries
 
@@ -53,7 +54,9 @@ class AdapterBackend:
     def __init__(self, resources: Resources) -> None:
         cluster = resources.get("cluster")
         self._cluster = (
-            cluster if isinstance(cluster, Connection | None) else Path(cluster).absolute()
+            cluster
+            if isinstance(cluster, Connection | None)
+            else Path(local_path(cluster)).absolute()
         )
         self._options = options_of(resources)
         self.has_layout = resources.get("layout") is not None

@@ -4,7 +4,7 @@ import math
 import time
 from collections.abc import Sequence
 from functools import partial
-from os import PathLike, fspath
+from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
@@ -12,7 +12,7 @@ from qshard.api.connection import Connection, connected
 from qshard.cluster.admin import standing
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError, RefusedError
-from qshard.paths import FilePath
+from qshard.paths import FilePath, local_path
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, read_cluster_file
 
 if TYPE_CHECKING:
@@ -41,11 +41,11 @@ def cluster_init(
         raise InputError(f"the ledger is {ledger!r}, but must be directory or etcd")
     names = hosts.replace(",", " ").split() if isinstance(hosts, str) else list(hosts)
     data, logs, shards = (
-        None if each is None else fspath(each)
+        None if each is None else local_path(each)
         for each in (data_folder, ledger_folder, shard_folder)
     )
     return standing.init_cluster(
-        Path(cluster), names, ledger, port, listen, data, logs, shards, exchange_network
+        Path(local_path(cluster)), names, ledger, port, listen, data, logs, shards, exchange_network
     )
 
 
@@ -53,12 +53,12 @@ def cluster_up(
     cluster: FilePath = _DEFAULT_FILE, *, nodes: int = 3, slots: int = 1
 ) -> ClusterStatus:
     """Start a whole cluster on this machine. It outlives this process, until `cluster_down`."""
-    return standing.cluster_up(Path(cluster), nodes, slots)
+    return standing.cluster_up(Path(local_path(cluster)), nodes, slots)
 
 
 def cluster_down(cluster: FilePath = _DEFAULT_FILE) -> None:
     """End every node. Unfinished runs go on when the cluster is started again."""
-    standing.cluster_down(Path(cluster))
+    standing.cluster_down(Path(local_path(cluster)))
 
 
 def cluster_status(
@@ -134,8 +134,8 @@ def cluster_import(
     from qshard.cluster.admin.backups import import_folders, require_clusters_ledger
 
     named = [folders] if isinstance(folders, str | PathLike) else folders
-    require_clusters_ledger(file := read_cluster_file(Path(cluster)))
-    return import_folders(file, [Path(folder) for folder in named])
+    require_clusters_ledger(file := read_cluster_file(Path(local_path(cluster))))
+    return import_folders(file, [Path(local_path(folder)) for folder in named])
 
 
 def _time_until(deadline: float) -> float:

@@ -3,7 +3,6 @@
 import logging
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from os import fspath
 from pathlib import Path
 from typing import Self, TypeAlias, TypedDict, cast
 
@@ -16,7 +15,7 @@ from qshard.cluster.protocol.options import Auto, Options, Ranks, Transport
 from qshard.errors import InputError
 from qshard.model.builder import validate
 from qshard.model.problem import Problem
-from qshard.paths import FilePath
+from qshard.paths import FilePath, local_path
 from qshard.state.layout import Shape
 from qshard.state.sector import Storage
 
@@ -41,7 +40,7 @@ class Connection:
     """
 
     def __init__(self, cluster_file: FilePath | None = None, *, offline: bool = False) -> None:
-        self.cluster_file = None if cluster_file is None else Path(cluster_file)
+        self.cluster_file = None if cluster_file is None else Path(local_path(cluster_file))
         self.client = Client(self.cluster_file, offline=offline)
         self._sessions: dict[tuple[str, bytes], Session] = {}
 
@@ -129,7 +128,7 @@ def run_ref(run: RunLike) -> str | RunRef:
 
 def run_name(run: FilePath) -> str:
     """An empty name, as an unset shell variable leaves, would mean the current folder."""
-    if not (name := fspath(run)):
+    if not (name := local_path(run)):
         raise InputError("the run's name is empty")
     return name
 

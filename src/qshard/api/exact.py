@@ -33,7 +33,7 @@ from qshard.formats.text import read_text
 from qshard.model.numbers import real_number
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.paths import FilePath
+from qshard.paths import FilePath, names_file
 from qshard.procedures.exact import KIND
 from qshard.rank.eigen.progress import Eigenvalue
 from qshard.storage.manifest import RunEntry
@@ -193,7 +193,7 @@ def checked_counts(states: int | None, vectors: int | None) -> tuple[int | None,
 
 def load_searched(source: Any, **options: Any) -> System:
     """Load a molecule or lattice as `load_system` does, or else an operator."""
-    is_file = isinstance(source, str | os.PathLike) and os.path.isfile(source)  # noqa: PTH113
+    is_file = isinstance(source, str | os.PathLike) and names_file(source)
     if (
         is_file
         and not is_fcidump(read_text(source))

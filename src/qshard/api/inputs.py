@@ -31,7 +31,7 @@ from qshard.model.builder import CircuitBuilder, checked_circuit
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.paths import FilePath
+from qshard.paths import FilePath, local_path
 
 CircuitLike: TypeAlias = Circuit | FilePath
 OperatorLike: TypeAlias = PauliSum | Molecule | SpinLattice | FilePath
@@ -139,7 +139,7 @@ def load_params(source: ParamsLike, circuit: Circuit) -> Floats:
             log.info("No parameters were given, so all %d are 0.", len(names))
         return np.zeros(len(names))
     if isinstance(source, str | PathLike):
-        values, origin = formats.read_params(Path(source), names), f"{source} holds"
+        values, origin = formats.read_params(source, names), f"{source} holds"
     else:
         values, origin = parameter_values(source, names), "got"
     if len(values) != len(names):
@@ -153,9 +153,10 @@ def _path(source: FilePath, kind: str, parser: str) -> Path:
             f"expected a path or a qshard.{kind}, not a {type(source).__name__}; "
             "qshard.adapters converts other libraries' objects"
         )
-    if isinstance(source, str) and _PROGRAM_TEXT.search(source) and not os.path.exists(source):  # noqa: PTH110
+    path = local_path(source)
+    if isinstance(source, str) and _PROGRAM_TEXT.search(source) and not os.path.exists(path):  # noqa: PTH110
         raise InputError(
             f"a string is taken as a path, and {source[:40]!r} is no file; "
             f"qshard.formats.{parser} reads text"
         )
-    return Path(source)
+    return Path(path)

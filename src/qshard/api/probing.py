@@ -18,7 +18,7 @@ from qshard.forecast.measured import RankProbe, Speeds
 from qshard.forecast.speed_problem import layers, speed_problem
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.paths import FilePath
+from qshard.paths import FilePath, local_path
 from qshard.rank.queries import Values
 from qshard.rank.requests import Probe
 
@@ -87,7 +87,7 @@ def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
 
 
 def probe_file(cluster: FilePath) -> Path:
-    return Path(cluster).with_suffix(".probe.json")
+    return Path(local_path(cluster)).with_suffix(".probe.json")
 
 
 def read_probe(cluster: FilePath) -> SiteProbe:

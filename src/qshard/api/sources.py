@@ -3,7 +3,6 @@
 import os
 from collections.abc import Iterable
 from os import PathLike
-from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -21,7 +20,7 @@ from qshard.formats.fcidump import fcidump_molecule, is_fcidump
 from qshard.formats.lattices import is_lattice, parse_lattice
 from qshard.formats.text import read_text
 from qshard.model.numbers import whole_number, whole_numbers, whole_pair
-from qshard.paths import FilePath
+from qshard.paths import FilePath, names_file
 
 _ALREADY_CHOSEN = (
     "this molecule already has its basis, charge and spin; give a geometry to choose them"
@@ -134,7 +133,7 @@ def _with_multiplicity(molecule: Molecule, multiplicity: int, source: Any) -> Mo
 def _charge_of(source: Any) -> int | None:
     """None where the source does not say, as integrals do not."""
     if isinstance(source, str):
-        is_bundled = source.lower() in formats.BUNDLED_MOLECULES and not Path(source).is_file()
+        is_bundled = source.lower() in formats.BUNDLED_MOLECULES and not names_file(source)
         return 0 if is_bundled else None
     system = source.mol if hasattr(source, "mo_coeff") and hasattr(source, "mol") else source
     return getattr(system, "charge", None)
@@ -142,7 +141,7 @@ def _charge_of(source: Any) -> int | None:
 
 def load_system(source: Any, **options: Any) -> Molecule | SpinLattice:
     """As `load_molecule`, but a lattice of spins passes too."""
-    if isinstance(source, str) and is_lattice(source) and not os.path.isfile(source):  # noqa: PTH113
+    if isinstance(source, str) and is_lattice(source) and not names_file(source):
         source = parse_lattice(source)
     if not isinstance(source, SpinLattice):
         return load_molecule(source, **options)
@@ -171,7 +170,7 @@ def _selection(
 def _read(source: FilePath, for_active_space: bool) -> Molecule | SpinLattice | str:
     """A molecule, or the text of a geometry."""
     text = os.fspath(source)
-    if os.path.isfile(text):  # noqa: PTH113 (Path raises on a geometry too long for a name)
+    if names_file(source):
         text = read_text(text)
         return fcidump_molecule(text, str(source), for_active_space) if is_fcidump(text) else text
     if is_lattice(text):

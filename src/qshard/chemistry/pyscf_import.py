@@ -8,6 +8,7 @@ from typing import Any
 from threadpoolctl import threadpool_limits
 
 from qshard.errors import InputError
+from qshard.permissions import closed_to_others
 
 
 def has_pyscf() -> bool:
@@ -16,7 +17,10 @@ def has_pyscf() -> bool:
 
 @contextmanager
 def single_threaded_pyscf(purpose: str) -> Iterator[Any]:
-    """The `pyscf` package on one thread, so that a second call on a machine is bit-identical."""
+    """The `pyscf` package on one thread, so that a second call on a machine is bit-identical.
+
+    Its temporary files hold integrals, so other users cannot read them.
+    """
     if not has_pyscf():
         raise InputError(f"{purpose} needs PySCF; install it with: pip install 'qshard[pyscf]'")
     import pyscf.cc
@@ -24,5 +28,5 @@ def single_threaded_pyscf(purpose: str) -> Iterator[Any]:
     import pyscf.mcscf
     import pyscf.x2c
 
-    with pyscf.lib.with_omp_threads(1), threadpool_limits(1, "blas"):
+    with pyscf.lib.with_omp_threads(1), threadpool_limits(1, "blas"), closed_to_others():
         yield pyscf

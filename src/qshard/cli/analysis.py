@@ -10,6 +10,8 @@ import qshard
 from qshard.cli.options import HAMILTONIAN, Json, ParamsFile, ResourceOptions, pair
 from qshard.cli.output import print_json, print_table, say
 from qshard.cli.states import StateOptions, print_state
+from qshard.paths import names_file
+from qshard.permissions import private_opener
 
 if TYPE_CHECKING:
     from qshard.api.analysis import Analysis
@@ -46,7 +48,7 @@ def analyze(
     resources: ResourceOptions,
 ) -> None:
     """Describe a state: energy, electrons, spin, largest determinants and more."""
-    is_circuit = Path(source).is_file() or source.endswith(".qasm")
+    is_circuit = names_file(source) or source.endswith(".qasm")
     subject: dict[str, Any] = {"circuit" if is_circuit else "run": source}
     found = qshard.analyze(
         **subject,
@@ -109,7 +111,7 @@ def write_matrices(found: "Analysis | Transition", path: Path) -> None:
     arrays: dict[str, Any] = {"one_rdm": found.one_rdm, "two_rdm": found.two_rdm}
     if basis := found.orbital_basis:
         arrays |= {"mo_coeff": basis.mo_coeff, "ncore": basis.ncore}
-    with path.open("wb") as file:
+    with open(path, "wb", opener=private_opener) as file:
         np.savez(file, **arrays)
 
 

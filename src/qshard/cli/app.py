@@ -153,8 +153,8 @@ def build_app(wanted: str = "") -> typer.Typer:
         clusters.clear,
         clusters.down,
     ):
-        standing.command()(subcommand)
-    standing.command("import")(clusters.import_)
+        standing.command()(with_groups(subcommand))
+    standing.command("import")(with_groups(clusters.import_))
     app.add_typer(standing, name="cluster", rich_help_panel="Clusters")
     return app
 

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from qshard.errors import InputError
+from qshard.permissions import make_private_folder, write_private
 
 _CONTROL_CHARACTERS = re.compile(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]")
 _FORMULA = re.compile(r"(?!-[0-9.]+\Z)[=+\-@\t\r]")
@@ -76,8 +77,8 @@ def write_files(files: dict[Path, bytes], force: bool) -> None:
     drafts = {path: Path(f"{path.resolve()}.{os.getpid()}.part") for path in files}
     try:
         for path, draft in drafts.items():
-            path.parent.mkdir(parents=True, exist_ok=True)
-            draft.touch()
+            make_private_folder(path.parent)
+            write_private(draft, b"")
             if path.exists():
                 shutil.copymode(path, draft)
             draft.write_bytes(files[path])

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from qshard.errors import InputError
 from qshard.formats.signatures import describe_bytes
-from qshard.paths import FilePath
+from qshard.paths import FilePath, local_path
 
 MAX_TEXT_BYTES = 512 << 20
 NUMPY_TYPE = (
@@ -36,8 +36,9 @@ _SPACED_SIGN = re.compile(r"(?<![ \t])[ \t]*([+-])[ \t]*")
 
 def read_bytes(path: FilePath, limit_bytes: int = MAX_TEXT_BYTES) -> bytes:
     """The content of a file, gzipped or not."""
+    local = Path(local_path(path))
     try:
-        with Path(path).open("rb") as file:
+        with local.open("rb") as file:
             stream = gzip.GzipFile(fileobj=file) if file.peek().startswith(_GZIP_MAGIC) else file
             data = stream.read(limit_bytes + 1)
     except (OSError, EOFError, ValueError, zlib.error) as error:

@@ -13,7 +13,8 @@ from qshard.api.notes import ChemistryNotes
 from qshard.cluster.protocol.events import Committed, Event, Notice, RunStatus
 from qshard.cluster.protocol.records import HistoryGapError
 from qshard.model.problem import Problem
-from qshard.paths import FilePath
+from qshard.paths import FilePath, local_path
+from qshard.permissions import write_private
 from qshard.report import charts
 from qshard.units import UNLIMITED_STEPS, counted, duration, size
 
@@ -27,6 +28,7 @@ def write_report(run: FilePath, path: FilePath | None = None, *, cluster: Cluste
     the history is lost, the page says so, and then this raises `HistoryGapError`.
     """
     name = run_name(run)
+    target = Path(local_path(path) if path else Path(name).resolve().name + ".html")
     with connected(cluster) as connection:
         client = connection.client
         found = client.snapshot(name)
@@ -34,8 +36,7 @@ def write_report(run: FilePath, path: FilePath | None = None, *, cluster: Cluste
         history = client.surviving_history(found)
     gaps = [*map(str, history.gaps)]
     page = render(name, status, problem, [e for e in history.events if e.step <= status.step], gaps)
-    target = Path(path or Path(name).resolve().name + ".html")
-    target.write_text(page, encoding="utf-8", errors="replace")
+    write_private(target, page.encode(errors="replace"))
     if gaps:
         raise HistoryGapError(f"{'; '.join(gaps)}. {target} shows the rest", history.events)
     return target

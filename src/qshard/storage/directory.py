@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from qshard.faults import Where, fault_point
+from qshard.permissions import FOLDER_MODE
 from qshard.storage.disk import (
     BAD_DATA,
     disk_access,
@@ -141,7 +142,7 @@ class DirectoryLog:
             if not self._has_entries:
                 make_folder(self._objects)
             elif not self._objects.is_dir():
-                self._objects.mkdir(exist_ok=True)
+                self._objects.mkdir(FOLDER_MODE, exist_ok=True)
                 sync_folder(self._objects.parent)
             try:
                 first, *others = drafts

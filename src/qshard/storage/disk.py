@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+from qshard.permissions import FOLDER_MODE, private_opener
 from qshard.storage.ledger import UnavailableError
 
 BAD_DATA = errno.EIO, errno.EBADMSG, errno.EUCLEAN
@@ -22,7 +23,7 @@ def sync_folder(folder: Path) -> None:
         os.close(descriptor)
 
 
-def make_folder(folder: Path, mode: int = 0o777) -> None:
+def make_folder(folder: Path, mode: int = FOLDER_MODE) -> None:
     """Create it and its parents, all with `mode`. Whoever was first may not have synced it yet."""
     if not folder.parent.is_dir():
         make_folder(folder.parent, mode)
@@ -52,7 +53,9 @@ def sync_ancestors(folder: Path) -> None:
 def write_new_file(path: Path, data: bytes, *copies: Path) -> None:
     """All are written before any is synced, so that the file system can commit them together."""
     with ExitStack() as stack:
-        files = [stack.enter_context(each.open("xb")) for each in (path, *copies)]
+        files = [
+            stack.enter_context(open(each, "xb", opener=private_opener)) for each in (path, *copies)
+        ]
         for file in files:
             file.write(data)
             file.flush()

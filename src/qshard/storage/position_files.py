@@ -12,6 +12,7 @@ import xxhash
 
 from qshard.arrays import Bytes, Floats
 from qshard.faults import fault_point
+from qshard.permissions import private_opener
 from qshard.storage.disk import make_folder, sync_folder
 from qshard.storage.saved_position import PositionFile
 
@@ -100,7 +101,7 @@ class PositionWriter(_HashedFile):
         fault_point("position.writing", file=self.path.name)
         self._pieces += 1
         is_last = self._offset + len(piece) == self._size_bytes
-        with self.path.open("ab") as file:
+        with open(self.path, "ab", opener=private_opener) as file:
             file.write(piece)
             if is_last or self._pieces % _PIECES_PER_SYNC == 0:
                 file.flush()

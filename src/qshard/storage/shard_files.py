@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
 from qshard.faults import fault_point
+from qshard.permissions import private_opener
 from qshard.state.shard_format import Grid
 from qshard.storage.disk import disk_access, is_full_disk, make_folder, shown, sync_folder
 from qshard.storage.file_digests import digest_of_file
@@ -70,7 +71,7 @@ def write_shards(
         for record in records:
             name = file_name(attempt, record.shard)
             size = (record.stop - record.start) * _DOUBLE_BYTES
-            with (folder / name).open("xb", buffering=0) as file:
+            with open(folder / name, "xb", buffering=0, opener=private_opener) as file:
                 file_hash = _write(file, data[:size], record, on_progress)
             saved.append(replace(record, file=name, file_hash=file_hash))
             data = data[size:]

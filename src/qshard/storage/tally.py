@@ -13,6 +13,7 @@ from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
+from qshard.permissions import FOLDER_MODE, private_opener
 from qshard.storage.disk import disk_access, leave_to_backup
 from qshard.storage.ledger import KEPT_ENTRIES, UnreadableError
 
@@ -62,7 +63,7 @@ class LogTally:
 
     def note(self, number: int) -> None:
         try:
-            self._path.parent.mkdir(exist_ok=True)
+            self._path.parent.mkdir(FOLDER_MODE, exist_ok=True)
             leave_to_backup(self._path)
             _write(self._path, _record(number, self._subject()))
         except OSError as error:
@@ -124,7 +125,7 @@ def _number_in(record: bytes, subject: str) -> int:
 
 
 def _write(path: Path, data: bytes) -> None:
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+    with os.fdopen(private_opener(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
         file.write(data)
 
 

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import force_setattr
 
 from qshard.errors import InputError
+from qshard.paths import local_path
 
 LOOPBACK = "127.0.0.1"
 
@@ -20,6 +21,11 @@ Seconds: TypeAlias = Annotated[float, Meta(gt=0, le=86400)]
 
 class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A misspelt key is an error, never a silent default."""
+
+    def _expand_paths(self, *names: str) -> None:
+        for name in names:
+            if path := getattr(self, name):
+                force_setattr(self, name, local_path(path))
 
 
 class Coordinator(_Table, frozen=True):
@@ -37,6 +43,9 @@ class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
 
     path: str
 
+    def __post_init__(self) -> None:
+        self._expand_paths("path")
+
 
 class OwnEtcd(_Table, frozen=True, tag_field="kind", tag="etcd"):
     """Each coordinator node runs one etcd member on its own disk."""
@@ -53,6 +62,9 @@ class SiteEtcd(_Table, frozen=True, tag_field="kind", tag="site-etcd"):
     cert_file: str
     key_file: str
     prefix: str = "/qshard"
+
+    def __post_init__(self) -> None:
+        self._expand_paths("ca_file", "cert_file", "key_file")
 
 
 LedgerChoice: TypeAlias = SharedDirectory | OwnEtcd | SiteEtcd
@@ -123,6 +135,7 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     timeouts: Timeouts = field(default_factory=Timeouts)
 
     def __post_init__(self) -> None:
+        self._expand_paths("data_folder", "shard_folder")
         ports = list(self._ports())
         if len(set(ports)) < len(ports):
             raise InputError("two of the coordinators' ports are the same on one host")

@@ -23,6 +23,7 @@ from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError
+from qshard.permissions import private_opener
 from qshard.storage.disk import disk_access, sync_ancestors
 from qshard.wire.addresses import listen_address
 from qshard.wire.cluster_file import (
@@ -236,7 +237,7 @@ def _start_node(
     )
     log_path = _log_path(cluster, name)
     make_node_folder(log_path.parent)
-    with log_path.open("ab") as output:
+    with open(log_path, "ab", opener=private_opener) as output:
         return subprocess.Popen(
             [sys.executable, "-P", "-c", program, str(path.absolute())],
             stdin=subprocess.DEVNULL,

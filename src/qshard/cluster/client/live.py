@@ -21,6 +21,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Notice
 from qshard.cluster.protocol.releases import MixedReleasesError
 from qshard.errors import InputError, RefusedError
+from qshard.permissions import make_private_folder
 from qshard.storage.directory import RunFolder, drop_older_copies
 from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import NESTED, FencedError, UnavailableError
@@ -45,7 +46,7 @@ def claim(run: str, cluster: ClusterFile) -> IO[bytes]:
     if Path(run).exists() and not Path(run).is_dir():
         raise InputError(f"{run} is a file, and a run is a directory")
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
+        make_private_folder(path.parent)
         while not (lock := _create_making_room(path, cluster)):
             if _remove_if_left_over(path):
                 continue

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from qshard.errors import InputError
+from qshard.permissions import private_opener, write_private
 
 FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
 
@@ -114,7 +115,7 @@ class EtcdProcess(subprocess.Popen[bytes]):
     def _read(self, log_path: Path) -> None:
         assert self.stdout
         with suppress(OSError):
-            log_path.write_bytes(b"")
+            write_private(log_path, b"")
         with self.stdout:
             for raw in self.stdout:
                 if line := raw.decode(errors="replace").strip():
@@ -122,7 +123,7 @@ class EtcdProcess(subprocess.Popen[bytes]):
                 if not self._fatal_line and _FATAL.search(line):
                     self._fatal_line = line
                 if not line.startswith('{"level":"warn"'):
-                    with suppress(OSError), log_path.open("ab") as log:
+                    with suppress(OSError), open(log_path, "ab", opener=private_opener) as log:
                         log.write(raw)
 
 

@@ -30,7 +30,7 @@ from qshard.formats.signatures import OPENQASM, describe_text
 from qshard.formats.text import located, log, read_text
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
-from qshard.paths import FilePath
+from qshard.paths import FilePath, local_path
 
 MAX_FILE_BYTES = 64 << 20
 
@@ -52,7 +52,7 @@ _DECLARATIONS = (*SCALAR_TYPES, *TIME_TYPES, "array", "complex")
 
 def read_circuit(path: FilePath) -> Circuit:
     """Read an OpenQASM 2 or 3 file. What it includes is looked for in its folder."""
-    return _parse(read_text(path, MAX_FILE_BYTES), str(path), Path(path).parent)
+    return _parse(read_text(path, MAX_FILE_BYTES), str(path), Path(local_path(path)).parent)
 
 
 def parse_qasm(text: str, source: str = "<text>") -> Circuit:
