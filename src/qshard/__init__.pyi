@@ -6,6 +6,7 @@ from .api.ci_matrix import ci_matrix as ci_matrix
 from .api.clusters import cluster_clear as cluster_clear
 from .api.clusters import cluster_down as cluster_down
 from .api.clusters import cluster_drain as cluster_drain
+from .api.clusters import cluster_found as cluster_found
 from .api.clusters import cluster_import as cluster_import
 from .api.clusters import cluster_init as cluster_init
 from .api.clusters import cluster_lift as cluster_lift

@@ -1,18 +1,25 @@
 """Starts on empty or restored folders, which wait for an operator."""
 
 import math
+import os
 import re
 import shutil
+from contextlib import closing
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+import qshard
 from qshard.cluster.admin import standing as admin
 from qshard.cluster.client import Client
 from qshard.cluster.client.trouble import LedgerTrouble
-from qshard.cluster.etcd.former_folder import FormerFolder
+from qshard.cluster.etcd.permit import Permit
+from qshard.cluster.protocol import calls
+from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import QshardError
+from qshard.wire.cluster_file import as_toml
 from tests.support.clusters import logged, train
 from tests.support.etcd import eventually, free_ports
 
@@ -65,17 +72,48 @@ def test_a_ledger_that_never_had_a_run_does_not_hide_the_real_one(standing, tmp_
     eventually(lambda: not (wrong / "n0/etcd/unused").exists())
 
 
-def test_removing_every_nodes_folder_starts_afresh(stopped, tmp_path):
+def test_emptied_folders_start_afresh_only_when_told_to(stopped, tmp_path, capfd):
     shutil.rmtree(tmp_path / "nodes")
     stopped.start(0)
+    word = eventually(lambda: logged(r"To begin an empty ledger, create (\S+)"))
+    assert not (tmp_path / "nodes/n0/etcd/data").exists()
+    Path(word[1]).touch()
     assert not runs_of(stopped)
 
 
-def test_the_same_path_on_another_mount_is_another_folder(stopped, tmp_path, monkeypatch):
-    arguments = stopped.path, stopped.file, 0, tmp_path / "nodes/n0/etcd"
-    assert not FormerFolder(*arguments).elsewhere
-    monkeypatch.setattr(Path, "is_mount", lambda path: path.name == "nodes")
-    assert FormerFolder(*arguments).elsewhere
+@pytest.mark.parametrize("user_of_original", ["node", "client"])
+def test_replaced_machines_wait_though_the_first_ones_needed_no_word(
+    standing, tmp_path, capfd, user_of_original
+):
+    def boot(image):
+        (tmp_path / image).mkdir()
+        return Path(shutil.copy(original, tmp_path / image))
+
+    cluster, original = standing(1, "etcd"), tmp_path / "laptop/cluster.toml"
+    written = admin.init_cluster(original, ledger="etcd")
+    original.write_bytes(as_toml(replace(cluster.file, ledger=written.ledger)))
+    cluster.path, of_client = original, boot("first")
+    if user_of_original == "client":
+        cluster.path, of_client = of_client, original
+    cluster.start(0)
+    assert not qshard.cluster_status(of_client).runs
+    eventually(lambda: not any(tmp_path.glob("**/*permit")))
+    cluster.kill(0)
+    shutil.rmtree(tmp_path / "nodes")
+    cluster.path = boot("second")
+    cluster.start(0)
+    eventually(lambda: logged("give: qshard cluster found"))
+    with closing(Client(original)) as client, pytest.raises(OSError):
+        client._backend.leader().ask_once(calls.Survey(), ClusterStatus)
+    assert not [*tmp_path.glob("nodes/n0/etcd/[dp]*")]
+    assert qshard.cluster_found(cluster.path).ledger
+
+
+def test_a_permit_that_cannot_be_used_up_does_not_count(tmp_path, monkeypatch):
+    (permit := Permit.beside(tmp_path / "cluster.toml")).give()
+    assert permit.is_given()
+    monkeypatch.setattr(os, "access", lambda _, mode: mode != os.W_OK)
+    assert not permit.is_given()
 
 
 def test_cluster_up_leaves_the_nodes_running_while_they_wait_for_an_operator(tmp_path, monkeypatch):

@@ -56,6 +56,14 @@ def cluster_up(
     return standing.cluster_up(Path(local_path(cluster)), nodes, slots)
 
 
+def cluster_found(cluster: FilePath = _DEFAULT_FILE) -> ClusterStatus:
+    """Let etcd's members begin an empty ledger, if they wait because all are empty.
+
+    A new cluster needs this only if no node or client uses the very file that `cluster_init` wrote.
+    """
+    return standing.cluster_found(Path(local_path(cluster)))
+
+
 def cluster_down(cluster: FilePath = _DEFAULT_FILE) -> None:
     """End every node. Unfinished runs go on when the cluster is started again."""
     standing.cluster_down(Path(local_path(cluster)))

@@ -146,6 +146,7 @@ def build_app(wanted: str = "") -> typer.Typer:
     for subcommand in (
         clusters.init,
         clusters.up,
+        clusters.found,
         clusters.status,
         clusters.probe,
         clusters.drain,

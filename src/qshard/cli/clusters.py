@@ -1,4 +1,4 @@
-"""`cluster init|up|status|probe|drain|lift|clear|down|import` and `node`."""
+"""`cluster init|up|found|status|probe|drain|lift|clear|down|import` and `node`."""
 
 import itertools
 import shlex
@@ -66,6 +66,7 @@ def init(
     say(f"Wrote {path}. Whoever can read it can use the cluster.")
     if not isinstance(made.ledger, SharedDirectory):
         say("The ledger is replicated by etcd, which each coordinator's machine must have.")
+        say("If every node and client uses a copy of the file, give once: qshard cluster found")
     elif len({each.host for each in made.coordinators}) > 1:
         say(f"The ledger is {made.ledger.path}, which the coordinators' machines must share.")
 
@@ -79,6 +80,12 @@ def up(
 ) -> None:
     """Start a whole cluster on this machine, in the background."""
     _show(qshard.cluster_up(file or cluster, nodes=nodes, slots=slots), json)
+
+
+def found(file: File = None, cluster: FileOption = _DEFAULT_FILE) -> None:
+    """Let etcd's members begin an empty ledger, if they wait because all are empty."""
+    qshard.cluster_found(file or cluster)
+    say("The ledger is in use.")
 
 
 def status(

@@ -50,6 +50,14 @@ class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
 class OwnEtcd(_Table, frozen=True, tag_field="kind", tag="etcd"):
     """Each coordinator node runs one etcd member on its own disk."""
 
+    needs_permit: bool = False
+    """Whether members that are all empty wait for a permit before they begin a ledger.
+
+    Replaced machines then never pass for a new cluster. It is off unless `cluster init` wrote the
+    file, since no other file has a permit for its first start. Turn it on in those after that
+    start (journal/founding-permit.md).
+    """
+
 
 class SiteEtcd(_Table, frozen=True, tag_field="kind", tag="site-etcd"):
     """An etcd that others run, reached by TLS with a client certificate."""

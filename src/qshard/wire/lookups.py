@@ -1,8 +1,10 @@
-"""Looks up host names for asyncio, so that a name server which hangs holds up nothing else."""
+"""Looks up host names, so that a name server which hangs holds up nothing else."""
 
 import asyncio
 import socket
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import Iterable
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from ipaddress import ip_address
 
@@ -24,11 +26,33 @@ async def addresses_of(host: str) -> list[str]:
         lookup.exception()  # Its callers may all have given up.
 
     if (loop, host) not in _under_way:
-        thread = ThreadPoolExecutor(1)
-        _under_way[loop, host] = loop.run_in_executor(thread, _look_up, host)
+        _under_way[loop, host] = asyncio.wrap_future(_begin_lookup(host))
         _under_way[loop, host].add_done_callback(forget)
-        thread.shutdown(wait=False)
     return await asyncio.shield(_under_way[loop, host])
+
+
+def failed_lookups(hosts: Iterable[str], timeout_s: float) -> dict[str, OSError]:
+    """Look these hosts up side by side, and return why some have no address in time."""
+    lookups = {host: _begin_lookup(host) for host in hosts}
+    wait(lookups.values(), timeout_s)
+    late = TimeoutError(f"its name was not resolved in {timeout_s:g} s")
+    errors = {host: one.exception() if one.done() else late for host, one in lookups.items()}
+    return {host: error for host, error in errors.items() if isinstance(error, OSError)}
+
+
+def _begin_lookup(host: str) -> Future[list[str]]:
+    """Look a host up in a thread that, unlike an executor's, does not hold up Python's exit."""
+
+    def run() -> None:
+        try:
+            lookup.set_result(_look_up(host))
+        except Exception as error:
+            lookup.set_exception(error)
+
+    lookup: Future[list[str]] = Future()
+    lookup.set_running_or_notify_cancel()
+    threading.Thread(target=run, daemon=True).start()
+    return lookup
 
 
 def _look_up(host: str) -> list[str]:

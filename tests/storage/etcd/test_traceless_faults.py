@@ -1,14 +1,17 @@
-"""Faults that leave no trace on any disk that the members have. Each is a known issue."""
+"""Faults that leave no trace on any disk that the members have."""
 
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from qshard.storage.disk import file_stamp
 from qshard.storage.etcd.generation_record import read_record
+from qshard.wire.cluster_file import OwnEtcd
+from tests.storage.etcd.test_generations import restart
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_unread_folders import serves_without_a_word
-from tests.support.etcd import EtcdCluster, commit_steps, saved_steps
+from tests.support.etcd import EtcdCluster, await_news, commit_steps, saved_steps
 
 
 def known_issue(reason):
@@ -39,10 +42,13 @@ def test_a_lone_member_that_was_rolled_back_serves_no_old_step(alone):
     assert not serves_without_a_word(alone) or saved_steps(alone) == 2
 
 
-@known_issue("with no note of another place, that is how a cluster is started afresh")
 def test_a_start_on_an_empty_folder_with_no_note_founds_no_ledger(alone, tmp_path):
+    alone.use(replace(alone.file, ledger=OwnEtcd(needs_permit=True)))
     alone.folders[0] = tmp_path / "unmounted"
-    assert not serves_without_a_word(alone)
+    since = len(alone.news)
+    restart(alone)
+    await_news(alone, "qshard cluster found|starts a new generation", since)
+    assert "qshard cluster found" in alone.news[-1] and not (alone.folders[0] / "data").exists()
 
 
 @known_issue("it has all that its original would have after a restart")

@@ -17,6 +17,7 @@ from typing import Literal, TypeAlias
 import psutil
 
 from qshard.cluster.client.leader import Leader, dial
+from qshard.cluster.etcd.permit import Permit, SpokenPermit
 from qshard.cluster.node.children import child_environment
 from qshard.cluster.node.identity import is_local, living_nodes, make_node_folder
 from qshard.cluster.node.resources import available_memory_bytes, usable_cores
@@ -36,6 +37,7 @@ from qshard.wire.cluster_file import (
     write_cluster_file,
 )
 from qshard.wire.errors import AuthenticationError
+from qshard.wire.lookups import failed_lookups
 
 _DEFAULT_PORT = 7340
 _PORTS_PER_COORDINATOR = 4
@@ -93,9 +95,11 @@ def init_cluster(
         data_folder=str(Path(data_folder or home / "nodes").absolute()),
         shard_folder=shard_folder and str(Path(shard_folder).absolute()),
         coordinators=tuple(coordinators),
-        ledger=OwnEtcd() if ledger == "etcd" else directory,
+        ledger=OwnEtcd(needs_permit=True) if ledger == "etcd" else directory,
     )
     write_cluster_file(path, cluster)
+    if ledger == "etcd":
+        Permit.beside(path).give()
     with disk_access("sync", path):
         sync_ancestors(path)
     return cluster
@@ -131,29 +135,43 @@ def cluster_up(path: Path, nodes: int = 3, slots: int = 1) -> ClusterStatus:
         raise
 
 
+def cluster_found(path: Path) -> ClusterStatus:
+    """Let the running members begin a ledger if all are empty, and wait for a leader."""
+    with closing(Leader(read_cluster_file(path))) as leader:
+        leader.permit = SpokenPermit.beside(path)
+        return leader.ask(calls.Survey(), ClusterStatus)
+
+
 def cluster_down(path: Path) -> None:
     """End every node. Queued and running runs go on when the cluster is started again."""
     cluster = read_cluster_file(path)
     here = list(living_nodes(Path(cluster.data_folder), cluster).values())
-    is_spread = not all(is_local(one.host) for one in cluster.coordinators)
+    unresolved = failed_lookups(
+        {one.host for one in cluster.coordinators}, cluster.timeouts.connect_s
+    )
+    known = [one for one in cluster.coordinators if one.host not in unresolved]
+    is_spread = bool(unresolved) or not all(is_local(one.host) for one in known)
+    told: set[Coordinator] = set()
 
     def outlast_restart(outcomes: _Outcomes) -> _Outcomes:
         """A closed port may be that of a coordinator which its node is restarting."""
         deadline = time.monotonic() + cluster.timeouts.silence_s
-        while _have_all_hung_up(outcomes) and time.monotonic() < deadline:
+        while outcomes and _have_all_hung_up(outcomes) and time.monotonic() < deadline:
             if not (is_spread or any(map(_is_alive, here))):
                 break
             time.sleep(cluster.timeouts.heartbeat_s)
-            outcomes = _tell_to_end(cluster, cluster.coordinators)
+            outcomes = _tell_to_end(cluster, known, told)
         return outcomes
 
-    outcomes = outlast_restart(_tell_to_end(cluster, cluster.coordinators))
+    outcomes = outlast_restart(_tell_to_end(cluster, known, told))
     _end_processes(cluster, here)
     # One that was ending, or was frozen on this machine, has closed its port by now.
     for _ in range(_SHUTDOWN_TRIES - 1):
         if failures := _failures(outcomes):
             time.sleep(cluster.timeouts.heartbeat_s)
-            outcomes = outlast_restart(outcomes | _tell_to_end(cluster, list(failures)))
+            outcomes = outlast_restart(outcomes | _tell_to_end(cluster, list(failures), told))
+    for one in {*cluster.coordinators} - {*known} - told:
+        outcomes[one] = unresolved[one.host]
     if _have_all_hung_up(outcomes) and (is_spread or not _is_loopback(cluster.listen)):
         raise QshardError(
             "nodes on other machines may still run, since no coordinator answers that could tell "
@@ -176,15 +194,23 @@ def _is_loopback(host: str) -> bool:
     return host == "localhost"
 
 
-def _tell_to_end(cluster: ClusterFile, coordinators: Sequence[Coordinator]) -> _Outcomes:
-    """Each passes it on to the nodes that it hears, and waits for those that it has just lost."""
+def _tell_to_end(
+    cluster: ClusterFile, coordinators: Sequence[Coordinator], told: set[Coordinator]
+) -> _Outcomes:
+    """Tell these coordinators to end, and add to `told` those whose nodes they have told.
+
+    Each passes it on to the nodes that it hears, and waits for those that it has just lost.
+    """
     outcomes: _Outcomes = dict.fromkeys(coordinators)
     for coordinator in coordinators:
         try:
             with closing(dial(cluster, coordinator)) as channel:
                 channel.send(orders.Shutdown(), cluster.timeouts.connect_s)
-                while isinstance(channel.receive(cluster.timeouts.connect_s), orders.KeepAlive):
-                    pass
+                reply: object = orders.KeepAlive()
+                while isinstance(reply, orders.KeepAlive):
+                    reply = channel.receive(cluster.timeouts.connect_s)
+                ended = reply.ended if isinstance(reply, calls.Done) else ()
+                told.update(one for n, one in enumerate(cluster.coordinators) if n in ended)
         except OSError as error:
             outcomes[coordinator] = error
     return outcomes

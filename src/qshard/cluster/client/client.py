@@ -16,12 +16,13 @@ from qshard.arrays import Floats
 from qshard.cluster.client import submission
 from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.client.following import RunEvents
-from qshard.cluster.client.leader import UnreachableError, require_readable
+from qshard.cluster.client.leader import Leader, UnreachableError, require_readable
 from qshard.cluster.client.offline import OfflineBackend
 from qshard.cluster.client.private import AmplitudesElsewhereError, PrivateBackend
 from qshard.cluster.client.session import Session, with_setup_since
 from qshard.cluster.client.standing import StandingBackend
 from qshard.cluster.client.trouble import in_haste
+from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.protocol import calls, goals, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Notice, Result, RunStatus, Verdict
@@ -89,7 +90,7 @@ class Client:
         if offline and not cluster_file:
             raise InputError("--offline is for the runs of a standing cluster. Give --cluster too")
         self._backend: ClusterBackend = (
-            (OfflineBackend if offline else StandingBackend)(read_cluster_file(cluster_file))
+            _backend_of(cluster_file, offline)
             if cluster_file
             else PrivateBackend(timeouts or Timeouts())
         )
@@ -437,6 +438,15 @@ class Client:
             events, steps = self._backend.follow(call, accepted), call.goal.steps or accepted.steps
             stop = partial(self._backend.release, accepted.run.name)
             return RunEvents(accepted.run, events, steps, stop, held.pop_all().close)
+
+
+def _backend_of(cluster_file: Path, offline: bool) -> StandingBackend:
+    cluster = read_cluster_file(cluster_file)
+    if offline:
+        return OfflineBackend(cluster)
+    leader = Leader(cluster)
+    leader.permit = Permit.beside(cluster_file)
+    return StandingBackend(cluster, leader)
 
 
 def _required(run: RunRef, entry: RunEntry | None) -> RunEntry:

@@ -18,6 +18,7 @@ from qshard import __version__, codec, progress
 from qshard.cluster.client.cancellation import raise_if_cancelled
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.trouble import LedgerTrouble, RunFolderError
+from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.protocol import calls, orders
@@ -79,6 +80,8 @@ class Leader:
         """Whoever has started the cluster may know that no leader will come."""
         self.before_repeating: Callable[[calls.Call], None] = lambda _: None
         """It may raise, if a call must not be sent again."""
+        self.permit = Permit()
+        """It is shown to each coordinator, until a leader has answered."""
         self._coordinators = list(cluster.coordinators)
         self._idle: list[tuple[Coordinator, BlockingChannel[calls.FromLeader]]] = []
         self._exists = is_starting
@@ -193,7 +196,10 @@ class Leader:
                 self._channels.add(channel := self._dial(self._cluster, coordinator))
                 channel.preface = [calls.Greeting(__version__)]
                 if (members := self._cluster.etcd_members) or self._seen.generation:
-                    report = calls.PositionReport(**asdict(self._seen), etcd_members=members)
+                    may_found = not self._was_answered and self.permit.is_given()
+                    report = calls.PositionReport(
+                        **asdict(self._seen), etcd_members=members, may_found=may_found
+                    )
                     channel.send(report, self.timeouts.silence_s)
             self._exists = True
             channel.send(
@@ -234,10 +240,15 @@ class Leader:
                 self._refuse_earlier_release(coordinator)
             raise
         self._idle.append((coordinator, channel))
-        self._was_answered = True
+        self._note_answer()
         if isinstance(message, calls.Error):
             raise message.exception()
         return message
+
+    def _note_answer(self) -> None:
+        if not self._was_answered:
+            self.permit.use_up()
+        self._was_answered = True
 
     def _note(self, seen: Testimony) -> None:
         """Keep the later of two positions, since a thread may read its answer late."""

@@ -28,6 +28,7 @@ from qshard.cluster.coordinator.roll_call import RollCall
 from qshard.cluster.coordinator.sharing import Challenge, SharingProof
 from qshard.cluster.coordinator.supervisor_links import SupervisorLinks
 from qshard.cluster.coordinator.witnesses import Witnesses
+from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.etcd.witness import POSITION_FILE, Testimony, recall
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.heap import map_large_buffers
@@ -311,6 +312,9 @@ class CoordinatorProcess:
         A client that was following the cluster before it was resized may keep its old file.
         """
         self._witnesses.hear("a client", client)
+        if client.may_found and not self._leading:
+            with suppress(UnavailableError):
+                await asyncio.to_thread(Permit.of_member(self._settings.etcd_folder).give)
         if not (self._leading and await self._admits("a client", client)):
             return calls.Standby(trouble=self._trouble)
         members = self._settings.cluster.etcd_members
@@ -376,7 +380,8 @@ class CoordinatorProcess:
                 await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
             await self._roll_call.end_nodes(call)
             self._callers.discard(channel)
-            channel.post(calls.Done())
+            places = (said.coordinator for said in self._agents.values())
+            channel.post(calls.Done(ended=tuple(each for each in places if each is not None)))
             return
         if self._leading is None:
             channel.post(calls.Standby(trouble=self._trouble))

@@ -24,8 +24,14 @@ def way_out(action: MemberAction, cluster: ClusterFile, statuses: Statuses, fold
             if status.former_folder
         )
         return (
-            f"{places}. Check each coordinator's mounts, --name and --data-folder, and start it "
-            f"again. To begin an empty ledger, {_give_word(folder)}"
+            f"{places}. Check each coordinator's mounts, --name and --data-folder, or restore a "
+            f"backup, and start it again. To begin an empty ledger, {_give_word(folder)}"
+        )
+    if action is MemberAction.AWAIT_PERMIT:
+        return (
+            ". If it has had runs, check each coordinator's mounts, --name and --data-folder, or "
+            "restore a backup. If this is its first start, or to begin an empty ledger, give: "
+            "qshard cluster found CLUSTER_FILE"
         )
     if action is MemberAction.AWAIT_ONE_LEDGER:
         held = ", ".join(

@@ -1,6 +1,7 @@
 """Where a member last served runs, noted beside the cluster file, which every start must find.
 
-So a wrong `--name` or `--data-folder`, or a disk that is not mounted, passes for no first start.
+So a wrong `--name` or `--data-folder`, or a disk that is not mounted or was emptied, passes for no
+first start, even where the cluster file asks for no permit.
 """
 
 import os
@@ -27,6 +28,9 @@ class _Place(Struct, frozen=True):
     folder: str = field(name="folder")
     mount: str = field(name="mount")
 
+    def __str__(self) -> str:
+        return f"{self.folder}, on a disk mounted at {self.mount}"
+
 
 class FormerFolder:
     """The note of coordinator `index`, whose member now has `folder`."""
@@ -36,10 +40,8 @@ class FormerFolder:
         self._path, self._index = Path(f"{cluster_path.absolute()}.folders", name), index
         self._folder, noted = folder, read_label(self._path, _Place)
         self._is_noted = noted == _place_of(folder)
-        self.elsewhere = ""
-        """The noted place, for people. Empty if it is the present one, or there is none."""
-        if noted and not self._is_noted:
-            self.elsewhere = f"{noted.folder}, on a disk mounted at {noted.mount}"
+        self.place = str(noted or "")
+        """The noted place, for people. Empty if there is none."""
 
     @property
     def is_unused(self) -> bool:
@@ -50,11 +52,11 @@ class FormerFolder:
         """Note the present place once the ledger has a run, if the cluster file's folder allows."""
         with suppress(UnavailableError, OSError):
             if not self._is_noted and self._has_run(client):
-                self._is_noted, self.elsewhere = True, ""
-                write_label(self._path, _place_of(self._folder))
-            if not (self._is_noted or self.elsewhere):
+                self._is_noted, self.place = True, str(here := _place_of(self._folder))
+                write_label(self._path, here)
+            if not self.place:
                 (self._folder / _UNUSED_FILE).touch()
-        if self._is_noted or self.elsewhere:
+        if self.place:
             with suppress(OSError):
                 (self._folder / _UNUSED_FILE).unlink(missing_ok=True)
 

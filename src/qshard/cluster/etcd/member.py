@@ -33,6 +33,7 @@ from qshard.cluster.etcd.member_status import (
     folders_of,
     longest_handshake_s,
 )
+from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.etcd.program import FULL_DISK, EtcdProcess, find_member_etcd
 from qshard.cluster.etcd.rejoin import DEADLOCKS, MemberAction, Quorum
 from qshard.cluster.etcd.remote_copy import ListingQuery, ValuesQuery, serve_copy
@@ -47,7 +48,7 @@ from qshard.storage.etcd.generation_record import GenerationRecord, member_recor
 from qshard.storage.etcd.voters import VoteQuery, VotingRight, supervisor_label
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.channel import Channel, listen
-from qshard.wire.cluster_file import ClusterFile
+from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 from qshard.wire.timeouts import BUSY_PATIENCE
 
 _POLL_S = 0.1
@@ -72,7 +73,7 @@ class EtcdMember:
     """Keeps coordinator `index`'s member running, from a thread.
 
     Its files go in `folder`, which lies in the node's folder. `announce` is called, in that
-    thread, with each thing that an operator may want to know.
+    thread, with each thing that an operator may want to know. `permit` is the cluster file's.
     """
 
     def __init__(
@@ -82,6 +83,7 @@ class EtcdMember:
         folder: Path,
         announce: Callable[[str], object] = _logger.info,
         former: FormerFolder | None = None,
+        permit: Permit | None = None,
     ) -> None:
         self._cluster, self._index, self._announce = cluster, index, announce
         self._size = len(cluster.coordinators)
@@ -89,6 +91,7 @@ class EtcdMember:
         self._addresses = peer_urls(cluster)
         self._program = find_member_etcd()
         self._disk, self._former = MemberDisk(folder), former
+        self._permits = permit or Permit(), Permit.of_member(folder)
         self._client = own_client(cluster)
         self._dialer = PatientDialer()
         self._process: EtcdProcess | None = None
@@ -427,6 +430,8 @@ class EtcdMember:
         self._hang_s, self._failures, self._failure = self._cluster.timeouts.ledger_s, 0, ""
         self._keeper.withdraw()
         self._dialer.reset()
+        for permit in self._permits:
+            await asyncio.to_thread(permit.use_up)
         with suppress(OSError):
             (self._disk.folder / SOLE_SURVIVOR_FILE).replace(self._disk.folder / OBEYED_FILE)
             self._vote.trust_next_copy(True)
@@ -489,9 +494,14 @@ class EtcdMember:
             proposal=keeper.proposal,
             failure=". ".join(filter(None, troubles)),
             waiting=self._waiting or keeper.waiting,
-            former_folder=self._former.elsewhere if self._former else "",
+            former_folder=self._former.place if self._former else "",
             is_unused=bool(self._former and self._former.is_unused),
+            may_found=not found.folders and await asyncio.to_thread(self._may_found),
         )
+
+    def _may_found(self) -> bool:
+        needs_permit = self._cluster.ledger == OwnEtcd(needs_permit=True)
+        return not needs_permit or any(permit.is_given() for permit in self._permits)
 
     async def _quorum(self, statuses: Statuses) -> Quorum | None:
         """The members that show that they are up to date in a generation that serves, if any do."""

@@ -81,9 +81,11 @@ class MemberStatus(Struct, frozen=True):
     is_known: bool = True
     """False if its supervisor could not look. It then counts as missing, and says only why."""
     former_folder: str = ""
-    """For people: where it last served runs, if that is not where it is now."""
+    """For people: where it last served runs, if that is noted."""
     is_unused: bool = False
     """Its files are of a ledger that has never had a run."""
+    may_found: bool = True
+    """It is empty, and has a permit to begin a ledger or needs none."""
 
     @property
     def state(self) -> str:

@@ -36,9 +36,15 @@ class MemberAction(Enum):
     AWAIT_MISSING = "waits: a missing member may hold later steps, and no node can rule that out"
     AWAIT_ONE_LEDGER = "waits: the members hold different ledgers"
     AWAIT_FOLDER = "waits: all members are empty, but the cluster has had runs"
+    AWAIT_PERMIT = "waits: all members are empty, and nobody has said that the cluster is new"
 
 
-DEADLOCKS = MemberAction.AWAIT_MISSING, MemberAction.AWAIT_ONE_LEDGER, MemberAction.AWAIT_FOLDER
+DEADLOCKS = (
+    MemberAction.AWAIT_MISSING,
+    MemberAction.AWAIT_ONE_LEDGER,
+    MemberAction.AWAIT_FOLDER,
+    MemberAction.AWAIT_PERMIT,
+)
 """These end only with another machine, or with an operator's word."""
 
 
@@ -65,11 +71,15 @@ def obstacle_to_founding(statuses: Statuses, size: int) -> MemberAction | None:
     if has_word(statuses) and len(statuses) >= majority(size):
         return None
     are_empty = all(status.is_unused or not status.folders for status in statuses.values())
-    if are_empty and any(status.former_folder for status in statuses.values()):
+    have_all_answered, folders = len(statuses) == size, folders_of(statuses)
+    if have_all_answered and are_empty and any(one.former_folder for one in statuses.values()):
         return MemberAction.AWAIT_FOLDER
-    if len(ledgers_in(folders_of(statuses))) > 1:
+    if len(ledgers_in(folders)) > 1:
         return MemberAction.AWAIT_ONE_LEDGER
-    return MemberAction.AWAIT_MISSING if len(statuses) < size else None
+    if not have_all_answered:
+        return MemberAction.AWAIT_MISSING
+    may_found = folders or any(status.may_found for status in statuses.values())
+    return None if may_found else MemberAction.AWAIT_PERMIT
 
 
 def new_proposal(statuses: Statuses, addresses: tuple[str, ...], token: str) -> Proposal:

@@ -440,6 +440,7 @@ class Agent:
             name=self._settings.name,
             misses_leader=self._misses_leader,
             silent_term=self._term if self._leader and self._misses_leader else 0,
+            coordinator=self._settings.coordinator,
         )
 
     @property

@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.node.children import start_logging
 from qshard.cluster.node.identity import choose_coordinator, lock_folder
 from qshard.cluster.node.settings import NodeSettings
@@ -85,8 +86,9 @@ def run_node(
                 from qshard.cluster.etcd.former_folder import FormerFolder
                 from qshard.cluster.etcd.member import EtcdMember
 
-                former = FormerFolder(path, cluster, index, settings.etcd_folder)
-                member = EtcdMember(cluster, index, settings.etcd_folder, log.warning, former)
+                home, permit = settings.etcd_folder, Permit.beside(path)
+                former = FormerFolder(path, cluster, index, home)
+                member = EtcdMember(cluster, index, home, log.warning, former, permit)
                 member.start()
                 stack.callback(member.stop)
             supervisor = Supervisor(settings)

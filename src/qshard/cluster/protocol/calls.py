@@ -240,6 +240,8 @@ class PositionReport(Testimony, frozen=True, tag=True):
 
     etcd_members: str = ""
     """By the client's cluster file."""
+    may_found: bool = False
+    """The client has a permit for members that are all empty to begin a ledger."""
 
 
 class Description(_ClientMessage, frozen=True):
@@ -294,6 +296,8 @@ class Done(_ClientMessage, frozen=True):
 
     spared: tuple[str, ...] = ()
     """After `Delete`: the folders of amplitudes that another cluster may still need."""
+    ended: tuple[int, ...] = ()
+    """After `Shutdown`: the coordinators whose nodes were told, by their places in the file."""
 
 
 class PlanWanted(_ClientMessage, frozen=True):

@@ -73,6 +73,8 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From a standby to its own machine's agent: the seconds since it heard each machine."""
     silent_term: int = 0
     """From an agent to a standby: it still follows this term's leader, and misses it."""
+    coordinator: int | None = None
+    """From an agent: the coordinator that its node runs."""
 
 
 class Cadence(_NodeMessage, frozen=True):
