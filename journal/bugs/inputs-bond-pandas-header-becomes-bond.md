@@ -1,6 +1,6 @@
 # pandas' numbered header became a bond
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the inputs, by a model.
 
@@ -8,16 +8,11 @@ State: partly fixed
 
 **Cause.** That header was known only beside pandas' index.
 
-**Fix.** `formats/bond_first_row.py` holds the other readings of a first row.
+**Fix.** Without a header, a first row `0,1`, `0,1,2` or `0 1 2` is refused, with the line to add. So is one that equals the numbers of sites and bonds.
+`0 1` is a bond, since edge lists begin so and pandas is seldom asked for spaces. Tabs count as commas, since it is often asked for those.
 
-| First row | Reading |
-| --- | --- |
-| `0,1` or `0,1,2` in a CSV file, and the bond 0-1 comes again | pandas' header |
-| `0,1,2` | Refused, unless pandas would have spelled the strengths otherwise, or the row evidently belongs to their chain or ring |
-| `0,1` | Refused if it breaks a pattern of the others: equally many bonds at each site, two sublattices, or one walk |
-| The numbers of sites and bonds | Refused, unless it begins a descending chain. Our first rule refused those chains too |
+Release 0.4.1 judged the row by the rest of the graph: equal degrees, two sublattices, one walk, the spelling of the strengths. That cannot be completed:
+pandas' file for the chain 0-2, 1-2 has the same bytes as `csv`'s for a triangle. The price is one more line in every plain CSV file of a ring or grid.
+A list of words that marked a line as a title ("of", "ring", "lattice") went too: a line with one word for each column is a header, or is refused.
 
-No complete fix exists for `0,1`. pandas' file for the chain 0-2, 1-2 has the same bytes as `csv`'s for a triangle, and most sound files begin with that line. We weighed refusing it whenever the rest is connected, which would refuse every plain ring and grid.
-With spaces and whole strengths among which 2 recurs, `0 1 2` stays a bond for the same reason.
-
-**Test.** `tests/formats/test_nothing_skipped.py::test_bonds_in_doubt`. `tests/formats/test_nothing_skipped.py::test_two_columns_under_the_numbers_that_pandas_gives_them` is expected to fail.
+**Test.** `test_a_first_row_that_may_be_a_header_is_refused_with_the_line_that_settles_it` in `tests/formats/test_nothing_skipped.py`

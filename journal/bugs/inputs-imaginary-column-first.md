@@ -1,6 +1,6 @@
 # Real and imaginary parts of determinants were swapped if `imag` came first
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the table reader, by a model.
 
@@ -8,10 +8,10 @@ State: partly fixed
 
 **Cause.** The two numbers were taken by their places, and any "im" above the rows allowed the second. The first line that looked like a header decided, even above the real one.
 
-**Fix.** The nearest line that names the parts gives their order. A remark in brackets names no column. At first, a phrase such as "imaginary and real parts of the
-coefficients" was still read as real first. It may or may not give the order, so it is refused where the order matters. A second test added `imagpart,realpart`,
-polar forms, and `# interleaved signs`, which was skipped as a comment. A third added such words in brackets, and "imaginary part after real part".
+**Fix.** `formats/determinant_columns.py` lists what is allowed: two columns of numbers need a file without any text, or a line that has only column names.
+Positive numbers that may be weights need such a line too; before, "CI" anywhere in a comment was enough.
 
-**Test.** `test_a_header_tells_the_real_part_from_the_imaginary` in `tests/formats/test_nothing_skipped.py`
+Release 0.4.1 listed what was forbidden, in nine patterns for phrases such as "imaginary part after real part". Four rounds of tests each found further phrases,
+and two mends reopened earlier ones. The price of the new rule is that a harmless title above two columns needs a header beside it.
 
-Four rounds of tests each found further phrases, and two mends reopened earlier ones. Those left are in `test_any_phrase_that_puts_imaginary_parts_first_is_refused`, an expected failure.
+**Test.** `test_a_header_tells_the_real_part_from_the_imaginary` and `test_two_numbers_that_may_not_be_real_and_then_imaginary_are_refused` in `tests/formats/test_nothing_skipped.py`

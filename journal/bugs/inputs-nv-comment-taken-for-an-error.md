@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** `#NV` is what a German spreadsheet writes for a missing value.
 
-**Fix.** It is a comment if a word follows that has a lower-case letter of no Pauli string or determinant.
+**Fix.** It is a comment if a word follows that has a letter of no number, Pauli string or determinant.
 
 **Test.** `test_a_comment_on_the_nv_centre_is_no_error_cell` in `tests/formats/test_nothing_skipped.py`
 
-Our first version took `1e-3` for such a word, as independent testing showed. A word now has only letters.
+Our first version took `1e-3` for such a word, as independent testing showed. The second asked for a word of letters, and so refused `#NV 13C`.

@@ -189,7 +189,7 @@ def test_the_command_line_solves_a_file_of_bonds_and_gives_correlations(tmp_path
 @pytest.mark.parametrize("cell", ["(1.0)", "#DIV/0!", "#N/A", '"#NAME?"'])
 def test_a_strength_that_a_spreadsheet_spoiled_is_refused(tmp_path, cell):
     path = tmp_path / "bonds.csv"
-    path.write_text(f"0,1,2\n1,2,{cell}\n")
+    path.write_text(f"0,1,3\n1,2,{cell}\n")
     with pytest.raises(qshard.InputError, match="line 2"):
         qshard.read_bonds(path)
 
@@ -197,7 +197,7 @@ def test_a_strength_that_a_spreadsheet_spoiled_is_refused(tmp_path, cell):
 @pytest.mark.parametrize(
     ("text", "line", "cause"),
     [
-        ("0,1,2\n1,2,\n", 2, "missing"),
+        ("0,1,3\n1,2,\n", 2, "missing"),
         ("0 1\n1 2 0.5\n", 1, "missing"),
         ("i,j,J\n0,1,\n1,2,\n", 2, "missing"),
         ("0\t1\t3\n1\t\t2\n", 2, "missing"),
@@ -208,7 +208,7 @@ def test_a_strength_that_a_spreadsheet_spoiled_is_refused(tmp_path, cell):
         ("i,j,distance\n0,1,2\n", 1, "'distance'"),
         ("i,j,coupling_type\n0,1,2\n", 1, "'coupling_type'"),
         ("# i j distance\n\n0 1 2.5\n", 1, "'distance'"),
-        ("# Extended Hubbard model: t U V\n0 1 2\n1 2 3\n", 1, "another order"),
+        ("# Extended Hubbard model: t U V\n0 1 3\n1 2 3\n", 1, "another order"),
         ("# A chain\n# Columns: J i j (units: meV)\n2 0 1\n3 1 2\n", 2, "another order"),
         ("# J (K) | i | j  # note: a chain\n2 0 1\n3 1 2\n", 1, "another order"),
         ("# (J, i, j)\n(2, 0, 1)\n(3, 1, 2)\n", 1, "another order"),

@@ -51,6 +51,7 @@ def test_a_harmless_comment_is_passed_over(comment, caplog):
         *("energy in a.u., like the positions", "coordinates in picometres", "in nm", "R = 160 pm"),
         *("lih_bohr.log", "LIH IN A.U.", "atomic length units", "Hartree units", "not in Å"),
         *("previously units=bohr", "Turbomole used units=bohr; converted here", "old: units=bohr"),
+        "the file that I began with has units=bohr",
         *("units=bohr in the original", "velocities units=bohr", "converted (coord, units=bohr)"),
     ],
 )
@@ -72,7 +73,7 @@ def test_prose_of_a_unit_needs_the_unit_stated(comment):
         *("Li has a charge=+1", "lithium charge=+1", "Li1 charge=1", "charge=+1 for lithium"),
         *("core charge=2", "its parent had step=3 charge=2", "charge=1,5", "charge=0->1", "+1"),
         *("lih+", "LiH+.", "LiH+/6-31G", "LiH•+", "LiH$^+$", "LiH +", "[LiH-]", "electrons=3"),
-        "one electron removed",
+        *("one electron removed", "this run takes away the charge=1", "charge=1 sits at one end"),
     ],
 )
 def test_prose_of_a_charge_needs_the_charge_stated(comment):

@@ -142,3 +142,8 @@ def test_the_header_chooses_the_reference_and_a_symmetry_that_the_integrals_lack
     assert stated.occupied == ((0, 3), (0,)) and not caplog.text
     parse_fcidump(text.replace("&END", "ORBSYM=1,1,2,3 ISYM=3 /"))
     assert "ISYM=3" in caplog.text
+
+
+def test_fortran_leaves_the_e_out_of_an_exponent_with_three_digits():
+    molecule = parse_fcidump("&FCI NORB=1, NELEC=2 /\n-0.1234-101 1 1 1 1\n1 1 1 0 0\n0 0 0 0 0\n")
+    assert molecule.two_body.flat[0] == -0.1234e-101

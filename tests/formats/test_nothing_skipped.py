@@ -33,7 +33,8 @@ def saved(tmp_path):
         "# A-B sublattice bonds",
         "# It is a ring",
         "Dimerised ring",
-        "Dimerised Heisenberg ring",
+        "# Dimerised Heisenberg ring",
+        "Bonds from i to j of the ring",
         "Bonds of the ring",
         "Ring of 4 sites\ni j J\n-----",
         "Ring with 4 sites and 4 bonds, saved on 2024-05-06 10:30",
@@ -51,10 +52,13 @@ def test_titles_above_bonds(title, saved):
         ("i,j,J (x 1e-3)\n0,1,2", "may be a scale"),
         ("0,1,2\n0,3,1.0\n3,1,0.5", "as pandas writes"),
         ("4 5\n0 1\n1 2\n2 3\n3 0\n0 2", "numbers of sites and bonds"),
-        ("0,1,2\n1,2,0\n2,3,1", "may also be in columns 2 and 3"),
+        ("0,2,1\n1,2,0\n2,3,1", "may also be in columns 2 and 3"),
+        ("The strength of each comes first\n7 0 1\n5 1 2", "may also be in columns 2 and 3"),
+        ("Couplings for ring\n7 0 1\n5 1 2", "may be a title"),
+        ("length of bond\n0 1 1.4", "may be a title"),
         ("# Nummer von nach\n7 0 1\n5 1 2", "may also be in columns 2 and 3"),
         ("# i j J\n0 1 2.0\n# J i j\n3 1 2", "line 3: .*another order"),
-        ("i j bond length\n0 1 1.4", "not clear"),
+        ("i j bond length\n0 1 1.4", "Name the columns"),
         ("chain i j\n7 0 1\n7 1 2", "not clear"),
         ("3 2\n0 1\n1 2", "numbers of sites and bonds"),
         ("0,1,2\n0,3,2\n3,1,1", "as pandas writes"),
@@ -85,15 +89,21 @@ def test_bonds_in_doubt(text, cause, saved):
         "0,1\n1,2\n2,3\n3,0",
         "0,1\n0,2\n1,3\n2,3",
         "0,1\n0,2\n0,3",
+        "0,1\n0,2\n1,2",
+        "0\t1\n0\t2\n1\t2",
     ],
 )
-def test_a_first_row_that_belongs_to_the_others_is_a_bond(text, saved):
+def test_a_first_row_that_may_be_a_header_is_refused_with_the_line_that_settles_it(text, saved):
+    with pytest.raises(InputError, match=r"line 1: this may be a bond") as refusal:
+        qshard.read_bonds(saved(text))
+    header, rows = str(refusal.value).split("'")[1], text.splitlines()
+    for kept in rows, rows[1:]:
+        assert len(qshard.read_bonds(saved("\n".join([header, *kept])))) == len(kept)
+
+
+@pytest.mark.parametrize("text", ["0 1\n0 2\n2 1", "0 1\n0 2\n0 3\n1 3\n1 4", "0,1,2.0\n1,2,1.0"])
+def test_the_first_row_of_an_edge_list_is_a_bond_in_any_graph(text, saved):
     assert len(qshard.read_bonds(saved(text))) == len(text.splitlines())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header is spelled as a bond is")
-def test_two_columns_under_the_numbers_that_pandas_gives_them(saved):
-    assert qshard.read_bonds(saved("0,1\n0,2\n1,2\n")) == {(0, 2): 1, (1, 2): 1}
 
 
 @pytest.mark.parametrize(
@@ -160,6 +170,7 @@ def test_a_layout_whose_places_are_the_circuits(layout, saved):
     [
         (formats.parse_operator, "0.5 Z0\n#DIV/0! X0\n"),
         (formats.parse_operator, "0.5 Z0\n#NV X0\n"),
+        (formats.parse_operator, "0.5 Z0\n#NV PauliX(0)\n"),
         (formats.parse_operator, "0.5 Z0\n#NV 1e-3 X0\n"),
         (formats.parse_fcidump, "&FCI NORB=1,NELEC=2 /\n#N/A 1 1 1 1\n-1 1 1 0 0\n0 0 0 0 0\n"),
     ],
@@ -181,8 +192,9 @@ def test_hashes_and_the_fields_of_a_status_mention_no_inputs(rest, saved):
     assert [*formats.read_params(path, ["a", "b", "c"])] == [1, 2, 3]
 
 
-def test_a_comment_on_the_nv_centre_is_no_error_cell():
-    assert [*formats.parse_operator("#NV centre in diamond\n0.5 Z0\n").coefficients] == [0.5]
+@pytest.mark.parametrize("words", ["centre in diamond", "13C", "14N hyperfine", "- 13C", "ZFS"])
+def test_a_comment_on_the_nv_centre_is_no_error_cell(words):
+    assert [*formats.parse_operator(f"#NV {words}\n0.5 Z0\n").coefficients] == [0.5]
 
 
 @pytest.mark.parametrize(
@@ -261,6 +273,8 @@ def test_the_units_and_scales_of_other_things_leave_params_alone(saved):
         "det coefficient error of coefficient\n20 0.9 0.1\n02 -0.3 0.2",
         "# from real and imag parts\ndet amplitude phase\n20 0.9 0.1\n02 0.3 0.2",
         "determinant fraction\n20 0.85\n02 0.08",
+        "# each one's share of the CI vector\n20 0.85\n02 0.08",
+        "20 0.1 0.9  # imaginary, then real\n02 0.3 0.0",
     ],
 )
 def test_a_column_that_is_no_amplitude(text, saved):
@@ -282,11 +296,8 @@ def test_a_column_that_is_no_amplitude(text, saved):
             for above in (
                 "H2 ground state\n# det real imag",
                 "# det re im\n# CI vector, root 0",
-                "# CASCI ground state",
-                "# Complex CI vector",
-                "# determinant, complex coefficient",
                 "det cRe cIm",
-                "# real and imaginary parts after 200 steps",
+                "# real part, imaginary part",
                 "det coefficient imag",
             )
         ),
@@ -300,6 +311,11 @@ def test_a_header_tells_the_real_part_from_the_imaginary(text, saved):
 @pytest.mark.parametrize(
     "above",
     [
+        "# col 3 real, col 2 imag",
+        "# complex coefficients (the imaginary part precedes)",
+        "# Imaginärteil zuerst",
+        "# CASCI ground state",
+        "# det real imag\n# det imag real",
         "# imaginary and real parts of the coefficients",
         "det,imag part of c,real part of c",
         "determinant,Imag (ground state),Real (ground state)",
@@ -329,15 +345,6 @@ def test_two_numbers_that_may_not_be_real_and_then_imaginary_are_refused(above, 
     assert load_determinants(saved(f"{above}\n20,0.9+0.1j\n02,0.3j"), 4, "blocked") == wanted
 
 
-@pytest.mark.xfail(reason="no list of phrases is whole", raises=pytest.fail.Exception, strict=True)
-@pytest.mark.parametrize(
-    "above", ["# col 3 real, col 2 imag", "# complex coefficients (the imaginary part precedes)"]
-)
-def test_any_phrase_that_puts_imaginary_parts_first_is_refused(above, saved):
-    with pytest.raises(InputError):
-        load_determinants(saved(f"{above}\n20,0.1,0.9\n02,0.3,0.0"), 4, "blocked")
-
-
 def test_imaginary_parts_come_first_also_if_the_real_ones_are_zero(saved):
     wanted = load_determinants({"20": 0.8j, "02": -0.6j}, 4, "blocked")
     assert load_determinants(saved("det,im,re\n20,0.8,0.0\n02,-0.6,0.0"), 4, "blocked") == wanted
@@ -348,8 +355,8 @@ def test_imaginary_parts_come_first_also_if_the_real_ones_are_zero(saved):
     [
         ("amplitude bitstring\n(0.9+0.1j) 20\n0.3 02", {"20": 0.9 + 0.1j, "02": 0.3}),
         ("# S^2 = 0\ncoefficient\n0.9 20\n0.05 02", {"20": 0.9, "02": 0.05}),
-        ("Ground state amplitudes\n0.9 0.1 20\n0.3 0 02", {"20": 0.9 + 0.1j, "02": 0.3}),
-        ("CI vector of the triplet\n0.9 0.1 20\n0.3 0 02", {"20": 0.9 + 0.1j, "02": 0.3}),
+        ("Ground state amplitudes\nre im det\n0.9 0.1 20\n0.3 0 02", {"20": 0.9 + 0.1j, "02": 0.3}),
+        ("0.9 0.1 20\n0.3 0 02", {"20": 0.9 + 0.1j, "02": 0.3}),
         ("state expansion\n0.9999 20\n0.012 02", {"20": 0.9999, "02": 0.012}),
         ({(0, 0, 1, 1): 1}, {0b1100: 1}),
     ],

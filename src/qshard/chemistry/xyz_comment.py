@@ -34,6 +34,13 @@ _PAIR = re.compile(
 )
 _CLAUSE_END = re.compile(r"(?:[,;|]|\.\s)(?![^(]*\))")
 """Punctuation outside brackets."""
+_LONGEST_NAME = 3
+"""In words. A clause with more beside its pairs is a sentence, which may be about anything."""
+_CHARGE, _SPIN = (
+    rf"(?:{keys})\s?[=:]\s?[+-]?[\d.]+"
+    for keys in (_KEYS["charge"], f"{_KEYS['multiplicity']}|{_KEYS['unpaired']}")
+)
+_WHOLE_STATE = re.compile(rf"(?i){_CHARGE}[\s,;]+{_SPIN}|{_SPIN}[\s,;]+{_CHARGE}")
 
 _OF_ANOTHER_CASE = re.compile(
     r"""\b(?:
@@ -124,6 +131,11 @@ def _stands_alone(pair: re.Match[str], owners: set[str]) -> bool:
     """Tell a pair that describes this molecule from one in a sentence about something else."""
     before, after = _clause_around(pair)
     if _OF_ANOTHER_CASE.search(f"{before} {after}"):
+        return False
+    is_sentence = len(re.findall(r"[^\s=]*\w[^\s=]*", f"{before} {after}")) > _LONGEST_NAME
+    if is_sentence and not any(
+        state.start() <= pair.start() < state.end() for state in _WHOLE_STATE.finditer(pair.string)
+    ):
         return False
     subject = [word for word in re.findall(r"\w+", before.lower()) if word not in _LINKS]
     if subject and subject[-1] in owners:

@@ -34,11 +34,6 @@ _STRENGTH_NAME = re.compile(
 """A symbol or a unit may follow the word. With anything else, as in coupling_type, it is none."""
 _IDLE_NAME = re.compile(rf"(?i)|id|index|bond|edge|unnamed.*|{NOTES}|label|name")
 _HEADER_LABEL = re.compile(r"(?i)\W*(columns?|fields|format|header)?\s*")
-_WORD_OF_A_TITLE = re.compile(
-    r"(?i)(?<!\S)(?:of|the|in|on|for|with|by|and|my|ring|chain|ladder|lattice|cluster|model|graph"
-    r"|list|table|file|data|export\w*|bonds|edges|sites|heisenberg|hubbard)\b"
-)
-"""No column has such a name."""
 
 
 class Columns(NamedTuple):
@@ -70,18 +65,20 @@ def stated_columns(text: Text, separator: str, width: int) -> Columns | None:
     has_cells = re.search(r"\S(?:[,;]|\t+)\S", text.words.strip(",; \t"))
     sites, fits = _site_columns(names), len(names) == width
     if has_cells:
-        names_columns = bool(sites) or len(names) >= width
-    elif is_phrase(text):
-        names_columns = bool(sites) and fits
+        is_header = bool(sites) or len(names) >= width
+    elif sites:
+        rest = [name for k, name in enumerate(names) if k not in sites]
+        is_header = fits or all(
+            _IDLE_NAME.fullmatch(x) or _STRENGTH_NAME.fullmatch(x) for x in rest
+        )
     else:  # Two columns are the sites, whatever two words say of them.
-        names_columns = bool(sites) or (fits and width > 2)
-    has_words = re.search(r"\w", text.words)
-    return _unscaled_columns(names, text.words) if names_columns and has_words else None
-
-
-def is_phrase(text: Text) -> bool:
-    """Tell whether a line has a word that shows it to be a title."""
-    return bool(_WORD_OF_A_TITLE.search(_UNIT.sub("", text.words)))
+        is_header = fits and width > 2
+    if not (is_header and re.search(r"\w", text.words)):
+        return None
+    columns = _unscaled_columns(names, text.words)
+    if not (has_cells or sites or columns.used == [0, 1, 2]):
+        raise InputError(f"this line may be a title, or give the columns' order. {ADVICE}")
+    return columns
 
 
 def mentioned_columns(text: Text, width: int) -> Iterator[Columns]:
@@ -97,7 +94,7 @@ def mentioned_columns(text: Text, width: int) -> Iterator[Columns]:
 def begins_with_sites(text: Text) -> bool:
     """Tell whether a line begins as a header does, and goes on."""
     words = re.split(r"[\s,;]+", _SPACED_NAME.sub(r"\1\2\3", _UNIT.sub("", text.words)).strip())
-    if len(words) < 3 or (text.is_comment and (len(words) > 4 or is_phrase(text))):
+    if len(words) < 3 or (text.is_comment and len(words) > 4):
         return False
     is_known = _SITE_NAMES.fullmatch(" ".join(sorted(words[:2])).lower()) or words[1][-1:] in "12jb"
     return bool(is_known and _site_columns(words[:2])) and not words[0].isdigit()

@@ -10,12 +10,10 @@ from qshard.formats.bond_columns import (
     ADVICE,
     Columns,
     begins_with_sites,
-    is_phrase,
     mentioned_columns,
     stated_columns,
 )
-from qshard.formats.bond_first_row import other_meaning
-from qshard.formats.table_labels import is_index
+from qshard.formats.table_labels import counted, is_index
 from qshard.formats.tables import VALUE, Grammar, TableRow, parse_table
 from qshard.formats.text import located, parse_float, read_text
 from qshard.paths import FilePath
@@ -32,7 +30,6 @@ _BONDS = Grammar(
     re.compile(r"(?<=[)\]])\s*,?\s*(?=[(\[]\s*-?\d)"),
 )
 _NAME_THEM = "Name the columns in a line of their own, like 'i j strength' or 'index i j'"
-_SETTLE_IT = "Remove it, or put a header like 'i j' or 'i j J' above"
 
 
 def read_bonds(path: FilePath) -> dict[tuple[int, int], float]:
@@ -58,9 +55,12 @@ class _BondFile:
         self._width = max(2, *(len(row.cells) for row in self._rows))
 
     def read(self) -> BondStrengths:
-        header = self._numbered_header() or self._header()
+        numbered = Columns(self._width, [*range(self._width)])
+        header = numbered if self._table.is_numbered else self._header()
         if self._table.labels and not header:
             raise located(self._path, self._rows[0].line, f"the first column has no name. {ADVICE}")
+        if not header:
+            self._refuse_other_first_row()
         columns = header or Columns(min(self._width, 3), [0, 1, 2][: self._width])
         self._refuse_other_orders(columns, has_header=bool(header))
         bonds = self._bonds(columns, self._rows)
@@ -68,21 +68,25 @@ class _BondFile:
             self._require_idle_rest(header)
         else:
             self._refuse_other_sites()
-            if meaning := other_meaning(self._table, [*bonds]):
-                cause = f"this may be a bond, or {meaning}. {_SETTLE_IT}"
-                raise located(self._path, self._rows[0].line, cause)
         return bonds
 
-    def _numbered_header(self) -> Columns | None:
-        """Return columns that pandas has numbered. Its row is no bond if that bond comes again."""
-        columns, rest = Columns(self._width, [*range(self._width)]), self._table.numbered()
-        has_text = any(not (text.is_comment or is_phrase(text)) for text in self._texts)
-        if rest and rest.rows[1:] and self._separator and not (has_text or self._header()):
-            with suppress(InputError):
-                is_whole = len(self._rows[0].cells) == self._width
-                if is_whole and (0, 1) in self._bonds(columns, rest.rows):
-                    self._table, self._rows = rest, rest.rows
-        return columns if self._table.is_numbered else None
+    def _refuse_other_first_row(self) -> None:
+        """Refuse a first row that may number the columns, or count the sites and bonds."""
+        first, *rest = self._rows
+        if first.is_printed:
+            return
+        header = (self._separator or " ").join(["i", "j", "strength"][: self._width])
+        is_edge_list = len(first.cells) == 2 and not (self._separator or "\t" in first.text.strip())
+        sites = [site for bond in self._fitting(Columns(2, [0, 1]), rest) for site in bond]
+        counts = [str(max(sites, default=0) + 1), str(len(rest))]
+        if first.cells in (counted(2), counted(3)) and not is_edge_list:
+            meaning = "the numbers of the columns, as pandas writes them"
+        elif sites and first.cells in (counts, counts[::-1]):
+            meaning = "the numbers of sites and bonds"
+        else:
+            return
+        cause = f"this may be a bond, or {meaning}. Put the line '{header}' above it if it is a "
+        raise located(self._path, first.line, cause + "bond, and otherwise in its place")
 
     def _header(self) -> Columns | None:
         """Find the last line above the bonds that names the columns, or else the last comment."""
@@ -109,7 +113,7 @@ class _BondFile:
             hints = [*mentioned_columns(text, self._width)]
             if columns in hints or (has_header and is_above):
                 continue
-            if any(self._fitting(hint, text.line) for hint in hints):
+            if any(self._fitting(hint, self._rows_below(text.line)) for hint in hints):
                 cause = f"this text may give the columns another order. {_NAME_THEM}"
                 raise located(self._path, text.line, cause)
             if is_above and self._width > 2 and begins_with_sites(text):
@@ -117,14 +121,11 @@ class _BondFile:
                 raise located(self._path, text.line, cause)
 
     def _refuse_other_sites(self) -> None:
-        """Refuse unnamed columns of which two others are a lattice, if anything points to those."""
-        has_names = any(
-            len(re.findall(r"\w+", text.words)) > 2 and not is_phrase(text) for text in self._texts
-        )
+        """Refuse unnamed columns of which two others are a lattice, beside an index or any text."""
         for sites in [1, 2], [0, 2]:
-            used = {site for bond in self._fitting(Columns(3, sites)) for site in bond}
+            used = {site for bond in self._fitting(Columns(3, sites), self._rows) for site in bond}
             is_lattice = len(self._rows) > 1 and used and max(used) < len(used)
-            if is_lattice and (has_names or (sites == [1, 2] and self._counts_rows(0))):
+            if is_lattice and (self._texts or (sites == [1, 2] and self._counts_rows(0))):
                 cause = f"the sites may also be in columns {sites[0] + 1} and 3. {_NAME_THEM}"
                 raise located(self._path, self._rows[0].line, cause)
 
@@ -150,16 +151,17 @@ class _BondFile:
     def _counts_rows(self, place: int) -> bool:
         return is_index(self._column(place))
 
-    def _fitting(self, columns: Columns, first_line: int = 0) -> BondStrengths:
-        """Return the bonds that these columns hold, or none if they cannot be read so.
+    def _rows_below(self, line: int) -> list[TableRow]:
+        """After a line between the bonds, only those up to the next text count."""
+        later = [text.line for text in self._texts if text.line > line > self._rows[0].line]
+        rows = [row for row in self._rows if row.line >= line]
+        end = next((each for each in later if rows and each > rows[0].line), math.inf)
+        return [row for row in rows if row.line < end]
 
-        After a line between the bonds, only those up to the next text count.
-        """
-        later = [text.line for text in self._texts if text.line > first_line > self._rows[0].line]
-        rows = [row for row in self._rows if row.line >= first_line]
-        end = next((line for line in later if rows and line > rows[0].line), math.inf)
+    def _fitting(self, columns: Columns, rows: list[TableRow]) -> BondStrengths:
+        """Return the bonds that these columns hold, or none if they cannot be read so."""
         with suppress(InputError):
-            return self._bonds(columns, [row for row in rows if row.line < end])
+            return self._bonds(columns, rows)
         return {}
 
     def _bonds(self, columns: Columns, rows: list[TableRow]) -> BondStrengths:

@@ -5,15 +5,14 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from qshard.errors import InputError
+from qshard.formats.determinant_columns import REAL_FIRST, Parts, names_amplitudes, order_of_parts
 from qshard.formats.table_labels import counted, is_index, plain_cells
-from qshard.formats.tables import Grammar, Table, Text, parse_table
+from qshard.formats.tables import Grammar, Table, parse_table
 from qshard.formats.text import NUMPY_TYPE, located, parse_complex
 from qshard.paths import FilePath
 
 Spelling = tuple[str | list[int], ...]
 """One string for all orbitals or qubits, or a string or a list of filled orbitals for each spin."""
-_Parts = tuple[complex, complex]
-"""The factors of a coefficient's two numbers."""
 
 _SETTINGS = {
     "orbital 0 first": "is_reversed",
@@ -34,28 +33,8 @@ _PRINTED_WEIGHT = 0.015
 _WEIGHTS = re.compile(
     r"(?i)weight|\bwg?t?\b|\bprob|popul|contrib|squar|(?<!\b[sl])(?:(?:\^|\*\*) ?2|²)|\bci?\|?2\b"
 )
-_AMPLITUDES = re.compile(r"(?i)coef|\bamp|\bci?\b")
-_DETERMINANTS = re.compile(r"(?i)\b(?:det|conf|occ|state|string|bit)")
-_PLAIN_NUMBERS = re.compile(r"(?i)\b(?:value|re(?:al)?|mag\w*|abs|modulus|psi|vector|list|c_\w)\b")
 _COLUMN = re.compile(r"(?i)det(?:erminant)?|coef(?:f(?:icient)?)?|amplitude")
-_IMAGINARY = re.compile(r"(?i:(?<![a-z])im(?:ag(?!inary.time)|(?![a-z])))|[a-z]Im(?:ag|\b)")
-_REAL = re.compile(r"(?i:(?<![a-z])re(?:al)?(?:part)?(?![a-z]))|[a-z]Re(?:al)?\b")
-_OTHER_ORDER = re.compile(
-    r"(?i)\bim\w*(?: parts?| ones?)?(?: comes?)? first|\b(?:revers|swap)"
-    r"|\breal(?: parts?| ones?)?(?: comes?)? (?:second|last|(?:after|follows)(?: \w+){0,2} im)"
-)
-"""A phrase by which the parts may stand otherwise than their names do."""
-_PLACING = re.compile(r"(?i)\b(?:first|then|before|after|preced|follow|col\w*\W*\d)")
-_SAYS_POLAR = re.compile(r"(?i)\b(?:abs|amp|mag|mod)\w*\W+(?:and\W+)?(?:phase|angle|arg)")
-_SAYS_COMPLEX = re.compile(r"(?i)\bcomplex (?:coef|amp|ci\b|vec)")
-_POLAR = r"abs|angle|arg|magnitude|modulus|phase|polar"
-_NO_PART = re.compile(rf"(?i)\b(?:err(?:or)?|std|sigma|{_POLAR})\b")
-_PROSE = re.compile(
-    r"(?i)\b(?:of|the|for|from|with|ground|excited)\b|\b(?:coef|amp|det|conf|state|string)\w*s\W*$"
-)
-"""A word that joins a phrase, or a plural at its end."""
 _NAME = re.compile(r"[^\W\d][^\d.]*")
-_PARTS_IN_DOUBT = "the second number may be no imaginary part; name the columns 'real' and 'imag'"
 
 
 class GivenDeterminant(NamedTuple):
@@ -79,10 +58,7 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     plain, settings = _without_settings(text, source)
     table = _without_numbering(parse_table(plain, source, Grammar(_is_mostly_data, _TUPLE_ENDS)))
     titles = [each for each in table.texts if not each.is_comment]
-    rows, parts = _determinants_in(table, source, (1, 1j)), None
-    if (swapped := _determinants_in(table, source, (1j, 1))) != rows:
-        parts = _named_parts(table, source)
-        rows = swapped if parts == (1j, 1) else rows
+    rows = _determinants_in(table, source, REAL_FIRST)
     if not rows:
         raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ab0")
     for title in titles:
@@ -90,11 +66,14 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
             cause = "this may be a title or a determinant; put # before a title or a remark"
             raise located(source, title.line, cause)
     _refuse_settings_in_comments(table, settings, rows[0].determinant, source)
-    remarks = [*(each.words for each in table.texts), *re.findall("#.*", text)]
-    _refuse_weights([row.coefficient for row in rows], remarks, source)
-    has_complex_cells = any(re.search(r"[\d.][ij]\b", row.text) for row in table.rows)
-    if any(row.coefficient.imag for row in rows) and not (has_complex_cells or parts):
-        _require_imaginary_column(table, source)
+    comments = re.findall("#.*", text)
+    if _determinants_in(table, source, (2, 2j)) != rows:  # Some row has two numbers.
+        rows = _determinants_in(table, source, order_of_parts(table, bool(comments), source))
+        if table.first_column() == ["0"] and not table.texts and rows[0].coefficient.imag:
+            cause = "the 0 may be an index or a real part; give one number, such as 0.9 or 0.9j"
+            raise located(source, table.rows[0].line, cause)
+    remarks = " ".join([*(each.words for each in table.texts), *comments])
+    _refuse_weights([row.coefficient for row in rows], remarks, names_amplitudes(table), source)
     return DeterminantList(rows, **settings)
 
 
@@ -147,69 +126,7 @@ def _without_numbering(table: Table) -> Table:
     return table.labelled() if is_index(index) and (is_spare or "2" in index) else table
 
 
-def _texts_above(table: Table) -> Iterator[tuple[Text, bool]]:
-    """Yield the lines above the rows, the nearest first, each with whether it may be a header."""
-    for row in table.rows[:1]:
-        width = len(_words(_ORBITALS.sub("0", row.text)))
-        for text in reversed(table.texts):
-            if text.line <= row.line:
-                yield text, _may_be_header(text, width)
-
-
-def _named_parts(table: Table, source: FilePath) -> _Parts | None:
-    """Find the order of real and imaginary parts, if a line states it above no other header."""
-    for text, is_header in _texts_above(table):
-        line = re.sub(r"\((?:[^() ]+ ){2}[^()]*\)", "", text.words)  # A remark names no column.
-        real, imaginary = _REAL.search(line), _IMAGINARY.search(line)
-        if anywhere := _IMAGINARY.search(text.words):
-            is_remarked = not imaginary and _REAL.search(text.words, anywhere.end())
-            if is_remarked or _OTHER_ORDER.search(text.words):
-                raise located(source, text.line, _PARTS_IN_DOUBT)
-        elif _SAYS_POLAR.search(text.words):
-            raise located(source, text.line, _PARTS_IN_DOUBT)
-        if imaginary and (real or is_header):
-            real = real or _AMPLITUDES.search(line) or _PLAIN_NUMBERS.search(line)
-            after = [x for x in _words(line[imaginary.end() :]) if not _DETERMINANTS.match(x)]
-            is_first = real.start() > imaginary.start() if real else bool(after)
-            is_polar = re.search(rf"(?i)\b(?:{_POLAR})\b", line) and not _REAL.search(line)
-            is_phrase = _PROSE.search(line) or _PLACING.search(line)
-            if is_polar or (is_first and (is_phrase or not real)):
-                raise located(source, text.line, _PARTS_IN_DOUBT)
-            return (1j, 1) if is_first else (1, 1j)
-        if _SAYS_COMPLEX.search(line):
-            if imaginary or _NO_PART.search(text.words) or _OTHER_ORDER.search(text.words):
-                raise located(source, text.line, _PARTS_IN_DOUBT)
-            return 1, 1j
-        if is_header and (_DETERMINANTS.search(line) or not text.is_comment):
-            break
-    return None
-
-
-def _require_imaginary_column(table: Table, source: FilePath) -> None:
-    """Refuse two columns of numbers if one may be an index, or a header calls it something else."""
-    for text, is_header in _texts_above(table):
-        if is_header:
-            cause = "a second number is an imaginary part; name its column 'imag', or leave it out"
-            raise located(source, text.line, cause)
-    if table.first_column() == ["0"]:
-        cause = "the 0 may be an index or a real part; give one number, such as 0.9 or 0.9j"
-        raise located(source, table.rows[0].line, cause)
-
-
-def _may_be_header(text: Text, width: int) -> bool:
-    """Tell whether a line may name a determinant and two numbers, above rows of `width` cells."""
-    line = re.sub(r" *\(.*?\)", "", text.words)
-    words = re.findall(r"[^\s,;]*[^\W\d][^\s,;]*", line)
-    has_cells = len(re.split(r"[,;](?! )|\t+|  +", line.strip(",; \t"))) > 2
-    has_columns = has_cells or line.count(", ") > 1 or _NO_PART.search(line)
-    if len(words) < 3 or (_PROSE.search(line) and not has_columns):
-        return False
-    names_numbers = _AMPLITUDES.search(line.replace("_", " ")) or _PLAIN_NUMBERS.search(line)
-    names_determinant = _DETERMINANTS.search(line) or not text.is_comment
-    return bool(names_numbers or (names_determinant and (has_cells or len(words) == width)))
-
-
-def _refuse_weights(values: list[complex], lines: list[str], source: FilePath) -> None:
+def _refuse_weights(values: list[complex], remarks: str, are_named: bool, source: FilePath) -> None:
     """Refuse numbers that may be squared coefficients, by their values and the file's words."""
     largest = sorted(values, key=abs, reverse=True)[:2]
     if all(z.imag and abs(z.imag - z.real * z.real) < _PRINTED_WEIGHT for z in largest):
@@ -222,15 +139,14 @@ def _refuse_weights(values: list[complex], lines: list[str], source: FilePath) -
     if not are_positive or total > 1 + _PRINTED_WEIGHT or sum(map(bool, values)) < 2:
         return
     sums_to_one = abs(total - 1) < min(_PRINTED_WEIGHT, abs(sum(z.real**2 for z in values) - 1))
-    remarks = " ".join(lines)
-    if _WEIGHTS.search(remarks) or ((sums_to_one or total < 1) and not _AMPLITUDES.search(remarks)):
+    if _WEIGHTS.search(remarks) or ((sums_to_one or total < 1) and not are_named):
         raise InputError(
             f"{source} may hold weights, which have lost their signs. Give amplitudes, not "
             "weights. If these are amplitudes, let their only title be 'coefficient'"
         )
 
 
-def _determinants_in(table: Table, source: FilePath, parts: _Parts) -> list[GivenDeterminant]:
+def _determinants_in(table: Table, source: FilePath, parts: Parts) -> list[GivenDeterminant]:
     rows = list[GivenDeterminant]()
     for row in table.rows:
         try:
@@ -240,7 +156,7 @@ def _determinants_in(table: Table, source: FilePath, parts: _Parts) -> list[Give
     return rows
 
 
-def _determinant_in(row: str, place: str, parts: _Parts) -> Iterator[GivenDeterminant]:
+def _determinant_in(row: str, place: str, parts: Parts) -> Iterator[GivenDeterminant]:
     """Yield a row's determinant, unless the row has nothing but brackets."""
     if found := _BRACKETED.search(row):
         raise InputError(f"{found[0]} may be a negative number; write it without brackets")

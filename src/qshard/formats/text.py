@@ -23,9 +23,13 @@ log = logging.getLogger("qshard.api")
 
 _GZIP_MAGIC = b"\x1f\x8b"
 _SPELLINGS = str.maketrans("dD\N{MINUS SIGN}", "ee-")
+_BARE_EXPONENT = re.compile(r"(\.\d{3,}+)(?=-[1-3]\d\d(?![\w.]))")
+"""Fortran leaves out the E of an exponent with three digits, as in 0.1234-101."""
 _COMMENT = re.compile("#[^\n]*")
+_PROSE = r" [-:=( ]*+(?!Pauli|Identity|np\.)\w*?(?![abdeijuxyzABDEIUXYZ])[^\W\d_]"
+"""A word with a letter that no number, Pauli string or determinant has."""
 _ERROR_CELL = re.compile(
-    r"#(?:N/[AD]|NV(?! +[A-Za-z]*[ce-hj-tvw])"  # Before a word of prose, that is diamond's defect.
+    rf"#(?:N/[AD]|NV(?!{_PROSE})"  # Before prose, that is diamond's defect.
     r'|(?:DIV/0|REF|VALUE|NUM|NULL|SPILL|CALC|ERROR)!|NAME\?)(?=[\s,;"]|$)'
     r'|#[¡¿]?(?:[^\Wa-z]|/){3,20}[!?](?=[\t,;"])'
 )
@@ -79,16 +83,19 @@ def without_comments(text: str, source: FilePath) -> str:
 
 
 def respelled(text: str) -> str:
-    """With Fortran's D exponents and typographic minus signs as Python writes them."""
-    return text.translate(_SPELLINGS)
+    """With Fortran's exponents and typographic minus signs as Python writes them."""
+    return _BARE_EXPONENT.sub(r"\1e", text.translate(_SPELLINGS))
 
 
 def parse_float(word: str) -> float:
     try:
-        value = float(respelled(word))
+        value = float(word)
     except ValueError:
-        hint = "; write decimals with a point" if "," in word else ""
-        raise InputError(f"{word[:40]!r} is not a number{hint}") from None
+        try:
+            value = float(respelled(word))
+        except ValueError:
+            hint = "; write decimals with a point" if "," in word else ""
+            raise InputError(f"{word[:40]!r} is not a number{hint}") from None
     if not math.isfinite(value):
         raise InputError(f"{word[:40]!r} is not a finite number")
     return value
