@@ -32,6 +32,11 @@ def completed(
 def fields_in(given: Struct | Fields | str | None) -> dict[str, Any]:
     if isinstance(given, str):
         return {"name": given}
+    if not isinstance(given, Struct | Mapping | None):
+        raise InputError(
+            f"expected a name, a settings object of qshard or a mapping of its fields, not "
+            f"{given!r:.60}. Other libraries' optimizers cannot be stored with a run"
+        )
     fields = asdict(given) if isinstance(given, Struct) else given or {}
     return {name: value for name, value in fields.items() if value is not None}
 

@@ -7,7 +7,7 @@ conserve whatever count or parity the given states share.
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -37,8 +37,9 @@ def superposition_gates(
     turns, gates = _turns(sizes, parents), _flips(int(states[0]), qubits)
     if phase := phases[0] + math.pi * (sizes[0] < 0):
         gates.append(Gate("gphase", (), (angle(phase),)))
+    finder = _Controls(states)
     for child, parent in enumerate(parents[1:], 1):
-        edge = _Edge.between(states[: child + 1], parent, qubits)
+        edge = _Edge.between(finder, parent, child, qubits)
         gates += *edge.frame, edge.rotation(angle(edge.sign * turns[child]))
         if phase := phases[child] - phases[parent]:
             own = *edge.controls, (edge.target, int(edge.sign > 0))
@@ -61,12 +62,12 @@ class FreeSuperposition:
     def circuit(self, qubit_count: int) -> Circuit:
         """Build the gates, which act on |0...0>. The parameters are start0, start1 and so on."""
         states, qubits = self._states, range(qubit_count)
-        gates = _flips(int(states[0]), qubits)
+        gates, finder = _flips(int(states[0]), qubits), _Controls(states)
         for child, parent in enumerate(self._parents[1:], 1):
-            edge = _Edge.between(states[: child + 1], parent, qubits)
+            edge = _Edge.between(finder, parent, child, qubits)
             gates += *edge.frame, edge.rotation(edge.sign * parameter(child - 1)), *edge.frame[::-1]
         for number, state in enumerate(states.tolist() * self._is_complex, len(states) - 1):
-            tested = _telling_apart(states, state, state)
+            tested = finder.telling_apart(len(states), state, state)
             controls = tuple((qubit, state >> qubit & 1) for qubit in tested)
             gates.append(Gate("gphase", (), (parameter(number),), controls))
         return Circuit(qubit_count, [f"start{k}" for k in range(self.parameter_count)], gates)
@@ -96,12 +97,14 @@ class _Edge(NamedTuple):
     """Of the angle that moves weight from the old state to the new one."""
 
     @classmethod
-    def between(cls, states: Ints, parent: int, qubits: Sequence[int]) -> "_Edge":
-        """Join the last of the `states` to its parent, and leave the others alone."""
-        old, new = int(states[parent]), int(states[-1])
+    def between(
+        cls, finder: "_Controls", parent: int, child: int, qubits: Sequence[int]
+    ) -> "_Edge":
+        """Join a state to its parent, and leave the earlier ones alone."""
+        old, new = finder.states[parent], finder.states[child]
         target, *others = (bit for bit in range(len(qubits)) if (old ^ new) >> bit & 1)
         low = new if old >> target & 1 else old
-        tested = (*others, *_telling_apart(states[:-1], old, new))
+        tested = (*others, *finder.telling_apart(child, old, new))
         controls = tuple((qubits[bit], low >> bit & 1) for bit in tested)
         frame = [cx(qubits[target], qubits[bit]) for bit in others]
         return cls(frame, qubits[target], controls, 1.0 if low == old else -1.0)
@@ -126,17 +129,25 @@ def _turns(sizes: list[float], parents: list[int]) -> list[float]:
 
 def _spanning_tree(states: Ints) -> tuple[Ints, list[int]]:
     """By Prim's algorithm: an order of the states, and the place of each one's parent in it."""
-    order, parents = [0], [0]
-    distances, nearest = np.bitwise_count(states ^ states[0]), np.zeros(len(states), np.int64)
-    taken = np.zeros(len(states), np.uint8)
-    for place in range(1, len(states)):
-        taken[order[-1]] = 255
-        order.append(int((distances | taken).argmin()))
-        parents.append(int(nearest[order[-1]]))
-        own = np.bitwise_count(states ^ states[order[-1]])
-        nearer = np.flatnonzero(own < distances)
-        distances[nearer], nearest[nearer] = own[nearer], place
-    return np.array(order), parents
+    from qshard.kernels.determinants.trees import spanning_tree  # It needs Numba.
+
+    order, parents = spanning_tree(np.array(states, np.int64))
+    return order, parents.tolist()
+
+
+class _Controls:
+    """Finds the qubits that keep a gate off the other states of a list."""
+
+    def __init__(self, states: Ints) -> None:
+        from qshard.kernels.determinants import trees
+
+        self.states: list[int] = states.tolist()
+        self._planes, self._find = trees.bit_planes(np.array(states, np.int64)), trees.telling_bits
+
+    def telling_apart(self, count: int, old: int, new: int) -> list[int]:
+        """Few bits, in which the others of the first `count` that a rotation would move differ."""
+        bits: list[int] = self._find(self._planes, count, old, new).tolist()
+        return bits
 
 
 def _phases_and_sizes(values: list[complex], parents: list[int]) -> tuple[list[float], list[float]]:
@@ -150,18 +161,6 @@ def _phases_and_sizes(values: list[complex], parents: list[int]) -> tuple[list[f
         phases[len(sizes) :] = [near if abs(phase - near) < _ROUNDING else phase]
         sizes.append(sign * math.sqrt(value.real * value.real + value.imag * value.imag))
     return phases, sizes
-
-
-def _telling_apart(earlier: Ints, old: int, new: int) -> Iterator[int]:
-    """Few bits, in which each other state that the rotation would move differs from `old`."""
-    flip, differences = old ^ new, earlier ^ old
-    inside = differences & flip
-    left = differences[(inside == 0) | (inside == flip)] & ~flip
-    left = left[left != 0]
-    while len(left):
-        bits = np.unpackbits(left.astype("<i8").view(np.uint8), bitorder="little").reshape(-1, 64)
-        yield (bit := int(bits.sum(axis=0).argmax()))
-        left = left[bits[:, bit] == 0]
 
 
 def _atan2(y: float, x: float) -> float:

@@ -17,6 +17,7 @@ import psutil
 
 import qshard
 from qshard import codec
+from qshard.cluster.node.affinity import BINDING_VARIABLES, on_given_cores
 from qshard.cluster.node.resources import kills_for_memory
 from qshard.cluster.node.settings import NodeSettings
 from qshard.faults import fault_context
@@ -35,7 +36,7 @@ def spawn(module: str, settings: NodeSettings) -> tuple[subprocess.Popen[bytes],
 
     It leads a session of its own, so a terminal's Ctrl-C reaches only the command itself.
     """
-    with no_fork, ExitStack() as stack:
+    with on_given_cores(), no_fork, ExitStack() as stack:
         ours, theirs = socket.socketpair()
         stack.enter_context(theirs)
         encoded = codec.encode(settings)
@@ -57,7 +58,8 @@ def child_environment() -> dict[str, str]:
     """
     home, given = Path(qshard.__file__).parent.parent, os.environ.get("PYTHONPATH", "")
     searched = [*site.getsitepackages(), site.getusersitepackages(), *given.split(os.pathsep)]
-    environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+    environment = {k: v for k, v in os.environ.items() if k not in BINDING_VARIABLES}
+    environment["OPENBLAS_NUM_THREADS"] = "1"
     if home not in map(Path, searched):
         environment["PYTHONPATH"] = os.pathsep.join(filter(None, [str(home), given]))
     return environment

@@ -1,12 +1,13 @@
 """How many cores and how much memory this process may really use."""
 
 import math
-import os
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
+
+from qshard.cluster.node.affinity import given_cores
 
 _CGROUPS = Path("/sys/fs/cgroup")
 _MEMBERSHIP = Path("/proc/self/cgroup")
@@ -20,7 +21,7 @@ _MEMORY_FILES = (
 
 def usable_cores(root: Path = _CGROUPS, membership: Path = _MEMBERSHIP) -> int:
     """The affinity mask, or a container's CPU quota if that is less."""
-    cores = len(os.sched_getaffinity(0))
+    cores = len(given_cores())
     for group in _groups("", root, membership):
         with suppress(OSError, ValueError):
             quota, period = map(int, (group / "cpu.max").read_text().split())
