@@ -81,19 +81,25 @@ class JobServer:
             if self._ranks and self._ranks.is_interrupted:
                 self._ranks.note_signals()
                 wait_s = min(wait_s, SIGNAL_POLL_S)
-            for key, _ in self._selector.select(wait_s):
+            for key, events in self._selector.select(wait_s):
                 if key.data is None:
                     for order in self._agent.read():
                         self._obey(order)
                     break  # The other events may be of ranks that are gone now.
-                if self._kept:  # One of them has failed.
-                    self._end_kept_ranks()
-                    break
-                for answer in self._ranks.hear(key.data) if self._ranks else ():
-                    self._answer(answer)
+                self._attend_rank(key.data, bool(events & selectors.EVENT_READ))
             if time.monotonic() >= next_tick:
                 next_tick = time.monotonic() + tick_s
                 self._answer(self._ranks.look(tick_s) if self._ranks else orders.JobActivity())
+
+    def _attend_rank(self, slot: int, has_spoken: bool) -> None:
+        """Hear a rank, or else send it more. A kept one speaks only if it has failed."""
+        if self._kept and (has_spoken or self._kept.feed(slot)):
+            self._end_kept_ranks()
+        elif self._ranks and has_spoken:
+            for answer in self._ranks.hear(slot):
+                self._answer(answer)
+        elif self._ranks and (failure := self._ranks.feed(slot)):
+            self._answer(failure)
 
     def _answer(self, answer: orders.NodeAnswer | orders.JobActivity) -> None:
         if isinstance(answer, orders.JobActivity):

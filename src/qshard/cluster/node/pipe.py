@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+from collections import deque
+from contextlib import suppress
 from typing import Any, Generic
 
 from qshard.wire.channel import Channel
@@ -26,6 +28,26 @@ class Pipe(Generic[Incoming]):
         messages = list(self._frames.received)
         self._frames.received.clear()
         return messages
+
+
+class QueuedPipe(Pipe[Incoming]):
+    """An end that never waits for its reader, who may be computing for any length of time."""
+
+    def __init__(self, connection: socket.socket, kind: Any) -> None:
+        super().__init__(connection, kind)
+        self.unsent: deque[memoryview] = deque()
+
+    def queue(self, message: object) -> None:
+        self.unsent.append(memoryview(self._frames.encode(message)))
+
+    def flush(self) -> None:
+        """Send as much as the socket takes now."""
+        with suppress(BlockingIOError):
+            while self.unsent:
+                first = self.unsent[0]
+                self.unsent[0] = first[self.socket.send(first, socket.MSG_DONTWAIT) :]
+                if not self.unsent[0]:
+                    self.unsent.popleft()
 
 
 async def open_pipe(connection: socket.socket, kind: Any) -> Channel[Any]:

@@ -33,6 +33,7 @@ from qshard.kernels.team import Team
 from qshard.placement.placement import Placement
 from qshard.procedures.kinds import KINDS
 from qshard.rank.due_work import DueWork
+from qshard.rank.lone_work import lone_progress, lone_work
 from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
@@ -106,10 +107,7 @@ class Rank:
 
     def _obey(self, order: RankOrder) -> None:
         if isinstance(order, orders.NextPlan):
-            plan = codec.decode(order.plan, Plan)
-            self._program = Program(plan, codec.decode(order.placement, Placement), self._program)
-            if codec.content_hash(order.plan) != order.plan_hash:
-                raise CorruptionError("the plan is damaged in memory")
+            self._build_tables(order)
         elif isinstance(order, orders.Launch):
             self._begin_epoch(order)
             self._make_worker()
@@ -123,6 +121,13 @@ class Rank:
             self._take_over(order)
         else:
             self._comply(self._do_stage(order))
+
+    @lone_work()
+    def _build_tables(self, order: orders.NextPlan) -> None:
+        plan = codec.decode(order.plan, Plan)
+        self._program = Program(plan, codec.decode(order.placement, Placement), self._program)
+        if codec.content_hash(order.plan) != order.plan_hash:
+            raise CorruptionError("the plan is damaged in memory")
 
     def _comply(self, value: object = None) -> None:
         self._server.send(orders.Complied(0, (codec.encode(value),)))
@@ -270,7 +275,7 @@ class Rank:
             awaited = [peer + 1 for peer in self._mesh.waiting_on[: PROGRESS_WORDS - 1]]
             progress[1:] = awaited + [0] * (PROGRESS_WORDS - 1 - len(awaited))
             moved = transfer.mesh.progress if (transfer := self._transfer) else 0
-            progress[0] = (self._worker.progress + moved) & (1 << 63) - 1
+            progress[0] = (self._worker.progress + moved + lone_progress()) & (1 << 63) - 1
 
 
 def _in_background(function: Callable[..., None], *arguments: object) -> None:

@@ -19,7 +19,7 @@ from qshard.cluster.node.children import describe_exit, is_working
 from qshard.cluster.node.forking import REFUSED, fork_all
 from qshard.cluster.node.gauges import Gauges
 from qshard.cluster.node.limits import ForkError, KilledForkerError
-from qshard.cluster.node.pipe import Pipe
+from qshard.cluster.node.pipe import Pipe, QueuedPipe
 from qshard.cluster.node.rank_loop import PROGRESS_WORDS, Rank, RankOrder, RankSetup
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.gauge import REQUEST_SAMPLE_S
@@ -42,7 +42,7 @@ class LocalRanks:
         self._timeouts = setup.settings.cluster.timeouts
         self._selector = selector
         self._pids: dict[int, int] = {}
-        self._pipes: list[Pipe[_FromRank]] = []
+        self._pipes: list[QueuedPipe[_FromRank]] = []
         shared = mmap.mmap(-1, 8 * PROGRESS_WORDS * count)
         self._shared_progress = np.frombuffer(shared, np.int64).reshape(count, PROGRESS_WORDS)
         self._progress = np.zeros(count, np.int64)
@@ -91,9 +91,8 @@ class LocalRanks:
             lines = []
             for slot in range(len(self._shared_progress)):
                 ours, line = socket.socketpair()
-                ours.settimeout(self._timeouts.silence_s / 2)
                 lines.append(theirs.enter_context(line))
-                self._pipes.append(Pipe(ours, _FromRank))
+                self._pipes.append(QueuedPipe(ours, _FromRank))
                 self._selector.register(ours, selectors.EVENT_READ, slot)
 
             def main(slot: int) -> None:
@@ -134,12 +133,20 @@ class LocalRanks:
     def _send(self, order: RankOrder) -> orders.Failed | None:
         encoded = codec.encode(order)
         for slot, pipe in enumerate(self._pipes):
-            try:
-                pipe.send(encoded)
-            except TimeoutError:
-                return self._failed(slot, "does not read its requests")
-            except OSError:
-                return self._died(slot)
+            pipe.queue(encoded)
+            if failure := self.feed(slot):
+                return failure
+        return None
+
+    def feed(self, slot: int) -> orders.Failed | None:
+        """Send a rank what its pipe has room for. Whether it is stuck is for `look` to tell."""
+        pipe = self._pipes[slot]
+        try:
+            pipe.flush()
+        except OSError:
+            return self._died(slot)
+        events = selectors.EVENT_READ | (selectors.EVENT_WRITE if pipe.unsent else 0)
+        self._selector.modify(pipe.socket, events, slot)
         return None
 
     def hear(self, slot: int) -> Iterator[_FromRank]:

@@ -26,6 +26,10 @@ from qshard.state.sector import Sector
 from qshard.state.strings import labels_of
 from qshard.sweeps.tables import GrowingTable
 
+_KEPT_ACTIONS = 1 << 14
+"""Those of a sweep with 10,000 angles. Both sweeps are built twice, and each time ask for all in
+turn, so a cache that cannot hold them all never has one."""
+
 
 class _Action(NamedTuple):
     """What a rotation does to one side of a tile, in masks of that side's patterns."""
@@ -103,7 +107,7 @@ class RotationTables:
         return self._known[action]
 
 
-@lru_cache(8192)
+@lru_cache(_KEPT_ACTIONS)
 def _actions(
     x: int,
     z: int,
@@ -141,7 +145,7 @@ def _actions(
     return actions, shared
 
 
-@sealed_cache(2048)
+@sealed_cache(_KEPT_ACTIONS)
 def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
     """Its groups, buckets and pairs, numbered from zero."""
     firsts, kinds, positions = _patterns(action.labels, action.order, action.planes)
