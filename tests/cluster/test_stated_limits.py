@@ -11,8 +11,6 @@ from types import SimpleNamespace
 
 import pytest
 
-import qshard
-from qshard.api.in_process.sector import SmallSector
 from qshard.cluster.coordinator import run_list
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.node_health import NodeHealth
@@ -97,17 +95,6 @@ def test_other_users_cannot_read_a_run(client, run):
     finally:
         os.umask(before)
     assert not Path(run).stat().st_mode & 0o007
-
-
-@limit(reason="small spaces have no checks for damage", raises=pytest.fail.Exception)
-def test_damage_to_a_small_active_space_is_noticed(monkeypatch):
-    pyscf, state = pytest.importorskip("pyscf"), SmallSector.state
-    from qshard.adapters.pyscf import FciSolver
-
-    monkeypatch.setattr(SmallSector, "state", lambda *given: (1 + 1e-8) * state(*given))
-    casci = pyscf.M(atom="H 0 0 0; H 0 0 0.7", verbose=0).RHF().run().CASCI(2, 2)
-    with FciSolver() as casci.fcisolver, pytest.raises(qshard.QshardError):
-        casci.run()
 
 
 @limit(reason="a slow listing serves for 30 s")

@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
 from qshard.optimizers import schedules, self_test, update
+from qshard.orbitals import newton
+from qshard.orbitals import self_test as of_orbitals
 from qshard.placement.placement import place
 from qshard.rank import growing, last_singles, sector_density
 from qshard.rank.program import Program
@@ -17,6 +19,12 @@ from tests.rank.test_screening import molecular
 from tests.rank.test_take_over import growth
 from tests.support.instruction_sets import output_with_avx2
 from tests.support.meshes import run_on_mesh
+
+KNOWN = {
+    sector_density._test_answer: sector_density._TEST_ANSWER,
+    last_singles._test_answer: last_singles._TEST_ANSWER,
+    of_orbitals._answer: of_orbitals._ANSWER,
+}
 
 
 def suspects_by_rank(kind, spoil, folder):
@@ -30,7 +38,7 @@ def suspects_by_rank(kind, spoil, folder):
     program = Program(plan, place(plan, 1))
 
     def work(mesh):
-        for answer in self_test._answer, sector_density._test_answer:
+        for answer in self_test._answer, *KNOWN:
             answer.cache_clear()  # The rank was forked from this process.
         spoil(pytest.MonkeyPatch())
         try:
@@ -89,7 +97,6 @@ def test_a_rank_blames_itself_for_a_wrong_choice_from_the_pool(tmp_path):
     assert suspects_by_rank("pool", with_the_slopes_reversed, tmp_path) != [None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one rank does that work")
 def test_a_rank_blames_itself_for_wrong_derivatives_of_the_orbitals(tmp_path):
     def with_steeper_slopes(patch):
         def gradients(*arguments, sound=last_singles.orbital_gradients):
@@ -100,7 +107,17 @@ def test_a_rank_blames_itself_for_wrong_derivatives_of_the_orbitals(tmp_path):
 
     suspects = suspects_by_rank("half", with_steeper_slopes, tmp_path)
     (tmp_path / "reached").unlink()
-    assert suspects != [None]
+    assert suspects == [((0,), True)]
+
+
+def test_a_rank_blames_itself_for_wrong_moves_of_the_orbitals(tmp_path):
+    def with_shorter_moves(patch):
+        def rotated(team, rotation, generator, sound=newton.rotated):
+            return sound(team, rotation, 0.999 * generator)
+
+        patch.setattr(newton, "rotated", rotated)
+
+    assert suspects_by_rank("orbitals", with_shorter_moves, tmp_path) == [((0,), True)]
 
 
 def test_the_known_density_matrices_are_those_of_pyscf():
@@ -113,9 +130,9 @@ def test_the_known_density_matrices_are_those_of_pyscf():
 
 
 def test_the_answers_have_the_same_bits_with_other_instructions():
-    known = [sector_density._TEST_ANSWER, *self_test._ANSWERS.values()]
+    known = [*KNOWN.values(), *self_test._ANSWERS.values()]
     assert output_with_avx2(__name__) == [*map(repr, known)]
 
 
 if __name__ == "__main__":
-    print(sector_density._test_answer(), *(self_test._answer(*key) for key in self_test._ANSWERS))
+    print(*(answer() for answer in KNOWN), *(self_test._answer(*key) for key in self_test._ANSWERS))

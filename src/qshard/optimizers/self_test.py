@@ -8,7 +8,7 @@ from typing import get_args
 
 import numpy as np
 
-from qshard.errors import CorruptionError
+from qshard.numerics.known_answers import require_answer
 from qshard.optimizers.method import alone, dots, weighted_sum
 from qshard.optimizers.schedules import learning_rate
 from qshard.optimizers.settings import (
@@ -20,7 +20,7 @@ from qshard.optimizers.settings import (
 )
 from qshard.optimizers.update import initial_state, update
 
-_STEPS, _PARAMETERS, _TOLERANCE = 7, 19, 1e-12
+_STEPS, _PARAMETERS = 7, 19
 _ANSWERS = {
     ("adam", False): -0.7538152908764316,
     ("sgd", False): -0.6418195645270118,
@@ -34,9 +34,7 @@ _ANSWERS = {
 def check_optimizer(settings: OptimizerSettings, rank: int) -> None:
     """Raise `CorruptionError` if this process moves parameters otherwise than a sound one."""
     method = settings.name, has_reduced_hessian(settings)
-    if not abs((found := _answer(*method)) - _ANSWERS[method]) <= _TOLERANCE:
-        message = f"a test of {settings.name} gave {found!r} for {_ANSWERS[method]!r}"
-        raise CorruptionError(f"{message}. Its CPU is faulty", (rank,))
+    require_answer(settings.name, _answer(*method), _ANSWERS[method], rank)
 
 
 @cache

@@ -1,16 +1,23 @@
 """What a step of half storage measures for the singles that its sweeps leave out."""
 
+from functools import cache
+
 import numpy as np
 
+from qshard.arithmetic.integrals import LastSingles, SpinIntegrals
 from qshard.arithmetic.terms import Terms, terms_of
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.mapping import integrals_as_paulis
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.numerics.exact import accumulate_all, zero_sums
+from qshard.numerics.known_answers import made_up, require_answer
 from qshard.numerics.seals import Seal, made_twice
+from qshard.optimizers.method import alone, weighted_sum
 from qshard.rank.orbital_rotation import SinglesRotation, energy_from, orbital_gradients
 from qshard.rank.sector_density import measure_densities
 from qshard.rank.state import LocalState
+
+_TEST_ANSWER = -0.6078509619426582
 
 
 def add_singles_derivatives(state: LocalState, norm: float) -> float:
@@ -25,21 +32,35 @@ def add_singles_derivatives(state: LocalState, norm: float) -> float:
     measured = Seal("density matrices", [two])
 
     def find_sums() -> Ints:
-        rotation = SinglesRotation(last, work.angles)
-        derivatives = rotation.derivatives(
-            orbital_gradients(integrals, traced(two, electrons), two)
-        )
+        derivatives = _derivatives(last, work.angles, integrals, two, electrons)
         sums = zero_sums(len(work.angle_sums))
         for single, derivative in zip(last.singles, derivatives, strict=True):
             accumulate_all(sums[single.angle], np.array([derivative / 2]))  # As the adjoint does.
         return sums
 
     if state.mesh.rank == 0:
+        require_answer("the last singles' derivatives", _test_answer(), _TEST_ANSWER)
         sums, _ = made_twice("last singles' derivatives", find_sums)
         work.angle_sums += sums
     expectation = energy_from(integrals, traced(two, electrons), two, norm)
     measured.check()
     return expectation
+
+
+def _derivatives(
+    last: LastSingles, angles: Floats, turned: SpinIntegrals, two: Floats, electrons: int
+) -> Floats:
+    gradients = orbital_gradients(turned, traced(two, electrons), two)
+    return SinglesRotation(last, angles).derivatives(gradients)
+
+
+@cache
+def _test_answer() -> float:
+    """Add up the derivatives of a made-up problem. No other rank finds the real ones."""
+    two_body, two = made_up(2, 3, 4, 4, 4, 4)
+    integrals = SpinIntegrals(np.zeros(1), made_up(2, 4, 4), two_body)
+    last = LastSingles(np.array([[0, 2, 0, 0], [1, 3, 1, 1], [0, 3, 2, 2]]), integrals)
+    return weighted_sum(_derivatives(last, made_up(3), integrals, two, 4), 1.0, 0, alone)
 
 
 def traced(two: Floats, electrons: int) -> Floats:

@@ -17,9 +17,11 @@ from qshard.model.starts import mean_over_starts
 from qshard.numerics.seals import Seal
 from qshard.orbitals.derivatives import Densities
 from qshard.orbitals.newton import relaxed
+from qshard.orbitals.self_test import check_relaxation
 from qshard.orbitals.transformation import Transformation, Transformed
 from qshard.rank.averaging import for_each_start
 from qshard.rank.last_singles import traced
+from qshard.rank.lone_work import lone_work
 from qshard.rank.orbital_rotation import energy_from
 from qshard.rank.sector_density import SpinDensities, measure_densities
 from qshard.rank.state import LocalState
@@ -103,6 +105,7 @@ class OrbitalKeeper:
         self._at_trial = None
         return self.start.kept if self.start else None
 
+    @lone_work()
     def _move(self, densities: Densities) -> bytes:
         start, space = self.start, self._state.program.plan.relaxation
         assert start and space
@@ -121,6 +124,7 @@ class OrbitalKeeper:
         integrals = PackedIntegrals(irreps, float(constant), one_body, packed)
         orbitals = RelaxedOrbitals(at.rotation, space.core, integrals, gradient_norm, gain)
         encoded = codec.encode(orbitals.with_checksum())
+        check_relaxation()
         for seal in at.seals:
             seal.check()
         self._at_trial = at

@@ -14,6 +14,7 @@ from qshard.kernels.sector.density import LOWER_BITS, SQUARE_BITS, UPPER_BITS, a
 from qshard.kernels.team import Team, allocate
 from qshard.numerics.bit_tables import deposit_bits
 from qshard.numerics.exact import zero_sums
+from qshard.numerics.known_answers import require_answer
 from qshard.optimizers.method import Total, alone, weighted_sum
 from qshard.placement.dealing import deal
 from qshard.rank.heavy_cores import heavy_cores
@@ -28,7 +29,7 @@ from qshard.sweeps.workspace import Workspace
 
 _LEAST_SQUARE = 1 << (SQUARE_BITS - 36)
 """Added to each string's. It covers rounding, and keeps products on the totals' grid."""
-_TEST_ANSWER, _TEST_TOLERANCE = 0.4024161913653094, 1e-12
+_TEST_ANSWER = 0.4024161913653094
 
 
 class SpinDensities(NamedTuple):
@@ -54,9 +55,7 @@ def measure_densities(
     `neglected_share` of psi's weight they are estimates, which take far less time.
     """
     plan, work = state.program.plan, state.work
-    if not abs((found := _test_answer()) - _TEST_ANSWER) <= _TEST_TOLERANCE:
-        message = f"a test of density matrices gave {found!r} for {_TEST_ANSWER!r}"
-        raise CorruptionError(f"{message}. Its CPU is faulty", (state.mesh.rank,))
+    require_answer("density matrices", _test_answer(), _TEST_ANSWER, state.mesh.rank)
     vectors, bounds = [work.psi], [1.0]
     if plan.phases[phase].vectors == 2:
         assert work.lam is not None

@@ -17,6 +17,7 @@ from qshard.chemistry import SpinOrder, qubit_map
 from qshard.chemistry.fci import strings_of
 from qshard.chemistry.states.configurations import StartVectors
 from qshard.compiler.pool import excitation_table
+from qshard.errors import CorruptionError
 from qshard.kernels.determinants import pairs as kernels
 from qshard.kernels.determinants.pairs import Pairs
 from qshard.model.circuit import Circuit, Gate
@@ -35,6 +36,8 @@ _MOST_PAIRS = 1 << 24
 """Of a Hamiltonian. With the pool's, each takes up to 26 bytes. With more, a rank is as quick."""
 _NOISE = 1e-9
 """A smaller term that leaves the irrep adds only its square to a variance, and is left out."""
+_TOLERANCE = 1e-10
+"""Of the checks for damage, relative to the sizes that are compared."""
 
 
 class Rotations(NamedTuple):
@@ -57,10 +60,15 @@ class SparseOperator(NamedTuple):
     starts: Ints
     columns: Pairs
     elements: Floats
+    column_sums: Floats
+    weight: float
+    """The sizes of its terms together."""
 
     def times(self, psi: Floats) -> Floats:
+        """Apply it to a normalised state, and check the sum of the result."""
         lam = self.diagonal * psi
         kernels.add_product(self.starts, self.columns, self.elements, psi, lam)
+        _expect("the sum of H psi", np.sum(lam), np.sum(self.column_sums * psi), self.weight)
         return lam
 
 
@@ -138,7 +146,9 @@ class SmallSector:
         bounds, pairs = kernels.list_pairs(self.determinants, flips[numbers], sources, 0 * sources)
         terms = np.column_stack([firsts, firsts + sizes])[numbers]
         elements = kernels.pair_elements(self.determinants, bounds, pairs, terms, z, weights)
-        return SparseOperator(diagonal, *kernels.by_rows(pairs, elements, len(diagonal)))
+        rows, column_sums = kernels.by_rows(pairs, elements, len(diagonal)), diagonal.copy()
+        kernels.add_product(*rows, np.ones(len(diagonal)), column_sums)
+        return SparseOperator(diagonal, *rows, column_sums, float(np.sum(abs(weights))))
 
     def state(self, gates: Rotations, params: Floats) -> Floats:
         psi = np.zeros(len(self.determinants))
@@ -148,10 +158,12 @@ class SmallSector:
 
     def gradient(self, gates: Rotations, params: Floats, psi: Floats, lam: Floats) -> Floats:
         """Of <psi|H|psi>, from the state and H times it."""
-        turns = gates.sines_and_cosines(params)
-        slopes = kernels.rotate_back(
-            *self._tables, gates.moves, *turns, np.column_stack([psi, lam])
-        )
+        turns, both = gates.sines_and_cosines(params), np.column_stack([psi, lam])
+        slopes = kernels.rotate_back(*self._tables, gates.moves, *turns, both)
+        (start, turned), square = both.T, np.sum(lam * lam)
+        start[self._places] -= self._signs * self._opening.real_amplitudes(params)
+        _expect("psi's distance from its start after the adjoint", np.abs(start).max(), 0.0)
+        _expect("the squared length of H psi", np.sum(turned * turned), square, square)
         return _by_owner(gates, slopes, len(params))
 
     def largest(self, psi: Floats, count: int) -> States:
@@ -165,7 +177,16 @@ class SmallSector:
 
 def mean_of(psi: Floats, lam: Floats) -> float:
     """Of the operator that made `lam`. BLAS would wake its threads for so short a sum."""
-    return float(np.sum(psi * lam) / np.sum(psi * psi))
+    _expect("its norm", norm := np.sum(psi * psi), 1.0)
+    return float(np.sum(psi * lam) / norm)
+
+
+def _expect(what: str, found: float, wanted: float, scale: float = 1.0) -> None:
+    if not abs(found - wanted) <= _TOLERANCE * scale:
+        raise CorruptionError(
+            f"the state is damaged: {what} is {float(found)!r}, not {float(wanted)!r}. "
+            "This machine's memory or CPU is faulty"
+        )
 
 
 def _by_owner(gates: Rotations, slopes: Floats, count: int) -> Floats:
