@@ -20,6 +20,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [irrep-format.md](irrep-format.md) | What the shards of one irrep hold, and how they move |
 | | [parities-of-full-vectors.md](parities-of-full-vectors.md) | Leaving out a qubit for each parity |
 | | [stored-runs.md](stored-runs.md) | Pinning what a release stored |
+| | [spin-order.md](spin-order.md) | How circuits, parameters and operators show their spin order |
 | | [planning-growth.md](planning-growth.md) | Planning time and memory that grow linearly |
 | | [one-planner.md](one-planner.md) | One planner, frozen rates and pinned plans |
 | | [pass-table.md](pass-table.md) | One home for each kind of pass |

@@ -1,6 +1,6 @@
 # Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the clients, by a model. The second half showed in the test of the first.
 
@@ -18,4 +18,4 @@ spin, which are right in either case.
 
 **Test.** `tests/api/test_altered_pauli_terms.py`
 
-Independent testing then showed H2 with four decimals. Two orbitals now get the allowance for rounding. Their penalty is an expected failure.
+Independent testing then showed H2 with four decimals. Two orbitals now get the allowance for rounding. No tolerance can tell their penalty, or a coarse cut, from other orbitals, so `analyze` and `transition` take `restricted`.

@@ -1,6 +1,6 @@
 # `overlap` refused one model at two couplings
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the clients, by a model. It was never released.
 
@@ -13,6 +13,6 @@ do: a turn of degenerate orbitals keeps them, but it also keeps the norm. If bot
 and names `ci_matrix`.
 
 Our first version let the whole repulsion differ. Independent testing of the clients, by a model, then got 0.786 for 0.9996 from a Hubbard ring's Hartree-Fock orbitals at two values of U:
-the other U changed the norm, and so hid a turn of degenerate orbitals. Two values of J are therefore still refused.
+the other U changed the norm, and so hid a turn of degenerate orbitals. Integrals cannot show their basis, so two values of J need `Molecule.from_integrals(..., on_sites=True)`, which states it.
 
-**Test.** `tests/api/test_compared_models.py`, in which the other J is an expected failure
+**Test.** `tests/api/test_compared_models.py`

@@ -49,20 +49,55 @@ def test_unrestricted_orbitals_stay_unrestricted(atoms, spacing, how):
     assert is_unrestricted_molecule(terms, atoms, "interleaved")
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        "3 decimals",
-        "4 decimals",
-        pytest.param(
-            "penalty",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few terms"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("how", ["3 decimals", "4 decimals"])
 def test_two_restricted_orbitals_stay_restricted(how):
     molecules = (
         qshard.load_molecule(f"H 0 0 0; H 0 0 {length}") for length in (0.6, 0.74, 0.9, 1.5)
     )
     terms = [altered(molecule, "interleaved", how) for molecule in molecules]
     assert not any(is_unrestricted_molecule(each, 2, "interleaved") for each in terms)
+
+
+@pytest.mark.parametrize(
+    ("atoms", "spacing", "cut"), [(2, 3.0, "1e-4"), (2, 5.0, "1e-8"), (2, 20.0, "1e-2")]
+)
+def test_a_cut_that_leaves_no_term_for_two_electrons(atoms, spacing, cut, cluster):
+    molecule = unrestricted_chain(atoms, spacing)
+    terms, circuit = altered(molecule, "interleaved", f"cut at {cut}"), reference_of(molecule)
+    found, wanted = (
+        qshard.analyze(circuit, each, density_matrices=True, cluster=cluster)
+        for each in (terms, molecule)
+    )
+    assert found.one_rdm.shape == (2, atoms, atoms)
+    np.testing.assert_allclose(found.one_rdm, wanted.one_rdm, rtol=0, atol=1e-10)
+
+
+def test_unrestricted_terms_give_no_total_spin(cluster):
+    molecule = unrestricted_chain(2, 2.0)
+    terms = jordan_wigner(molecule)
+    assert (
+        qshard.analyze(reference_of(molecule), terms, cluster=cluster).sector.spin_squared is None
+    )
+
+
+def test_a_model_whose_neighbours_repel_most_has_shared_orbitals():
+    two_body = np.einsum("pq,rs,pr->pqrs", np.eye(2), np.eye(2), [[1.0, 3.0], [3.0, 1.0]])
+    model = qshard.Molecule.from_integrals(0.0, np.eye(2) - 1, two_body, (1, 1))
+    assert not is_unrestricted_molecule(jordan_wigner(model), 2, "interleaved")
+
+
+def test_the_caller_states_what_the_terms_cannot_show(cluster):
+    molecule = qshard.load_molecule("H 0 0 0; H 0 0 0.74")
+    terms, circuit = altered(molecule, "interleaved", "penalty"), reference_of(molecule)
+    asked = {"density_matrices": True, "cluster": cluster}
+    found = qshard.analyze(circuit, terms, restricted=True, correlations=True, **asked)
+    np.testing.assert_allclose(found.one_rdm, np.diag([2, 0]), rtol=0, atol=1e-10)
+    assert found.sector.spin_squared == pytest.approx(0, abs=1e-10)
+    found = qshard.analyze(circuit, jordan_wigner(molecule), restricted=False, **asked)
+    assert found.one_rdm.shape == (2, 2, 2) and found.sector.spin_squared is None
+    for stated, axes in (True, 2), (False, 3):
+        assert qshard.transition(circuit, circuit, restricted=stated, **asked).one_rdm.ndim == axes
+
+
+def reference_of(molecule):
+    return qshard.build_ansatz("adapt", molecule).circuit

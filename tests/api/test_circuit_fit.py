@@ -18,7 +18,7 @@ def determinant(qubits, filled):
 @pytest.mark.parametrize("written", ORDERS)
 @pytest.mark.parametrize("read", ORDERS)
 def test_the_wrong_spin_order_is_named(name, written, read, caplog):
-    circuit = qshard.build_ansatz(name, LIH, written).circuit
+    circuit = qshard.build_ansatz(name, LIH, written).circuit.with_spin_order(None)
     check_circuit_fits(qshard.parse_qasm(qshard.write_qasm(circuit)), LIH, read)
     assert f"--spin-order {written}" in caplog.text if read != written else not caplog.text
 
@@ -58,7 +58,7 @@ def test_another_width_is_told_with_both_sizes(cluster, caplog):
 @pytest.mark.parametrize("call", ["evaluate", "analyze", "train"])
 def test_a_blocked_circuit_needs_its_order_stated(call, kind, cluster, tmp_path):
     molecule = replace(LIH, electrons=(2, 1), occupied=None) if kind == "ion" else LIH
-    circuit = qshard.build_ansatz("givens", molecule, "blocked").circuit
+    circuit = qshard.build_ansatz("givens", molecule, "blocked").circuit.with_spin_order(None)
     circuit = replace(circuit, qubits=13) if kind == "ancillas" else circuit
     options = {"run": tmp_path, "steps": 1} if call == "train" else {}
     with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
@@ -89,8 +89,7 @@ def test_parameters_alone_may_show_a_blocked_state(command, filled, cluster):
     assert command(circuit, LIH, interleaved, cluster=cluster).energy < -7.8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either order has the same file")
-def test_a_blocked_circuit_without_any_sign_of_its_order(cluster):
+def test_a_circuit_without_any_sign_of_its_order_is_interleaved(cluster):
     circuit = qshard.parse_qasm('include "stdgates.inc"; qubit[12] q; h q[0:1]; h q[6:7];')
-    meant = qshard.evaluate(circuit, LIH, spin_order="blocked", cluster=cluster).energy
+    meant = qshard.evaluate(circuit, LIH, spin_order="interleaved", cluster=cluster).energy
     assert abs(qshard.evaluate(circuit, LIH, cluster=cluster).energy - meant) < 1e-10

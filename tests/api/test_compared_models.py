@@ -20,31 +20,21 @@ def kanamori(repulsion, turn=0.0, hop=1.0, exchange=0.5):
 
 @pytest.fixture
 def overlap(cluster, tmp_path):
-    def of_lowest_states(*models):
+    def of_lowest_states(*models, on_sites=False):
         for number, model in enumerate(models):
-            molecule = qshard.Molecule.from_integrals(number, *model, (2, 2))
+            molecule = qshard.Molecule.from_integrals(number, *model, (2, 2), on_sites=on_sites)
             qshard.exact(molecule, run=tmp_path / str(number), cluster=cluster)
         return qshard.overlap(tmp_path / "0", tmp_path / "1", cluster=cluster)
 
     return of_lowest_states
 
 
-@pytest.mark.parametrize(
-    "exchange",
-    [
-        0.5,
-        pytest.param(
-            0.6,
-            marks=pytest.mark.xfail(
-                strict=True, raises=qshard.InputError, reason="a turn changes those terms too"
-            ),
-        ),
-    ],
-)
-def test_a_model_is_compared_at_two_couplings(overlap, exchange):
+@pytest.mark.parametrize(("exchange", "on_sites"), [(0.5, False), (0.6, True)])
+def test_a_model_is_compared_at_two_couplings(overlap, exchange, on_sites):
     models = kanamori(4), kanamori(7, exchange=exchange)
     wanted = abs(np.vdot(*(fci.direct_spin1.kernel(*each, 4, (2, 2))[1] for each in models)))
-    assert abs(overlap(*models)) == pytest.approx(wanted, abs=1e-6) and wanted < 0.999
+    found = abs(overlap(*models, on_sites=on_sites))
+    assert found == pytest.approx(wanted, abs=1e-6) and wanted < 0.999
 
 
 @pytest.mark.parametrize(

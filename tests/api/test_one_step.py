@@ -50,7 +50,7 @@ def exported(run, cluster):
 def printed_params(run, cluster):
     with contextlib.redirect_stdout(io.StringIO()) as printed:
         commands.status(str(run), params=True)
-    return [*map(float, printed.getvalue().split())]
+    return np.loadtxt(printed.getvalue().splitlines(), ndmin=1).tolist()
 
 
 def trained_amplitudes(run, cluster):

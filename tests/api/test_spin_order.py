@@ -13,7 +13,14 @@ from qshard.formats import parse_qasm, write_qasm
 
 LIH = qshard.load_molecule("lih", active_space=(2, 3))
 OPERATOR = chemistry.jordan_wigner(LIH, "blocked")
-ANSATZ = qshard.build_ansatz("uccsd", LIH, "blocked")
+
+
+def uccsd(molecule, order="interleaved"):
+    """Return the circuit as another library would give it, without carrying its order."""
+    return qshard.build_ansatz("uccsd", molecule, order).circuit.with_spin_order(None)
+
+
+CIRCUIT, START = uccsd(LIH, "blocked"), qshard.build_ansatz("uccsd", LIH, "blocked").params
 
 
 @pytest.fixture
@@ -21,7 +28,7 @@ def train(cluster, tmp_path):
     def trained(name, steps, **given):
         run = tmp_path / name
         asked = {"run": run, "steps": steps, "cluster": cluster, **given}
-        assert qshard.train(ANSATZ.circuit, OPERATOR, ANSATZ.params, **asked).step == steps
+        assert qshard.train(CIRCUIT, OPERATOR, START, **asked).step == steps
         return run
 
     return trained
@@ -62,9 +69,9 @@ def test_a_run_without_a_stored_order_goes_on_with_one_given(train, cluster, cap
 def test_a_warm_start_of_the_same_circuit_inherits_the_order(operator, cluster, tmp_path):
     first, second = tmp_path / "first", tmp_path / "second"
     asked = {"steps": 1, "cluster": cluster}
-    qshard.train(ANSATZ.circuit, operator, ANSATZ.params, run=first, spin_order="blocked", **asked)
+    qshard.train(CIRCUIT, operator, START, run=first, spin_order="blocked", **asked)
     for _ in range(2):
-        status = qshard.train(ANSATZ.circuit, operator, run=second, warm_start=first, **asked)
+        status = qshard.train(CIRCUIT, operator, run=second, warm_start=first, **asked)
     assert status.energy == pytest.approx(chemistry.exact_energy(LIH), abs=0.01)
     assert qshard.analyze(run=second, cluster=cluster).sector.spin_order == "blocked"
 
@@ -72,7 +79,7 @@ def test_a_warm_start_of_the_same_circuit_inherits_the_order(operator, cluster, 
 def test_a_warm_start_of_a_circuit_in_the_other_order_does_not(train, cluster, tmp_path):
     first, circuit = (
         train("first", 1, spin_order="blocked"),
-        qshard.build_ansatz("uccsd", LIH).circuit,
+        uccsd(LIH),
     )
     qshard.train(circuit, LIH, run=tmp_path / "run", warm_start=first, steps=1, cluster=cluster)
     assert qshard.analyze(run=tmp_path / "run", cluster=cluster).sector.spin_order == "interleaved"
@@ -84,11 +91,11 @@ def test_equal_filled_qubits_do_not_hide_the_order_of_the_gates(order, start, cl
     molecule = LIH if start else replace(LIH, electrons=(1, 0), occupied=None, target=Target())
     first, second = tmp_path / "first", tmp_path / "second"
     asked = {"steps": 1, "cluster": cluster, "determinants": start}
-    old = qshard.build_ansatz("uccsd", molecule, "blocked").circuit
+    old = uccsd(molecule, "blocked")
     qshard.train(
         old, molecule, [0.1] * len(old.parameters), run=first, spin_order="blocked", **asked
     )
-    new = parse_qasm(write_qasm(qshard.build_ansatz("uccsd", molecule, order).circuit))
+    new = parse_qasm(write_qasm(uccsd(molecule, order)))
     qshard.train(new, molecule, run=second, warm_start=first, **asked)
     sector = qshard.analyze(run=second, cluster=cluster).sector
     assert sector.spin_order == order and sector.leak < 1e-10
@@ -96,7 +103,7 @@ def test_equal_filled_qubits_do_not_hide_the_order_of_the_gates(order, start, cl
 
 def pairs_of(order):
     """With three orbitals, they keep the spins in both orders."""
-    circuit = qshard.build_ansatz("uccsd", LIH, order).circuit
+    circuit = uccsd(LIH, order)
     flips, (first, second) = circuit.gates[:2], circuit.gates[2:4]
     return [replace(circuit, gates=[*flips, *each]) for each in ([first], [second, first])]
 
@@ -121,7 +128,7 @@ def test_pair_excitations_in_the_other_order_get_a_warning(order, caplog):
 @pytest.mark.parametrize("read", ["blocked", "interleaved"])
 @pytest.mark.parametrize("order", ["blocked", "interleaved"])
 def test_determinants_do_not_hide_the_order_of_a_circuit(order, read, caplog):
-    whole = qshard.build_ansatz("uccsd", LIH, order).circuit
+    whole = uccsd(LIH, order)
     for circuit in whole, pairs_of(order)[1], replace(whole, gates=whole.gates[2:]):
         caplog.clear()
         start_for(LIH, {"200": 0.8, "020": -0.6}, circuit, read)

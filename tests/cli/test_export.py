@@ -1,6 +1,7 @@
 """`export` writes the molecule's Hamiltonian, whatever the run was trained with."""
 
 import errno
+import json
 from pathlib import Path
 
 import numpy as np
@@ -43,3 +44,24 @@ def test_a_private_file_stays_private(tmp_path):
     (path := tmp_path / "params.txt").touch(0o600)
     write_files({path: b"1.0"}, force=True)
     assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"1.0", 0o600)
+
+
+def test_what_is_written_carries_the_spin_order(tmp_path):
+    def run(*arguments, **options):
+        return qshard(*arguments, cwd=tmp_path, **options)
+
+    run("ansatz", CHAIN, "--ansatz=hardware-efficient", "--spin-order=blocked", "-o", "in")
+    run(
+        "train", "in/circuit.qasm", "in/FCIDUMP", "--params=in/params.txt", "--run=run", "--steps=1"
+    )
+    run("export", "run", "-o", "out")
+    for name, option in ("params.txt", "--params"), ("status.json", "--json"):
+        (tmp_path / name).write_text(run("status", "run", option).stdout)
+    for folder in "in", "out":
+        assert formats.read_circuit(tmp_path / folder / "circuit.qasm").spin_order == "blocked"
+    for name in "in/params.txt", "out/params.txt", "params.txt", "status.json":
+        assert formats.read_params(tmp_path / name).spin_order == "blocked"
+    evaluate = "evaluate", "out/circuit.qasm", "in/FCIDUMP", "--params=params.txt"
+    energy = json.loads((tmp_path / "status.json").read_text())["energy"]
+    assert json.loads(run(*evaluate, "--json").stdout)["energy"] == pytest.approx(energy, abs=1e-10)
+    assert "is blocked for" in run(*evaluate, "--spin-order=interleaved", expect=2).stderr

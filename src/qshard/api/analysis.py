@@ -19,9 +19,8 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
-    load_circuit,
     load_operator,
-    load_params,
+    load_point,
     load_state,
 )
 from qshard.api.notes import ChemistryNotes
@@ -29,6 +28,7 @@ from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.questions import Questions
 from qshard.api.run_states import StateSource, state_of
 from qshard.api.sector import SectorAnalysis, sector_from, sector_operators
+from qshard.api.spin_order import order_of_states
 from qshard.arrays import Complexes, Floats
 from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder, qubit_map
 from qshard.chemistry.molecule import MAX_ORBITALS, electron_counts
@@ -89,13 +89,15 @@ def analyze(
     seed: int | None = None,
     electrons: tuple[int, int] | None = None,
     spin_order: SpinOrder | None = None,
+    restricted: bool | None = None,
     **resources: Unpack[Resources],
 ) -> Analysis:
     """Analyse a circuit's state, or a `run`'s result, whose state is computed afresh.
 
     `state` chooses among a run's several states, and 0 is the lowest.
     `electrons` (up, down) and `spin_order` are needed only if no molecule gives them. The
-    `variance` needs two vectors and a second forward pass.
+    `variance` needs two vectors and a second forward pass. `restricted` states whether both spins
+    have the same orbitals, which Pauli terms that were cut or penalised may not show.
 
     `correlations` are between orbitals or sites if a molecule, `electrons` or `spin_order` says
     that there are electrons. Otherwise each qubit is a spin.
@@ -108,7 +110,7 @@ def analyze(
         )
         subject, values = source.problem, source.params
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
-        order = spin_order or notes.spin_order
+        order = order_of_states([source], spin_order, electrons)
         notes = replace(notes, spin_order=order, orbitals=notes.orbitals or qubits // 2)
         operator = subject.hamiltonian and notes.without_penalties(subject.hamiltonian)
         fermionic = qubits == 2 * notes.orbitals and not notes.spin_sites
@@ -118,10 +120,13 @@ def analyze(
             raise InputError(f"the circuit's {qubits} qubits are not two for each orbital")
         has_orbitals = fermionic and (electrons or spin_order or ChemistryNotes.order_of(subject))
         of_orbitals = bool(correlations and has_orbitals)
-        if of_orbitals and (notes.spinors or not shares_orbitals(operator, notes)):
+        is_asked = notes.restricted or restricted or of_orbitals or density_matrices
+        is_shared = bool(fermionic and is_asked and shares_orbitals(operator, notes, restricted))
+        notes = replace(notes, restricted=is_shared and bool(notes.restricted or restricted))
+        if of_orbitals and not is_shared:
             raise InputError(
                 "correlations need orbitals that both spins share; use restricted orbitals, or "
-                "ask for the density matrices"
+                "ask for the density matrices. If they do share them, give --restricted"
             )
         pairs = SpinMeasurements(qubits if correlations and not has_orbitals else 0)
         if density_matrices and notes.spinors and qubits > MAX_ORBITALS:
@@ -154,8 +159,7 @@ def analyze(
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
         queries: tuple[Query, ...] = *questions.queries, Expectations(), *pairs.queries
         if over_orbitals:
-            by_spin = of_orbitals or not shares_orbitals(operator, notes)
-            queries = *queries, DensityMatrices(by_spin)
+            queries = *queries, DensityMatrices(of_orbitals or not is_shared)
 
         session, moments = connection.session(problem, options, source.shape), None
         if variance and _leaves_its_irrep(problem, options):
@@ -237,8 +241,14 @@ def _leaves_its_irrep(problem: Problem, options: Options) -> bool:
     return bool(leaving > _MOST_LEAVING * len(flips))
 
 
-def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
+def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes, stated: bool | None) -> bool:
     """Whether both spins have the same orbitals. A field may still act differently on them."""
+    if stated not in (None, False, True):
+        raise InputError(f"restricted is True, False or None, not {stated!r:.60}")
+    if notes.spinors and stated:
+        raise InputError("this Hamiltonian mixes the spins, so its spinors are not restricted")
+    if notes.spinors or stated is not None:
+        return bool(stated)
     if operator is None or (notes.restricted and notes.electrons):
         return True
     from qshard.compiler.repulsion import is_spin_free, is_unrestricted_molecule  # They need Numba.
@@ -276,14 +286,11 @@ def subject_of(
             raise InputError("a circuit has one state. Only a run may have several")
         if hamiltonian is not None:
             return StateSource(*load_state(circuit, hamiltonian, params, spin_order))
-        problem = Problem(load_circuit(circuit))
-        return StateSource(problem, load_params(params, problem.circuit))
+        loaded, values = load_point(circuit, params)
+        return StateSource(Problem(loaded), values)
     if run is None or any(each is not None for each in (circuit, hamiltonian, params)):
         raise InputError(
             "analyse either a circuit or a run. A run has its own Hamiltonian and parameters; "
             "give another operator as an observable"
         )
-    source = state_of(connection, options, connection.client.snapshot(run_ref(run)), state)
-    if (stored := ChemistryNotes.order_of(source.problem)) and spin_order not in (None, stored):
-        raise InputError(f"the run has {stored} spins, not {spin_order}")
-    return source
+    return state_of(connection, options, connection.client.snapshot(run_ref(run)), state)

@@ -10,6 +10,7 @@ from qshard.api.connection import Connection, Resources, RunLike, log, started
 from qshard.api.inputs import CircuitLike, OperatorLike, ParamsLike
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource
+from qshard.api.spin_order import order_of_states
 from qshard.arrays import Numbers
 from qshard.chemistry import SpinOrder
 from qshard.chemistry.fci import ci_strings
@@ -57,13 +58,13 @@ def matrix_of(
     subject = source.problem
     notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
     counts = notes.electrons if electrons is None else electron_counts(electrons)
-    order = spin_order or notes.spin_order
     orbitals = notes.orbitals or qubits // 2
     if counts is None or (qubits % 2 and not notes.orbitals) or notes.spin_sites:
         raise InputError(
             "a CI matrix needs two qubits for each orbital, and a molecule or electrons="
         )
     check_size(orbitals, counts)
+    order = order_of_states([source], spin_order, counts)
     rows, columns, passed = ci_strings(orbitals, counts, order)
     session = connection.session(
         Problem(subject.circuit, space=subject.space and replace(subject.space, vectors=1)),

@@ -11,8 +11,7 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
-    load_circuit,
-    load_params,
+    load_point,
     load_state,
     read_operator,
 )
@@ -74,13 +73,15 @@ def evaluate(
     """The energy, and if asked its adjoint gradient, which needs twice the memory.
 
     `determinants` replace the circuit's reference, as in `start_from`. Without a `spin_order`,
-    spins are interleaved, and a circuit that seems to have them blocked is refused.
+    it is the one that the circuit or parameters carry. Otherwise spins are interleaved, and a
+    circuit that seems to have them blocked is refused.
     """
     began = time.perf_counter()
     with started(resources) as (connection, options):
         content = read_operator(hamiltonian)
+        loaded, values = load_point(circuit, params)
         problem, values = load_state(
-            start_for(content, determinants, circuit, spin_order), content, params, spin_order
+            start_for(content, determinants, loaded, spin_order), content, values, spin_order
         )
         request = Evaluate(values, gradient)
         result = connection.session(problem, options).request(request)
@@ -110,10 +111,10 @@ def simulate(
     """
     began = time.perf_counter()
     with started(resources) as (connection, options):
-        problem = Problem(load_circuit(circuit))
-        qubits = problem.circuit.qubits
+        loaded, values = load_point(circuit, params)
+        problem, qubits = Problem(loaded), loaded.qubits
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
-        request = Prepare(load_params(params, problem.circuit), queries=questions.queries)
+        request = Prepare(values, queries=questions.queries)
         if run is None:
             if questions.is_first_amplitude and (parts := as_overlap(problem.circuit)):
                 problem = Problem(parts[1], bra=parts[0])

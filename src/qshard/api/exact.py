@@ -17,6 +17,7 @@ from qshard.api.search_problem import System, Wanted, require_whole_search, sear
 from qshard.api.search_results import measured_roots, wanted_states
 from qshard.api.search_runs import recipe_of, start_search
 from qshard.api.sources import load_system
+from qshard.api.spin_order import known_order, order_of_search
 from qshard.api.wanted import Question, resolve
 from qshard.api.warm_start import is_start_of
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
@@ -111,7 +112,8 @@ def exact(  # type: ignore[misc]
         states: How many are wanted. By default, one.
         warm_start: A trained run whose state is refined first, for an early estimate.
         electrons: For an operator, the numbers of up and down spins to search among.
-        spin_order: Of the qubits. By default it is the warm start's, or interleaved.
+        spin_order: Of the qubits. By default it is the warm start's, or the only one in which an
+            operator keeps its `electrons`, or interleaved.
         tolerance: The residual to reach. By default 1e-10, which makes the energies right to 1e-8.
             A state that lies d lower than one that is found is missed by a chance of tolerance / d.
         vectors: How many the ranks hold. One state needs 2, for Lanczos's method, and in 4 it
@@ -128,9 +130,10 @@ def exact(  # type: ignore[misc]
         raise InputError(f"--tolerance is {tolerance}, but must be above 0")
     electrons = None if electrons is None else electron_counts(electrons)
     with started(resources, detach) as (connection, options):
-        client, loaded, question = connection.client, load_searched(system), None
-        if electrons and not isinstance(loaded, PauliSum):
+        client, loaded, question = connection.client, load_searched(system, electrons), None
+        if electrons and not isinstance(loaded, PauliSum) and not is_foreign_molecule(system):
             raise InputError("--electrons is for an operator. A molecule or lattice has its own")
+        electrons = electrons if isinstance(loaded, PauliSum) else None
         ref, entry = client.look_up(run_name(run))
         if entry and entry.spec.kind != KIND:
             raise InputError(
@@ -146,6 +149,8 @@ def exact(  # type: ignore[misc]
         if warm_start is not None and not isinstance(warm_start, RunState):
             warm_start = RunState(warm_start)
         if entry and earlier:
+            if electrons and isinstance(loaded, PauliSum):  # Release 0.4.1 did not ask the terms.
+                spin_order = spin_order or order_of_search(loaded, electrons, known_order(earlier))
             settings = states, spin_order, vectors, tolerance
             others = _other_choices(earlier, loaded, electrons, *settings)
             may_round = isinstance(loaded, Molecule) and loaded.is_from_geometry
@@ -165,10 +170,11 @@ def exact(  # type: ignore[misc]
             if warm_start:
                 origin = client.snapshot(run_ref(warm_start.run))
                 warm = state_of(connection, options, origin, warm_start.state)
-            order = spin_order or (warm and ChemistryNotes.order_of(warm.problem)) or "interleaved"
-            wanted = Wanted(
-                states or 1, order, electrons, options.storage or "auto", vectors, tolerance
-            )
+            order = spin_order or (known_order(warm.problem) if warm else None)
+            if electrons and isinstance(loaded, PauliSum):
+                order = order or order_of_search(loaded, electrons)
+            choices = electrons, options.storage or "auto", vectors, tolerance
+            wanted = Wanted(states or 1, order or "interleaved", *choices)
             events = start_search(
                 connection, options, ref, question or loaded, wanted, warm, steps, save_state
             )
@@ -191,8 +197,11 @@ def checked_counts(states: int | None, vectors: int | None) -> tuple[int | None,
     return states, vectors
 
 
-def load_searched(source: Any, **options: Any) -> System:
-    """Load a molecule or lattice as `load_system` does, or else an operator."""
+def load_searched(source: Any, electrons: tuple[int, int] | None = None, **options: Any) -> System:
+    """Load a molecule or lattice as `load_system` does, or else an operator.
+
+    The `electrons` go to another library's integrals, which may not count them.
+    """
     is_file = isinstance(source, str | os.PathLike) and names_file(source)
     if (
         is_file
@@ -208,9 +217,10 @@ def load_searched(source: Any, **options: Any) -> System:
                 raise InputError(
                     f"as an operator: {as_operator}. As a geometry: {as_geometry}"
                 ) from None
-    if isinstance(source, PauliSum) or (is_fermionic(source) and not is_foreign_molecule(source)):
+    if isinstance(source, PauliSum) or is_fermionic(source):
         return read_operator(source)
-    return load_system(source, **options)
+    electrons = electrons if is_foreign_molecule(source) else None
+    return load_system(source, electrons=electrons, **options)
 
 
 def _with_settings_of(

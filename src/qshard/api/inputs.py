@@ -29,8 +29,10 @@ from qshard.errors import InputError
 from qshard.formats.params import parameter_values
 from qshard.model.builder import CircuitBuilder, checked_circuit
 from qshard.model.circuit import Circuit
+from qshard.model.composition import in_order_of
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.model.spin_order import in_spin_order, order_of_params
 from qshard.paths import FilePath, local_path
 
 CircuitLike: TypeAlias = Circuit | FilePath
@@ -79,15 +81,16 @@ def load_problem(
     params: Floats | None = None,
 ) -> Problem:
     """A molecule's electrons and spin order go into the problem's notes."""
-    spin_order = stated_order or "interleaved"
     loaded, content = load_circuit(circuit), read_operator(hamiltonian)
+    known_order = loaded.spin_order_under(stated_order)
+    spin_order = known_order or "interleaved"
     operator = load_operator(content, spin_order)
     if not isinstance(content, Molecule):
         if penalties:
             raise InputError("penalties need the electron count, so give an FCIDUMP or a molecule")
         is_spins = isinstance(hamiltonian, SpinLattice)
         return Problem(
-            loaded,
+            loaded.with_spin_order(known_order),
             operator,
             notes=ChemistryNotes(spin_sites=True, on_sites=True).stored() if is_spins else {},
         )
@@ -101,7 +104,7 @@ def load_problem(
     notes = ChemistryNotes(*sector, bool(content.spinors), penalties=penalties or Penalties())
     axial = axial_momentum(content) if notes.penalties.lz else None
     notes = replace(notes, on_sites=content.on_sites, axial=axial)
-    return Problem(loaded, operator, notes=notes.stored())
+    return Problem(loaded.with_spin_order(spin_order), operator, notes=notes.stored())
 
 
 def load_state(
@@ -111,9 +114,15 @@ def load_state(
     stated_order: SpinOrder | None,
 ) -> tuple[Problem, Floats]:
     """Load a problem with the parameters at which it is measured, which may show its spin order."""
+    loaded, values = load_point(circuit, params)
+    return load_problem(loaded, hamiltonian, stated_order, params=values), values
+
+
+def load_point(circuit: CircuitLike, params: ParamsLike) -> tuple[Circuit, Floats]:
+    """Load a circuit and its values. The circuit takes over the spin order that they carry."""
     loaded = load_circuit(circuit)
     values = load_params(params, loaded)
-    return load_problem(loaded, hamiltonian, stated_order, params=values), values
+    return in_order_of(loaded, values), np.asarray(values)
 
 
 def show_reference(molecule: Molecule) -> None:
@@ -141,7 +150,8 @@ def load_params(source: ParamsLike, circuit: Circuit) -> Floats:
     if isinstance(source, str | PathLike):
         values, origin = formats.read_params(source, names), f"{source} holds"
     else:
-        values, origin = parameter_values(source, names), "got"
+        values = in_spin_order(parameter_values(source, names), order_of_params(source))
+        origin = "got"
     if len(values) != len(names):
         raise InputError(f"{origin} {len(values)} values, but the circuit has {len(names)} inputs")
     return values

@@ -38,6 +38,7 @@ from qshard.api.several_states import aim_at_several, state_count, with_starts
 from qshard.api.solution import Solution, analyses_of, solution_from
 from qshard.api.sources import load_system
 from qshard.api.spectrum import as_one_of_several, solution_of_several
+from qshard.api.spin_order import order_label
 from qshard.api.starts import start_of_system
 from qshard.api.targets import aim_at, aim_of_run
 from qshard.api.wanted import resolve
@@ -312,7 +313,8 @@ def solve(  # type: ignore[misc]
                 )
             if damage:
                 notes = notes.with_remarks(client.surviving_history(ref).events)
-            events = client.train(ref, problem, start, optimizer, total, save_state, options)
+            goal, labels = (total, save_state), order_label(problem)
+            events = client.train(ref, problem, start, optimizer, *goal, options, labels=labels)
         if detach:
             return detach_from(connection, events)
         outcome = None

@@ -7,11 +7,12 @@ import numpy as np
 
 from qshard.api.ci_matrix import matrix_of
 from qshard.api.connection import Connection, Resources, RunLike, started
-from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params
+from qshard.api.inputs import CircuitLike, ParamsLike, load_point
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
 from qshard.api.run_states import RunState, StateSource, finer_shape, snapshots_of, state_of
 from qshard.api.sameness import same_orbitals
+from qshard.api.spin_order import known_order
 from qshard.arrays import Numbers
 from qshard.chemistry.nonorthogonal import differ_comparably, overlap_and_dipole
 from qshard.cluster.protocol.calls import RunRef
@@ -114,8 +115,8 @@ def _circuit_state(state: StateLike) -> StateSource:
     if isinstance(state, Circuit) and not state.parameters:
         state = state, None
     if isinstance(state, tuple) and len(state) == 2:
-        circuit = load_circuit(state[0])
-        return StateSource(Problem(circuit), load_params(state[1], circuit))
+        circuit, values = load_point(*state)
+        return StateSource(Problem(circuit), values)
     raise InputError(
         f"a state is a run or a pair (circuit, parameters), and not a {type(state).__name__} alone"
     )
@@ -125,10 +126,10 @@ def check_alike(bra: Problem, ket: Problem) -> None:
     """Refuse two states whose qubits are known to mean different things."""
     if bra.circuit.qubits != ket.circuit.qubits:
         raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
-    left, right = map(ChemistryNotes.order_of, (bra, ket))
+    left, right = map(known_order, (bra, ket))
     if left and right and left != right:
         raise InputError(
-            f"one run has {left} spins and the other {right} ones, so their "
+            f"one state has {left} spins and the other {right} ones, so their "
             "qubits are different spin orbitals. Compare their ci_matrix instead"
         )
     if not same_orbitals(bra, ket):

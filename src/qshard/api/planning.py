@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 
 from qshard.api.choices import Fields, completed
 from qshard.api.exact import checked_counts, load_searched
-from qshard.api.inputs import CircuitLike, OperatorLike, load_operator, read_operator
+from qshard.api.inputs import CircuitLike, OperatorLike, load_circuit, load_operator, read_operator
 from qshard.api.probing import read_probe
 from qshard.api.search_problem import Wanted, search_problem
 from qshard.api.starts import start_for
@@ -48,7 +48,7 @@ def plan(
     step_seconds: float | None = None,
     planned_ranks: int | None = None,
     layout: Sequence[int] | None = None,
-    spin_order: SpinOrder = "interleaved",
+    spin_order: SpinOrder | None = None,
     storage: Storage | None = None,
     determinants: DeterminantsLike | None = None,
     exact: bool = False,
@@ -86,14 +86,17 @@ def plan(
         machines = -(-(planned_ranks or ranks or 0) // described.ranks_per_machine)
         room = machines and machines * (described.memory_bytes or math.inf)
         states, vectors = checked_counts(states, vectors)
-        wanted = Wanted(states or 1, spin_order, None, options.storage, vectors, None, lambda: room)
+        order = spin_order or "interleaved"
+        wanted = Wanted(states or 1, order, None, options.storage, vectors, None, lambda: room)
         problem = search_problem(load_searched(circuit), wanted)
     elif states or vectors:
         raise InputError("--states and --vectors are for --exact")
     else:
         content = None if hamiltonian is None else read_operator(hamiltonian)
-        operator = None if content is None else load_operator(content, spin_order)
-        problem = Problem(start_for(content, determinants, circuit, spin_order), operator)
+        loaded = load_circuit(circuit)
+        order = loaded.spin_order_under(spin_order) or "interleaved"
+        operator = None if content is None else load_operator(content, order)
+        problem = Problem(start_for(content, determinants, loaded, order), operator)
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:

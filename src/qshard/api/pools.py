@@ -15,6 +15,7 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.model.spin_order import agreed_order
 from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 
@@ -38,6 +39,7 @@ def with_pool(
     circuit = load_circuit(pool if is_circuit else _pauli_pool(pool, qubits))  # type: ignore[arg-type]
     if circuit.qubits != qubits:
         raise InputError(f"the pool has {circuit.qubits} qubits, and the circuit {qubits}")
+    agreed_order({"the circuit": problem.circuit.spin_order, "the pool": circuit.spin_order})
     base = stored.limits if stored else _default_limits(problem.hamiltonian)
     adaptation = Adaptation(circuit, completed(AdaptLimits, limits, asdict(base)), ceiling)
     if not (used := {generator for generator, _ in adaptation.terms}):

@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import asdict, astuple, replace
 
 from qshard.api.connection import Cluster, Connection, RunLike, connected, run_ref
+from qshard.api.notes import ChemistryNotes
 from qshard.api.runs import circuit_of
 from qshard.api.stored_states import stored_vector
 from qshard.api.subspace import subspace_of
@@ -20,6 +21,7 @@ from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.model.search import basis_state_circuit
+from qshard.model.spin_order import in_spin_order
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, StoredVector
 from qshard.state.layout import Shape
@@ -103,10 +105,16 @@ def state_of(
 
 
 def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> StateSource:
-    """Find the circuit and parameters of a run's state, and refuse a run that has none."""
+    """Find the circuit and parameters of a run's state, and refuse a run that has none.
+
+    Both carry the run's spin order.
+    """
     problem, params = connection.client.result(run)
     circuit_of(problem)
-    return _made_by_circuit(connection, Options(), run, problem, params, index)
+    order = ChemistryNotes.order_of(problem)
+    problem = replace(problem, circuit=problem.circuit.with_spin_order(order))
+    source = _made_by_circuit(connection, Options(), run, problem, params, index)
+    return source._replace(params=in_spin_order(source.params, order))
 
 
 def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, Floats]:

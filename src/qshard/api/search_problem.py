@@ -107,6 +107,8 @@ def search_problem(
     if wanted.electrons:
         notes = ChemistryNotes(span.qubits // 2, wanted.electrons, order, restricted=False)
         return replace(problem, notes=notes.stored())
+    if isinstance(system, PauliSum) and order == "blocked":
+        return replace(problem, notes=ChemistryNotes(spin_order=order).stored())
     return with_orbitals(problem, system.orbital_basis if isinstance(system, Molecule) else None)
 
 

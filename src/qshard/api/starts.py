@@ -1,5 +1,7 @@
 """Starts a circuit from several determinants."""
 
+from collections.abc import Iterator
+
 from qshard.api.inputs import CircuitLike, load_circuit
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.determinants import Determinants
@@ -7,19 +9,26 @@ from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike, load_determinants
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
+from qshard.model.spin_order import SPIN_ORDERS
 
 
 def start_from(
     determinants: DeterminantsLike | None,
     circuit: CircuitLike,
-    spin_order: SpinOrder = "interleaved",
+    spin_order: SpinOrder | None = None,
 ) -> Circuit:
     """The circuit with these determinants in place of the X gates that make its reference.
 
     They are a file, a mapping such as {"2200": 0.9, "2020": -0.3}, or the result of PySCF's
     `large_ci`, whose signs they have. They are normalised. None leaves the circuit as it is.
+    The `spin_order` is by default the one that the circuit carries, or interleaved.
     """
-    return start_for(None, determinants, circuit, spin_order)
+    loaded = load_circuit(circuit)
+    if determinants is not None and not (spin_order or loaded.spin_order):
+        determinants = [*determinants] if isinstance(determinants, Iterator) else determinants
+        starts = {load_determinants(determinants, loaded.qubits, each) for each in SPIN_ORDERS}
+        spin_order = "interleaved" if len(starts) > 1 else None  # Bit strings have no order.
+    return start_for(None, determinants, loaded, spin_order)
 
 
 def start_for(
@@ -41,12 +50,13 @@ def start_for(
     from qshard.compiler.replaced_start import needs_start
 
     orbitals = hamiltonian.orbitals if isinstance(hamiltonian, Molecule) else None
-    start = load_determinants(determinants, loaded.qubits, spin_order or "interleaved", orbitals)
+    order = loaded.spin_order_under(spin_order)
+    start = load_determinants(determinants, loaded.qubits, order or "interleaved", orbitals)
     if not needs_start(loaded, start):
         return loaded
     if isinstance(hamiltonian, Molecule) and not is_trial:
         check_order_without_start(loaded, hamiltonian, spin_order)
-    return start.before(loaded)
+    return start.before(loaded).with_spin_order(order)
 
 
 def start_of_system(

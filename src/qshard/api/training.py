@@ -23,6 +23,7 @@ from qshard.api.inputs import (
     ParamsLike,
     load_circuit,
     load_params,
+    load_point,
     load_problem,
     read_operator,
     show_reference,
@@ -30,6 +31,7 @@ from qshard.api.inputs import (
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
 from qshard.api.runs import OnStep, detach_from, follow, intact_problem
+from qshard.api.spin_order import order_label
 from qshard.api.starts import start_for
 from qshard.api.warm_start import (
     EarlierResult,
@@ -38,7 +40,7 @@ from qshard.api.warm_start import (
     lowest_start,
     warm_starts,
 )
-from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
 from qshard.errors import InputError
@@ -74,7 +76,8 @@ def train(
     Whatever is not given stays as the run has stored it. A new run uses Adam, interleaved spins
     and no penalties. Parameters that the run `warm_start` also has, by name, start from its result,
     adapted to this molecule's orbitals if both circuits are qshard's ansatz circuits.
-    A circuit that begins as that run's does also takes its spin order.
+    The spin order is by default the one that the circuit or parameters carry. A circuit that
+    carries none, and begins as that run's does, takes that run's.
     `determinants` replace the circuit's reference, as in `start_from`, and so are part of it.
 
     With a `pool` this is ADAPT-VQE: its generators are added after the circuit, within `limits`.
@@ -91,12 +94,15 @@ def train(
         earlier = intact_problem(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         stated = spin_order or stored_order
+        if params is None:
+            circuit = load_circuit(circuit)
+        else:
+            circuit, params = load_point(circuit, params)
         warm, source = None, "" if warm_start is None else os.path.normpath(warm_start)
         may_be_gone = entry and entry.spec.labels.get("warm_start") == source
         if source and (not may_be_gone or connection.client.look_up(run_name(source))[1]):
             warm = EarlierResult.read(connection, warm_start or source)
-        if warm and not (stated or entry):
-            circuit = load_circuit(circuit)
+        if warm and not (stated or entry or circuit.spin_order):
             starting = partial(start_for, content, determinants, circuit, is_trial=True)
             stated = inherited_order(warm, circuit, starting)
         is_molecular = isinstance(content, Molecule)
@@ -121,7 +127,7 @@ def train(
         labels: dict[str, str | int | float] = {}
         if source:
             labels = {"warm_start": source, "params": codec.content_hash(start.tobytes())}
-        if entry and source and not warm and entry.spec.labels == labels:
+        if entry and source and not warm and entry.spec.labels.items() >= labels.items():
             start = entry.spec.initial_params
         elif warm:
             starts = warm_starts(warm, problem, start)
@@ -134,8 +140,9 @@ def train(
             problem = with_pool(problem, pool, limits, settings, stored)
         elif limits is not None:
             raise InputError("limits are for a circuit that grows, so give a pool too")
-        if stated and not problem.notes:
-            problem = _with_spin_order(problem, stated, entry, stored_order)
+        if problem.circuit.spin_order and not problem.notes:
+            problem = _with_spin_order(problem, problem.circuit.spin_order, entry, stored_order)
+        labels |= order_label(problem)
         events = connection.client.train(
             ref, problem, start, settings, steps, save_state, options, labels=labels
         )
@@ -166,7 +173,6 @@ def _with_spin_order(
     problem: Problem, order: SpinOrder, entry: RunEntry | None, stored: SpinOrder | None
 ) -> Problem:
     """For an operator on qubits. A run that began without an order keeps its identity."""
-    qubit_map(1, order)  # It refuses any other word.
     if stored not in (None, order):
         raise InputError(f"this run has {stored} spins, not {order}; choose another --run")
     noted = replace(problem, notes=ChemistryNotes(spin_order=order).stored())

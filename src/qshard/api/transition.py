@@ -10,14 +10,15 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.api.analysis import shares_orbitals
 from qshard.api.connection import Resources, started
-from qshard.api.inputs import OperatorLike, load_operator
+from qshard.api.inputs import OperatorLike, load_operator, read_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.overlap import StateLike, across_orbitals, check_alike, load_states, paired
 from qshard.api.run_states import finer_shape
 from qshard.api.sameness import hamiltonian_of
+from qshard.api.spin_order import order_of_states
 from qshard.arrays import Numbers
-from qshard.chemistry import OrbitalBasis, SpinOrder
+from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.rank.queries import Answer, DensityMatrices, Expectations, Matrices, Query, Values
@@ -49,6 +50,7 @@ def transition(
     operators: Iterable[OperatorLike] = (),
     density_matrices: bool = False,
     spin_order: SpinOrder | None = None,
+    restricted: bool | None = None,
     **resources: Unpack[Resources],
 ) -> Transition:
     """Compute matrix elements between two states, in two vectors on the ranks.
@@ -56,21 +58,23 @@ def transition(
     Each is a run, a `RunState` such as `solution[1]`, or a pair of a circuit and its parameters.
     They may differ in their circuits and irreps. Small runs of one molecule in different orbitals
     have only an overlap and a dipole. `spin_order` is needed only if no run gives it.
+    `restricted` is as for `analyze`.
     """
     with started(resources) as (connection, options):
         left, right = load_states(connection, options, bra, ket)
-        operators = [*operators]
-        is_plain = not (operators or density_matrices or spin_order)
+        contents = [*map(read_operator, operators)]
+        is_plain = not (contents or density_matrices or spin_order)
         if is_plain and (across := across_orbitals(connection, options, left, right)):
             return Transition(across[0], np.zeros(0), across[1])
         check_alike(left.problem, right.problem)
         known = max(
             right.problem, left.problem, key=lambda x: (bool(orbitals_of(x)), bool(x.notes))
         )
-        if (stored := ChemistryNotes.order_of(known)) and spin_order not in (None, stored):
-            raise InputError(f"the run has {stored} spins, not {spin_order}")
         notes, basis, qubits = ChemistryNotes.of(known), orbitals_of(known), known.circuit.qubits
-        order, orbitals = spin_order or notes.spin_order, notes.orbitals or qubits // 2
+        if density_matrices or spin_order or any(isinstance(x, Molecule) for x in contents):
+            notes = replace(notes, spin_order=order_of_states([left, right], spin_order))
+        notes = replace(notes, orbitals=notes.orbitals or qubits // 2)
+        order, orbitals = notes.spin_order, notes.orbitals
         if density_matrices and (qubits != 2 * orbitals or notes.spin_sites or notes.spinors):
             raise InputError(
                 "transition density matrices need a qubit for each spin of each orbital. "
@@ -93,7 +97,7 @@ def transition(
             session = connection.session(replace(problem, is_transition=True), options, like)
             return session.request(request).outcome.answers[0]
 
-        own = [load_operator(operator, order) for operator in operators]
+        own = [load_operator(operator, order) for operator in contents]
         dipole = dipole_operators(basis, notes)
         means = answer(replace(both, observables=(*own, *dipole)), Expectations())
         assert isinstance(means, Values)
@@ -101,7 +105,7 @@ def transition(
         found = Transition(complex(overlap), elements, moment if dipole else None)
         if not density_matrices:
             return found
-        by_spin = not shares_orbitals(hamiltonian_of(known), notes)
+        by_spin = not shares_orbitals(hamiltonian_of(known), notes, restricted)
         matrices = answer(replace(both, density_matrices=order), DensityMatrices(by_spin))
         assert isinstance(matrices, Matrices)
         return replace(found, one_rdm=matrices.one, two_rdm=matrices.two, orbital_basis=basis)

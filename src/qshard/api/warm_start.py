@@ -115,6 +115,7 @@ def warm_starts(warm: EarlierResult, problem: Problem, cold: Floats) -> list[Flo
     """
     run, names = warm.run, problem.circuit.parameters
     earlier, params = _as_one_state(warm.problem, warm.params)
+    _require_same_order(run, earlier, problem.circuit)
     trained = dict(zip(earlier.circuit.parameters, params.tolist(), strict=True))
     starts = _transferred_starts(earlier, params, problem)
     # What the earlier run lacked, such as excitations to further orbitals, may start cold.
@@ -125,6 +126,20 @@ def warm_starts(warm: EarlierResult, problem: Problem, cold: Floats) -> list[Flo
     if not starts:
         raise InputError(f"no parameter of the run {run} has the name of one of this circuit's")
     return [each for place, each in enumerate(starts) if not _is_among(each, starts[:place])]
+
+
+def _require_same_order(run: FilePath, earlier: Problem, circuit: Circuit) -> None:
+    """Refuse two spin orders, but for one ansatz built in each, whose names speak of orbitals."""
+    before, now = ChemistryNotes.order_of(earlier), circuit.spin_order
+    if not (before and now) or before == now:
+        return
+    old, new = MolecularCircuit(earlier.circuit, before), MolecularCircuit(circuit, now)
+    is_rebuilt = [x.qubits for x in old.circuit.gates] != [x.qubits for x in circuit.gates]
+    if not (is_rebuilt and old.family == new.family not in (None, "hardware-efficient")):
+        raise InputError(
+            f"the parameters of the run {run} are for {before} spin order, and this circuit is "
+            f"read as {now}. Give --spin-order {before}, or start without --warm-start"
+        )
 
 
 def lowest_start(

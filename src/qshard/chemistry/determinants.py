@@ -46,7 +46,8 @@ class Determinants(Struct, frozen=True):
                 "electrons. They take the place of those gates, so give as many, or none"
             )
         start = superposition_gates(np.array(self.states), self.amplitudes, range(circuit.qubits))
-        return replace(circuit, gates=[*start, *without_reference(circuit).gates])
+        gates = [*start, *without_reference(circuit).gates]
+        return replace(circuit, gates=gates).with_spin_order(circuit.spin_order)
 
 
 def without_reference(circuit: Circuit) -> Circuit:

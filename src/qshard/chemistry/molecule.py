@@ -4,7 +4,7 @@ import logging
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import Literal, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from msgspec import Struct, structs
@@ -20,9 +20,9 @@ from qshard.chemistry.surroundings import AllOrbitals, LostInPickling, Surroundi
 from qshard.errors import InputError
 from qshard.model.numbers import number_array, real_number, whole_numbers, whole_pair
 from qshard.model.pauli import MAX_QUBITS
+from qshard.model.spin_order import SpinOrder as SpinOrder
+from qshard.model.spin_order import checked_order
 
-SpinOrder: TypeAlias = Literal["interleaved", "blocked"]
-"""How spin orbitals become qubits: alpha and beta alternating, or all alpha ones first."""
 Occupation: TypeAlias = tuple[tuple[int, ...], tuple[int, ...]]
 """The filled alpha orbitals and the filled beta orbitals, counted from 0."""
 
@@ -96,6 +96,7 @@ class Molecule(Struct, frozen=True, eq=False):
         electrons: tuple[int, int],
         *,
         real_orbitals: bool | None = None,
+        on_sites: bool = False,
     ) -> "Molecule":
         """From h[p, q], (pq|rs) in chemists' order, and the numbers of alpha and beta electrons.
 
@@ -104,6 +105,9 @@ class Molecule(Struct, frozen=True, eq=False):
 
         Orbitals of definite Lz or momentum are complex, but can have real integrals. They need
         `real_orbitals=False`, because (pq|rs) then differs from (qp|rs). Complex arrays imply it.
+
+        `on_sites` states that the orbitals are a model's fixed sites, as those of "hubbard" are.
+        Its states at any couplings can then be compared, and `solve` treats it as a lattice.
         """
         one, two = number_array(one_body, "the integrals"), number_array(two_body, "the integrals")
         if real_orbitals is None:
@@ -114,7 +118,9 @@ class Molecule(Struct, frozen=True, eq=False):
         two = _unpacked(two, count, leading=one.ndim - 2)
         if (one.shape, two.shape) not in [(pair, pair * 2), ((2, *pair), (3, *pair, *pair))]:
             raise InputError(f"integrals of shapes {one.shape} and {two.shape} do not fit together")
-        return cls(*integrals_by_spin(constant, one, two, real_orbitals), electrons)
+        return cls(
+            *integrals_by_spin(constant, one, two, real_orbitals), electrons, on_sites=on_sites
+        )
 
     @property
     def orbitals(self) -> int:
@@ -338,11 +344,9 @@ def check_electrons(orbitals: int, electrons: tuple[int, int]) -> None:
 def qubit_map(orbitals: int, spin_order: SpinOrder) -> Ints:
     """The qubit of each [spin, orbital]."""
     qubits = np.arange(2 * orbitals, dtype=np.int64)
-    if spin_order == "interleaved":
+    if checked_order(spin_order) == "interleaved":
         return qubits.reshape(orbitals, 2).T
-    if spin_order == "blocked":
-        return qubits.reshape(2, orbitals)
-    raise InputError(f"the spin order is 'interleaved' or 'blocked', not {spin_order!r}")
+    return qubits.reshape(2, orbitals)
 
 
 def integrals_by_spin(

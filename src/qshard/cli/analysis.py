@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 import qshard
-from qshard.cli.options import HAMILTONIAN, Json, ParamsFile, ResourceOptions, pair
+from qshard.cli.options import HAMILTONIAN, Json, ParamsFile, ResourceOptions, Restricted, pair
 from qshard.cli.output import print_json, print_table, say
 from qshard.cli.states import StateOptions, print_state
 from qshard.paths import names_file
@@ -42,8 +42,9 @@ def analyze(
         str | None, Option(metavar="UP,DOWN", help="The sector to check, if no FCIDUMP gives it.")
     ] = None,
     spin_order: Annotated[
-        Literal["interleaved", "blocked"] | None, Option(help="The run's, or interleaved.")
+        Literal["interleaved", "blocked"] | None, Option(help="As the inputs show, or interleaved.")
     ] = None,
+    restricted: Restricted = None,
     json: Json = False,
     resources: ResourceOptions,
 ) -> None:
@@ -61,6 +62,7 @@ def analyze(
         correlations=correlations,
         electrons=pair(electrons, "--electrons"),
         spin_order=spin_order,
+        restricted=restricted,
         **state.keywords(usual_largest=True),
         **resources.keywords,
     )

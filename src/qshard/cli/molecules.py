@@ -260,6 +260,7 @@ def ansatz(
     from qshard.api.starts import start_of_system
     from qshard.api.targets import aim_at
     from qshard.api.wanted import resolve
+    from qshard.model.spin_order import in_spin_order
 
     if circuit.ansatz == "adapt":
         raise InputError("adapt's circuit grows in training. Use qshard solve, then qshard export")
@@ -272,9 +273,10 @@ def ansatz(
     if start:
         built = chemistry.Ansatz(start.before(built.circuit), built.params)
     operator = load_operator(molecule, settings.spin_order)
+    params = in_spin_order(built.params, built.circuit.spin_order)
     files = {
         output / "circuit.qasm": formats.write_qasm(built.circuit).encode(),
-        output / "params.txt": formats.write_params(built.params).encode(),
+        output / "params.txt": formats.write_params(params).encode(),
     }
     if isinstance(molecule, chemistry.Molecule):
         show_reference(molecule)

@@ -27,9 +27,16 @@ DeterminantsFile: TypeAlias = Annotated[
     Path | None, Option(help="Start from these, not from one determinant. Lines like 0.9 2ab0.")
 ]
 _SPIN_HELP = "How spin orbitals are numbered as qubits: alternating, or all up first."
-SpinOrderOption: TypeAlias = Annotated[Literal["interleaved", "blocked"], Option(help=_SPIN_HELP)]
 RunSpinOrder: TypeAlias = Annotated[
     Literal["interleaved", "blocked"] | None, Option(help=_SPIN_HELP, show_default="interleaved")
+]
+Restricted: TypeAlias = Annotated[
+    bool | None,
+    Option(
+        "--restricted/--unrestricted",
+        help="Whether both spins have the same orbitals.",
+        show_default="as the Hamiltonian shows",
+    ),
 ]
 SaveStateOption: TypeAlias = Annotated[
     str | None,

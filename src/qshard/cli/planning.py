@@ -13,7 +13,7 @@ from qshard.cli.options import (
     DeterminantsFile,
     Json,
     LayoutOption,
-    SpinOrderOption,
+    RunSpinOrder,
     StorageOption,
     integers,
 )
@@ -122,7 +122,7 @@ def plan(
     layout: LayoutOption = None,
     storage: StorageOption = None,
     determinants: DeterminantsFile = None,
-    spin_order: SpinOrderOption = "interleaved",
+    spin_order: RunSpinOrder = None,
     json: Json = False,
     hardware: HardwareOptions,
 ) -> None:

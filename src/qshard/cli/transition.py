@@ -7,7 +7,7 @@ from typer import Argument, Option
 
 import qshard
 from qshard.cli.analysis import write_matrices
-from qshard.cli.options import Json, ResourceOptions, pair
+from qshard.cli.options import Json, ResourceOptions, Restricted, RunSpinOrder, pair
 from qshard.cli.output import print_json, print_table, say
 
 
@@ -25,6 +25,8 @@ def transition(
     density_matrices: Annotated[
         Path | None, Option(metavar="FILE.npz", help="Write one_rdm, two_rdm and their orbitals.")
     ] = None,
+    spin_order: RunSpinOrder = None,
+    restricted: Restricted = None,
     json: Json = False,
     resources: ResourceOptions,
 ) -> None:
@@ -35,6 +37,8 @@ def transition(
         qshard.RunState(bra if ket is None else ket, right),
         operators=operator or (),
         density_matrices=density_matrices is not None,
+        spin_order=spin_order,
+        restricted=restricted,
         **resources.keywords,
     )
     length = None if found.dipole_au is None else float((abs(found.dipole_au) ** 2).sum() ** 0.5)

@@ -1,6 +1,7 @@
 """Notices a circuit that was evidently not written for the molecule that it is given."""
 
 import logging
+import math
 from itertools import chain
 from typing import get_args
 
@@ -18,6 +19,7 @@ from qshard.compiler.lowering.starts.product_state import NEGLIGIBLE
 from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
+from qshard.model.spin_order import SPIN_ORDERS
 
 log = logging.getLogger("qshard.api")
 
@@ -31,10 +33,11 @@ def check_circuit_fits(
 ) -> None:
     """Look at the circuit's width, its first determinant and the counts that it conserves.
 
-    One that seems blocked is refused unless an order is `stated`. Ancillas and ions are legitimate,
-    and get a warning. Where the gates show no order, the state at any `params` may.
+    One that seems to have another order than it carries, or than interleaved, is refused unless an
+    order is `stated`. Ancillas and ions are legitimate, and get a warning. Where the gates show no
+    order, the state at any `params` may.
     """
-    spin_order = stated or "interleaved"
+    spin_order = stated or circuit.spin_order or "interleaved"
     [other_order] = set(get_args(SpinOrder)) - {spin_order}
     reference, other_reference = (_reference(molecule, x) for x in (spin_order, other_order))
     if circuit.qubits != molecule.qubits:
@@ -57,14 +60,14 @@ def check_circuit_fits(
         return
     starts = lowered.initial, _first_determinant(circuit)
     keeps_own, keeps_other = (max(map(len, each)) == 1 for each in (ranges, other_ranges))
-    is_open = stated is None and not keeps_own
+    is_open = not (stated or circuit.spin_order or keeps_own)
     if (
         other_ranges == wanted != ranges
         or reference != other_reference in starts
         or keeps_other > keeps_own
         or (is_open and params is not None and _makes_blocked_state(circuit.bind(params), molecule))
     ):
-        _doubt_order(other_order, stated)
+        _doubt_order(circuit, other_order, stated)
     elif circuit.qubits > molecule.qubits:
         return
     elif sum(molecule.electrons) not in _count_range(counts, (1 << circuit.qubits) - 1) or any(
@@ -81,7 +84,7 @@ def check_order_without_start(
     circuit: Circuit, molecule: Molecule, stated: SpinOrder | None
 ) -> None:
     """Check the spin order of a circuit before determinants, which would hide it, are placed."""
-    spin_order = stated or "interleaved"
+    spin_order = stated or circuit.spin_order or "interleaved"
     if molecule.spinors or circuit.qubits != molecule.qubits:
         return
     [other_order] = set(get_args(SpinOrder)) - {spin_order}
@@ -91,7 +94,37 @@ def check_order_without_start(
     lowered = lower(circuit)
     keeps_own, keeps_other = (_keeps_spins(lowered, order) for order in (spin_order, other_order))
     if keeps_other > keeps_own or (keeps_other == keeps_own and first == other != own):
-        _doubt_order(other_order, stated)
+        _doubt_order(circuit, other_order, stated)
+
+
+def order_of_gates(
+    circuit: Circuit, electrons: tuple[int, int] | None, heeds_start: bool
+) -> SpinOrder | None:
+    """Find the order that a circuit suggests without a molecule.
+
+    That is the only one in which its gates keep the spins, or else the one that its first
+    determinant suits better.
+    """
+    lowered = lower(circuit)
+    kept = [order for order in SPIN_ORDERS if _keeps_spins(lowered, order)]
+    if len(kept) == 1:
+        return kept[0]
+    if not heeds_start:
+        return None
+    start = lowered.initial if kept else _first_determinant(circuit) or lowered.initial
+    misfits = {order: _misfit(start, circuit.qubits, order, electrons) for order in SPIN_ORDERS}
+    best, worst = sorted(SPIN_ORDERS, key=misfits.__getitem__)
+    return best if misfits[best] < misfits[worst] else None
+
+
+def _misfit(
+    determinant: int, qubits: int, order: SpinOrder, electrons: tuple[int, int] | None
+) -> tuple[bool, float]:
+    """Rank a determinant as a reference, which fills the lowest orbitals, with both spins alike."""
+    filled = (determinant >> qubit_map(qubits // 2, order)) & 1
+    up, down = filled.sum(axis=1).tolist()
+    is_reference = up and down and (np.diff(filled) <= 0).all()
+    return electrons != (up, down), abs(up - down) if is_reference else math.inf
 
 
 def _makes_blocked_state(circuit: Circuit, molecule: Molecule) -> bool:
@@ -131,12 +164,15 @@ def _reference(molecule: Molecule, order: SpinOrder) -> int:
     return sum(1 << qubit for qubit in reference_qubits(molecule, order))
 
 
-def _doubt_order(other_order: str, stated: SpinOrder | None) -> None:
+def _doubt_order(circuit: Circuit, other_order: str, stated: SpinOrder | None) -> None:
     """Refuse a circuit that seems to have `other_order`, unless the user has stated its order."""
     seems = f"the circuit seems to be in {other_order} spin order"
     if stated is None:
         raise InputError(
-            f"{seems}, as Qiskit and ffsim write it, but the default is interleaved. Give "
+            f"{seems}, but it or its parameters were written for {circuit.spin_order}. If that is "
+            f"right, give --spin-order {circuit.spin_order} (spin_order=)"
+            if circuit.spin_order
+            else f"{seems}, as Qiskit and ffsim write it, but the default is interleaved. Give "
             "--spin-order blocked or --spin-order interleaved (spin_order=)"
         )
     log.warning("warning: %s, but is read as stated. Is --spin-order %s meant?", seems, other_order)

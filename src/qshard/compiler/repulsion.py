@@ -5,6 +5,7 @@ import numpy as np
 from qshard.arithmetic.terms import terms_of
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import SYMMETRY_TOLERANCE, SpinOrder, qubit_map
+from qshard.chemistry.spin_terms import pair_energies
 from qshard.compiler.operators.integrals import Integrals, integrals_of
 from qshard.model.pauli import PauliSum
 from qshard.state.layout import Shape
@@ -26,19 +27,21 @@ def is_spin_free(hamiltonian: PauliSum, orbitals: int, spin_order: SpinOrder) ->
 def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: SpinOrder) -> bool:
     """Tell whether terms of unknown origin are a molecule's, with other orbitals for each spin.
 
-    A molecule has only integrals over one and two electrons, of which some move two, and all its
-    orbitals repel each other. Any other operator may simply act differently on the two spins.
+    A molecule has only integrals over one and two electrons, and its orbitals repel each other.
+    Any other operator may simply act differently on the two spins.
     """
-    if (
-        not (np.bitwise_count(operator.x) == 4).any()
-        or ((operator.x | operator.z) >> 2 * orbitals).any()
-    ):
+    qubits, energies = qubit_map(orbitals, spin_order), pair_energies(operator, 2 * orbitals)
+    repulsions = energies[np.ix_(*qubits)]
+    repel = repulsions > _PRINTED_ROUNDING  # A cut takes that of distant orbitals away.
+    if operator.qubits > 2 * orbitals or (repulsions < 0).any() or not repel.any(axis=1).all():
         return False
-    integrals = _integrals(operator, qubits := qubit_map(orbitals, spin_order))
-    repulsions = np.einsum("pqpq->pq", integrals.two_body[0])[np.ix_(*qubits)]
+    if _densities_differ(energies, qubits):
+        return True
+    if not (repel.all() and (np.bitwise_count(operator.x) == 4).any()):
+        return False
+    integrals = _integrals(operator, qubits)
     spoiled = integrals.rest.x  # Cutting or rounding leaves a few groups of terms no integral.
-    is_molecule = spoiled.all() and len(spoiled) <= _MOST_SPOILED * len(operator.x)
-    if not (is_molecule and (repulsions > _PRINTED_ROUNDING).all()):
+    if not (spoiled.all() and len(spoiled) <= _MOST_SPOILED * len(operator.x)):
         return False
     if len(spoiled):
         pairs = np.bitwise_xor.outer(*[1 << np.arange(qubits.size)] * 2)
@@ -53,6 +56,20 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
         same = np.einsum("pr,qs->pqrs", *[np.eye(orbitals)] * 2)
         paired[0] -= paired[0, 0, 0, 1, 0, 1] * (same - same.swapaxes(2, 3))  # As Sz squared adds.
     return bool(abs(exchanged).max() > _PRINTED_ROUNDING or abs(paired).max() > tolerance)
+
+
+def _densities_differ(energies: Floats, qubits: Ints) -> bool:
+    """Tell from the repulsions alone, which outlast any cut, that the spins' orbitals differ.
+
+    With shared orbitals, (pp|pp) + (qq|qq) - 2 (pp|qq) is the self-energy of a difference of two
+    densities, and so not negative. A lattice model may break that, but like spins then repel as
+    unlike ones do.
+    """
+    unlike = energies[np.ix_(*qubits)]
+    own = unlike.diagonal()
+    is_impossible = own + own[:, None] - unlike - unlike.T < -_LARGEST_CUT
+    depends_on_spin = abs(energies[np.ix_(qubits[0], qubits[0])] - unlike) > _LARGEST_CUT
+    return bool((is_impossible & depends_on_spin).any())
 
 
 def _integrals(hamiltonian: PauliSum, qubits: Ints) -> Integrals:

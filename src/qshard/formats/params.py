@@ -21,10 +21,12 @@ from qshard.formats.parameter_names import ParameterNames, elements, without_rep
 from qshard.formats.parameter_records import is_a_record, values_of_object
 from qshard.formats.parameter_tables import numbers, table_values
 from qshard.formats.signatures import JSON, NUMPY_ARRAY, ZIP_ARCHIVE, describe_bytes, describe_text
+from qshard.formats.spin_order import order_comment, recorded_order, without_order
 from qshard.formats.table_labels import counted
 from qshard.formats.table_literals import literal_lines
 from qshard.formats.text import MAX_TEXT_BYTES, NUMPY_TYPE, decode_text, read_bytes
 from qshard.model.numbers import named_or_ordered, number_array
+from qshard.model.spin_order import checked_order, in_spin_order, order_of_params
 from qshard.paths import FilePath
 
 _ARRAY = r"(?:(?:np\.)?array\(|[Tt]ensor\(|Array\()?"
@@ -38,6 +40,7 @@ _PRINTED_DICTIONARY = re.compile(r"\s*+\{(.*)\}\s*", re.DOTALL)
 _PAIRS = re.compile(r"""\s*+\[\s*[\[(]\s*['"]""")
 _NAMES_BYTES = 16 << 20
 """Beside `params`, a larger array of an archive is no list of names, and is not unpacked."""
+_ORDER_IN_JSON = re.compile(r'"spin_order"\s*:\s*"(interleaved|blocked)"')
 _QISKIT_PARAMETER = re.compile(r"Parameter(?:VectorElement)?\(([^()]*)\)")
 
 
@@ -45,23 +48,28 @@ def read_params(path: FilePath, names: Sequence[str] | None = None) -> Floats:
     """Read parameter values: a column or row of numbers, a list, JSON, or a NumPy file.
 
     A file that gives its values by name needs `names`, the circuit's parameters in order.
+    The values carry the spin order that the file records.
     """
     data, known = read_bytes(path), ParameterNames(names)
     if describe_bytes(data) in (NUMPY_ARRAY, ZIP_ARCHIVE):
-        values = _numpy_values(data, path, known)
+        values, order = _numpy_values(data, path, known), None
     else:
-        values = _text_values(decode_text(data, path), path, known)
+        order = recorded_order(text := decode_text(data, path), path)
+        values = _text_values(without_order(text), path, known)
+        if describe_text(text) == JSON and (entry := _ORDER_IN_JSON.search(text)):
+            order = checked_order(entry[1])
     try:
-        return parameter_values(values, names)
+        return in_spin_order(parameter_values(values, names), order)
     except InputError as error:
         raise InputError(f"{path}: {error}") from None
 
 
 def write_params(params: Floats) -> str:
-    """One number a line, each of which reads back exactly."""
+    """One number a line, each of which reads back exactly, below any spin order that they carry."""
     if isinstance(ordered := named_or_ordered(params, ()), Mapping):
         raise InputError("values that are given by name have no order to be written in")
-    return "".join(f"{value!r}\n" for value in parameter_values(list(ordered), None).tolist())
+    values = map(repr, parameter_values(list(ordered), None).tolist())
+    return "".join(f"{line}\n" for line in (*order_comment("#", order_of_params(params)), *values))
 
 
 def parameter_values(source: Any, names: Sequence[str] | None) -> Floats:

@@ -3,9 +3,11 @@
 from collections.abc import Callable, Iterable, Mapping
 
 from msgspec import Struct, field
+from msgspec.structs import astuple, replace
 
 from qshard.arrays import Complexes
 from qshard.model.expression import Angle
+from qshard.model.spin_order import SpinOrder, agreed_order, checked_order
 
 
 class Gate(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -87,3 +89,25 @@ class Circuit(Struct, dict=True):
         """Note where two circuits were joined. That can save memory, and changes no result."""
         vars(self)["_junction"] = position
         return self
+
+    @property
+    def spin_order(self) -> SpinOrder | None:
+        """That of its qubits, if qshard made it for electrons. It is no field, and in no hash."""
+        order: SpinOrder | None = vars(self).get("_spin_order")
+        return order
+
+    def with_spin_order(self, order: SpinOrder | None) -> "Circuit":
+        """Return the same circuit, carrying this spin order, or none. No gate changes."""
+        result = replace(self)
+        vars(result).update(vars(self), _spin_order=order and checked_order(order))
+        return result
+
+    def spin_order_under(self, stated: SpinOrder | None) -> SpinOrder | None:
+        """Return the order that it carries or that is stated, and refuse if they differ."""
+        return agreed_order({"the circuit or its parameters": self.spin_order, "this call": stated})
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return Circuit, astuple(self), {"_spin_order": self.spin_order}
+
+    def __copy__(self) -> "Circuit":
+        return self.with_spin_order(self.spin_order)

@@ -11,6 +11,7 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle, parameter, substitute
 from qshard.model.gates import GATES, modified, primitives
 from qshard.model.numbers import named_or_ordered, real_number, whole_numbers
+from qshard.model.spin_order import agreed_order, order_of_params
 
 
 def composed(first: Circuit, second: Circuit, qubits: Iterable[int] | None, prefix: str) -> Circuit:
@@ -33,7 +34,11 @@ def composed(first: Circuit, second: Circuit, qubits: Iterable[int] | None, pref
     width = max(first.qubits, max(places) + 1)
     result = Circuit(width, list(numbers), [*first.gates, *_moved(gates, places)])
     validate(result)
-    return result.with_junction(len(first.gates))
+    orders = {  # A circuit on only some of the qubits says nothing of their whole order.
+        "the first circuit": first.spin_order if first.qubits == width else None,
+        "the second": second.spin_order if places == [*range(width)] else None,
+    }
+    return result.with_junction(len(first.gates)).with_spin_order(agreed_order(orders))
 
 
 def as_overlap(circuit: Circuit) -> tuple[Circuit, Circuit] | None:
@@ -46,11 +51,12 @@ def as_overlap(circuit: Circuit) -> tuple[Circuit, Circuit] | None:
 
 def inverted(circuit: Circuit) -> Circuit:
     circuit = checked_circuit(circuit)
-    return replace(circuit, gates=[modified(gate, (), True) for gate in reversed(circuit.gates)])
+    gates = [modified(gate, (), True) for gate in reversed(circuit.gates)]
+    return replace(circuit, gates=gates).with_spin_order(circuit.spin_order)
 
 
 def bound(circuit: Circuit, values: Mapping[str, float] | Iterable[float]) -> Circuit:
-    circuit = checked_circuit(circuit)
+    circuit = in_order_of(checked_circuit(circuit), values)
     names = circuit.parameters
     given = named_or_ordered(values, names)
     if not isinstance(given, Mapping):
@@ -66,7 +72,13 @@ def bound(circuit: Circuit, values: Mapping[str, float] | Iterable[float]) -> Ci
         circuit.qubits, free, substituted(circuit.gates, tuple(map(angles.__getitem__, names)))
     )
     validate(result)
-    return result.with_junction(circuit.junction)
+    return result.with_junction(circuit.junction).with_spin_order(circuit.spin_order)
+
+
+def in_order_of(circuit: Circuit, values: object) -> Circuit:
+    """Give a circuit the spin order that its parameters carry, and refuse if it has another."""
+    orders = {"the circuit": circuit.spin_order, "the parameters": order_of_params(values)}
+    return circuit.with_spin_order(agreed_order(orders))
 
 
 def substituted(gates: list[Gate], arguments: tuple[Angle, ...]) -> list[Gate]:

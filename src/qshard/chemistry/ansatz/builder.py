@@ -19,6 +19,10 @@ class Ansatz(Struct, frozen=True, eq=False):
     circuit: Circuit
     params: Floats
 
+    def with_spin_order(self, order: SpinOrder) -> "Ansatz":
+        """Return the same ansatz, with a circuit that carries this spin order."""
+        return Ansatz(self.circuit.with_spin_order(order), self.params)
+
 
 class AnsatzBuilder:
     """Collects the gates of an ansatz, and the names and starting values of its parameters."""
@@ -49,10 +53,14 @@ class MolecularBuilder(AnsatzBuilder):
     def __init__(self, molecule: Molecule, spin_order: SpinOrder, seed: int = 0) -> None:
         super().__init__(molecule.qubits, reference_qubits(molecule, spin_order), seed)
         alpha, beta = reference_occupation(molecule)
+        self.spin_order = spin_order
         self.closed_shell = molecule.restricted and alpha == beta
         self.qubit: list[list[int]] = qubit_map(molecule.orbitals, spin_order).tolist()
         """By spin, then by orbital."""
         self._is_complex = molecule.is_complex
+
+    def finish(self) -> Ansatz:
+        return super().finish().with_spin_order(self.spin_order)
 
     def finish_excitations(self) -> Ansatz:
         """With complex integrals, each excitation is followed by its imaginary partner.

@@ -63,7 +63,8 @@ def build_ansatz(
         return MolecularBuilder(molecule, spin_order).finish()
     if name == "hardware-efficient":
         filled = reference_qubits(molecule, spin_order)
-        return hardware_efficient(molecule.qubits, layers or 4, filled, seed)
+        layered = hardware_efficient(molecule.qubits, layers or 4, filled, seed)
+        return layered.with_spin_order(spin_order)
     if molecule.spinors and name != "uccsd":
         raise InputError(
             f"{name} cannot mix the spins as this Hamiltonian does; use uccsd or adapt"

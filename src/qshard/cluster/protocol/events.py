@@ -3,8 +3,10 @@
 from typing import Literal, TypeAlias
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
 from qshard.arrays import Floats
+from qshard.model.spin_order import SpinOrder, in_spin_order
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.progress import Progress
 from qshard.rank.requests import Outcome
@@ -32,6 +34,7 @@ NoticeKind: TypeAlias = Literal[
     "replanned",
     "imported",  # the run, or its later steps, came from another ledger's files
     "grown",  # ADAPT-VQE has added generators to the circuit, or found none worth adding
+    "stationary",  # the start was stationary, so the parameters were moved off it
     "yardstick",  # a classical energy that `solve` has computed meanwhile
     "ended",
 ]
@@ -115,6 +118,11 @@ class RunStatus(Struct, frozen=True, eq=False, dict=True):
     energies: list[float] | None = None
     residuals: list[float] | None = None
     """Of the states that a run of `exact` has found, and of the one that it is seeking."""
+    spin_order: SpinOrder | None = None
+    """That of a trained run with electrons, which `params` carry too."""
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "params", in_spin_order(self.params, self.spin_order))
 
 
 class Verdict(Struct, frozen=True, tag=True):

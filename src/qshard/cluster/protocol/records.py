@@ -23,6 +23,7 @@ from qshard.cluster.protocol.events import (
     Verdict,
 )
 from qshard.errors import InputError, QshardError
+from qshard.model.spin_order import SpinOrder
 from qshard.procedures.exact import ExactSearch
 from qshard.procedures.kinds import procedure_at, procedure_of
 from qshard.state.tapering import stored_qubits
@@ -302,6 +303,7 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         expected_end=_expected_end(entry, live),
         failures=live.failures,
         spares=live.spares,
+        spin_order=cast(SpinOrder | None, entry.spec.labels.get("spin_order")),
     )
 
 

@@ -1,0 +1,18 @@
+# Cut Pauli terms of unrestricted orbitals counted as restricted
+
+State: fixed
+
+**Found by** review of the known limits, by a model.
+
+**How it showed.** H2 in unrestricted orbitals, at 3 Å with its terms cut at 1e-4 or at 5 Å cut at 1e-8, had its density matrices summed over two bases.
+Any unrestricted terms, cut or not, also got an S², which has no meaning without the overlap of the two bases.
+
+**Cause.** Each spin's orbitals lie on single atoms there, so the cut removes every term that moves two electrons. The check took such terms for a model's, which
+may act differently on the spins. S² never asked the check.
+
+**Fix.** The repulsions between densities outlast any cut. With shared orbitals (pp|pp) + (qq|qq) ≥ 2 (pp|qq), and these break that. The inequality alone would also
+condemn a lattice whose neighbours repel more than a site, so like spins must also repel otherwise than unlike ones. S² follows the same verdict.
+All 27 unrestricted chains of 2 to 6 atoms that we tried, from 0.8 to 10 Å, are then recognised at seven cuts from 0 to 1e-2. Three of five restricted
+molecules count as unrestricted at 1e-2, and none below. That gives each spin's matrices, which are right in either case, and `restricted=True` overrules it.
+
+**Test.** `tests/api/test_altered_pauli_terms.py::test_a_cut_that_leaves_no_term_for_two_electrons` and `test_unrestricted_terms_give_no_total_spin`

@@ -1,0 +1,117 @@
+"""Without a molecule, an operator's terms and a circuit's gates show the spin order."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from pyscf import fci
+
+import qshard
+from qshard.chemistry import jordan_wigner
+from qshard.model.circuit import Circuit, Gate
+
+H2 = qshard.load_molecule("H 0 0 0; H 0 0 0.735")
+H4 = qshard.load_molecule("H 0 0 0; H 0 0 1; H 0 0 2; H 0 0 3.1")
+ORDERS = ["interleaved", "blocked"]
+
+
+def lowest_energy(molecule):
+    integrals = molecule.one_body[0], molecule.two_body[0], molecule.orbitals, molecule.electrons
+    return fci.direct_spin1.kernel(*integrals, ecore=molecule.constant, conv_tol=1e-13)[0]
+
+
+def foreign(name, molecule, order):
+    """Return a circuit and its values, as another library would give them."""
+    ansatz = qshard.build_ansatz(name, molecule, order)
+    return ansatz.circuit.with_spin_order(None), ansatz.params
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("molecule", [H2, H4])
+def test_a_search_keeps_the_electrons_in_the_order_of_the_terms(molecule, order, cluster, tmp_path):
+    terms = jordan_wigner(molecule, order)
+    for _ in range(2):
+        found = qshard.exact(terms, electrons=molecule.electrons, run=tmp_path, cluster=cluster)
+        assert found.energies[0] == pytest.approx(lowest_energy(molecule), abs=1e-9)
+    assert qshard.analyze(run=tmp_path, cluster=cluster).sector.spin_order == order
+
+
+def test_a_search_in_the_other_order_goes_on_only_if_that_is_stated(cluster, tmp_path):
+    terms = jordan_wigner(H2, "blocked")
+    settings = {"electrons": (1, 1), "run": tmp_path, "cluster": cluster}
+    qshard.exact(terms, spin_order="interleaved", **settings)
+    with pytest.raises(qshard.InputError, match="another --spin-order"):
+        qshard.exact(terms, **settings)
+
+
+def test_terms_that_fit_both_orders_need_one(cluster, tmp_path):
+    terms = qshard.PauliSum.from_terms([(1.0, "Z0"), (0.9, "Z1"), (0.2, "Z2"), (0.1, "Z3")])
+    settings = {"electrons": (1, 1), "run": tmp_path, "cluster": cluster}
+    with pytest.raises(qshard.InputError, match="in either spin order"):
+        qshard.exact(terms, **settings)
+    for stated in "blocked", None:
+        found = qshard.exact(terms, spin_order=stated, **settings)
+        assert found.energies[0] == pytest.approx(-0.2, abs=1e-9)
+    assert qshard.analyze(run=tmp_path, cluster=cluster).sector.spin_order == "blocked"
+
+
+def test_a_search_without_electrons_keeps_its_stated_order(cluster, tmp_path):
+    terms = qshard.PauliSum.from_terms([(1.0, "Z0"), (1.0, "Z1"), (-1.0, "Z2"), (-1.0, "Z3")])
+    qshard.exact(terms, spin_order="blocked", run=tmp_path, cluster=cluster)
+    assert qshard.analyze(run=tmp_path, cluster=cluster).sector.sz == pytest.approx(1, abs=1e-9)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("cut", [0, 1e-3])
+@pytest.mark.parametrize("name", ["uccsd", "hardware-efficient"])
+def test_a_state_is_analysed_in_the_order_of_the_terms(name, cut, order, cluster):
+    circuit, values = foreign(name, H4, order)
+    terms = jordan_wigner(H4, order)
+    kept = terms.coefficients * (abs(terms.coefficients) > cut)
+    terms = qshard.PauliSum.from_masks(terms.x, terms.z, kept)
+    asked = {"density_matrices": True, "cluster": cluster}
+    found = qshard.analyze(circuit, terms, values, **asked)
+    wanted = qshard.analyze(circuit, H4, values, spin_order=order, **asked)
+    assert found.sector.spin_squared == pytest.approx(wanted.sector.spin_squared, abs=1e-10)
+    np.testing.assert_allclose(found.two_rdm, wanted.two_rdm, rtol=0, atol=1e-10)
+
+
+def test_so_is_a_run_that_stored_no_order(cluster, tmp_path):
+    circuit, values = foreign("uccsd", H2, "blocked")
+    terms = jordan_wigner(H2, "blocked")
+    qshard.train(circuit, terms, values, run=tmp_path, steps=1, cluster=cluster)
+    sector = qshard.analyze(run=tmp_path, cluster=cluster).sector
+    assert (sector.sz, sector.spin_squared) == pytest.approx((0, 0), abs=1e-10)
+    wanted = qshard.ci_matrix(circuit, H2, values, spin_order="blocked", cluster=cluster)
+    found = qshard.ci_matrix(run=tmp_path, electrons=(1, 1), cluster=cluster)
+    np.testing.assert_allclose(found, wanted, rtol=0, atol=1e-10)
+    found = qshard.transition(tmp_path, tmp_path, operators=[H2], cluster=cluster).operators[0]
+    assert found == pytest.approx(qshard.status(tmp_path, cluster=cluster).energy, abs=1e-10)
+
+
+@pytest.mark.parametrize("name", ["uccsd", "hardware-efficient", "adapt"])
+@pytest.mark.parametrize("molecule", [H2, H4, replace(H4, electrons=(2, 1), occupied=None)])
+def test_a_circuit_that_only_seems_blocked_is_refused(name, molecule, cluster):
+    point = circuit, values = foreign(name, molecule, "blocked")
+    for call in (
+        lambda: qshard.analyze(circuit, None, values, cluster=cluster),
+        lambda: qshard.ci_matrix(
+            circuit, None, values, electrons=molecule.electrons, cluster=cluster
+        ),
+        lambda: qshard.transition(point, point, density_matrices=True, cluster=cluster),
+    ):
+        with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
+            call()
+
+
+def test_gates_and_terms_of_two_orders_are_refused(cluster):
+    circuit, values = foreign("uccsd", H4, "interleaved")
+    with pytest.raises(qshard.InputError, match="operator seems to be in blocked spin order"):
+        qshard.analyze(circuit, jordan_wigner(H4, "blocked"), values, cluster=cluster)
+
+
+def test_a_triplet_and_a_neel_state_are_no_blocked_references(cluster):
+    circuit = Circuit(4, [], [Gate("x", (0,)), Gate("x", (2,))])
+    chain = qshard.PauliSum.from_terms((1.0, f"{p}{k} {p}{k + 1}") for p in "XYZ" for k in range(3))
+    for operator, electrons in (jordan_wigner(H2), None), (chain, None), (None, (2, 0)):
+        found = qshard.analyze(circuit, operator, electrons=electrons, cluster=cluster)
+        assert found.sector.sz == pytest.approx(1, abs=1e-10)
