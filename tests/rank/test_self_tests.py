@@ -23,6 +23,7 @@ from tests.support.meshes import run_on_mesh
 KNOWN = {
     sector_density._test_answer: sector_density._TEST_ANSWER,
     last_singles._test_answer: last_singles._TEST_ANSWER,
+    growing._test_answer: growing._TEST_ANSWER,
     of_orbitals._answer: of_orbitals._ANSWER,
 }
 
@@ -86,7 +87,6 @@ def test_a_rank_blames_itself_for_a_wrong_optimizer_or_density_matrix(kind, spoi
     assert suspects_by_rank(kind, spoil, tmp_path) == [((0,), True)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one rank does that work, once")
 def test_a_rank_blames_itself_for_a_wrong_choice_from_the_pool(tmp_path):
     def with_the_slopes_reversed(patch):
         def select(model, slopes, *rest, sound=growing.select):
@@ -94,7 +94,7 @@ def test_a_rank_blames_itself_for_a_wrong_choice_from_the_pool(tmp_path):
 
         patch.setattr(growing, "select", select)
 
-    assert suspects_by_rank("pool", with_the_slopes_reversed, tmp_path) != [None]
+    assert suspects_by_rank("pool", with_the_slopes_reversed, tmp_path) == [((0,), True)]
 
 
 def test_a_rank_blames_itself_for_wrong_derivatives_of_the_orbitals(tmp_path):

@@ -5,6 +5,7 @@ All of it is a function of the committed run alone, and takes effect only once t
 
 import math
 from collections.abc import Sequence
+from functools import cache
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,23 +15,36 @@ from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats
 from qshard.chemistry.relaxed_problem import in_orbitals
 from qshard.compiler.planner import grown_plan
+from qshard.model.adaptation import Adaptation, AdaptLimits
+from qshard.model.circuit import Circuit, Gate
+from qshard.model.expression import parameter
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts
 from qshard.numerics.custody import Custody
+from qshard.numerics.known_answers import made_up, require_answer
 from qshard.optimizers.growth import NewParameters, grown
+from qshard.optimizers.method import alone, weighted_sum
 from qshard.optimizers.noise import without_noise
 from qshard.rank.idle_orbitals import for_idle_orbitals
 from qshard.rank.insertion import appended, inserted
+from qshard.rank.lone_work import lone_work
 from qshard.rank.pool_model import PoolModel
 from qshard.rank.queries import States
 from qshard.rank.requests import Grow, Grown
 from qshard.rank.screening import Screened
+from qshard.rank.sector_density import SpinDensities
 from qshard.rank.selection import select
+from qshard.state.layout import Shape
+from qshard.state.sector import Sector
+from qshard.state.strings import strings
 
 _LEAST_GAIN_SHARE = 0.1
 """If a round has gained less than this share of what the next promises, the next is appended."""
+_TEST_ANSWER = 221.04122994351914
 
 
+@lone_work()
 def grow(
     request: Grow, plan: Plan, measured: Sequence[tuple[Screened, States]], custody: Custody
 ) -> Grown:
@@ -60,6 +74,7 @@ def next_round(
     is_estimated: bool = False,
 ) -> Grown:
     """Work out all of the answer but its plan, from the energy's derivative by each generator."""
+    require_answer("the choice from a pool", _test_answer(), _TEST_ANSWER)
     adaptation, chosen = problem.adaptation, len(request.chosen)
     assert adaptation and problem.hamiltonian
     limits, weight = adaptation.limits_at(energy), math.fsum(abs(problem.hamiltonian.coefficients))
@@ -92,3 +107,29 @@ def next_round(
         is_last=chosen + len(added) == adaptation.limits.max_angles,
         optimizer=grown(request.optimizer, request.state, new),
     )
+
+
+@cache
+def _test_answer() -> float:
+    """Choose from a small pool for a made-up state, and add up all that the choice gives.
+
+    No other rank chooses, and no later one repeats it.
+    """
+    singles = [(p + spin, q + spin) for spin in (0, 4) for p in (0, 1) for q in (2, 3)]
+    doubles = [(p, r, q, s) for p, q in singles[:4] for r, s in singles[4:]]
+    gates = [
+        Gate(f"fermionic_{'double' if qubits[2:] else 'single'}", qubits, (parameter(number),))
+        for number, qubits in enumerate([*singles, *doubles])
+    ]
+    pool = Circuit(8, [f"g{number}" for number in range(len(gates))], gates)
+    states = (strings(4, 2)[:, None] << 4 | strings(4, 2)).ravel()
+    amplitudes = np.append(0.9, made_up(len(states) - 1) / 5).astype(complex)
+    model = PoolModel(Adaptation(pool, limits := AdaptLimits()), States(states, amplitudes))
+    z = np.unique(1 << np.arange(8)[:, None] | 1 << np.arange(8))
+    hamiltonian = PauliSum(0.0, 0 * z, z, made_up(len(z)))
+    screened = Screened(-4.0, SpinDensities(made_up(2, 4, 4), made_up(3, 4, 4, 4, 4)))
+    slopes = model.slopes(screened.slopes(gates, Shape(8, True, 0, Sector(0xF0, 0x0F, ((2, 2),)))))
+    curvatures = model.curvatures(hamiltonian, screened.energy, slopes)
+    chosen = select(model, slopes, curvatures, limits, 0)
+    parts = slopes, curvatures, *chosen, *inserted((), chosen.generators, model)
+    return weighted_sum(np.concatenate(parts, axis=None), 1.0, 0, alone)

@@ -12,6 +12,7 @@ from qshard.model.problem import Problem
 from qshard.model.starts import mean_over_starts, start_points
 from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.method import alone, length_of
+from qshard.optimizers.self_test import check_optimizer
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state, update
 from qshard.procedures.kinds import procedure_of
@@ -36,6 +37,7 @@ def trained(
     """Find what `train` would, to rounding. `sector` takes the place of the ranks."""
     hamiltonian, adaptation, gates = problem.hamiltonian, problem.adaptation, sector.circuit
     assert hamiltonian
+    check_optimizer(settings, 0)
     matrix, weight = sector.matrix(hamiltonian), math.fsum(abs(hamiltonian.coefficients))
     state, grows = initial_state(settings, params, estimate_curvatures(problem)), bool(adaptation)
     spec = RunSpec(
