@@ -102,6 +102,8 @@ class Store:
 
 def written_key(request):
     """One of the keys that a request may change, or None if it only reads."""
+    if "Key" in request:  # A bucket's write.
+        return f"/{request['Key']}".encode()
     if "value" in request:
         return request["key"]
     changes = (op for each in request.get("success", ()) for op in each.items())

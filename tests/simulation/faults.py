@@ -176,6 +176,38 @@ class Faults:
             held.land()
 
 
+class StoreFaults(Faults):
+    """Machines are also replaced for good, all at once too, and the store is out of reach."""
+
+    def __init__(self, cluster, calm_at):
+        super().__init__(cluster, calm_at)
+        cluster.cuts_spare_store = self._rng.random() < 0.5
+
+    @property
+    def _all_kinds(self):
+        more = self._replace_machine, self._replace_leader, self._replace_all, self._stop_store
+        return *super()._all_kinds, *more
+
+    def _replace_machine(self, node):
+        node.replace()
+        return node.boot
+
+    def _replace_leader(self, node):
+        return self._replace_machine(node)
+
+    def _replace_all(self, node):
+        for other in self._cluster.nodes:
+            if other is not node and other not in self._busy:
+                self._busy.add(other)
+                boot = self._replace_machine(other)
+                self._process.call_later(10 * self._rng.random(), self._mend, other, boot)
+        return self._replace_machine(node)
+
+    def _stop_store(self, _):
+        self._cluster.store.is_down = True
+        return lambda: setattr(self._cluster.store, "is_down", False)
+
+
 class SpotFaults(Faults):
     """Machines are also withdrawn with notice, and faults come at the stages of handovers."""
 

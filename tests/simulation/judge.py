@@ -7,11 +7,9 @@ from dataclasses import dataclass
 
 from qshard.cluster.client.leader import UnreachableError
 from qshard.cluster.protocol.records import goal_of, is_unfinished
-from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry, identity_of, progress_of
 from qshard.storage.view import NoSuchRunError, RunView
-from tests.simulation.nodes import PREFIX
 from tests.simulation.ranks import energy_of, ranks_that_fit
 
 _AT_REST = "stopped", "failed", "done"
@@ -39,9 +37,9 @@ class _Run:
 class Judge:
     """A call may take effect at any time, or never, but not twice."""
 
-    def __init__(self, world, store, names, newcomers):
+    def __init__(self, world, ledger, names, newcomers):
         self._newcomers = newcomers
-        self._world, self._ledger = world, EtcdLedger(store, PREFIX)
+        self._world, self._ledger = world, ledger
         self._current, self._runs = dict.fromkeys(names), {}
         self._problems, self._count = {}, 0
         self._creations_left, self._goals_left, self._submissions = Counter(), Counter(), Counter()
@@ -251,7 +249,7 @@ def _parts_of_goal(entry):
 
 def judge_decision(cluster, faults, message):
     """Called with each line that qshard logs. These mistakes cost only time."""
-    if found := re.search(r"(n[0-9]) is set aside for", message):
+    if found := re.search(r"(n[0-9]+) is set aside for", message):
         hits = [kind for kind, node in faults if node == found[1]]
         if len(hits) < 3:
             cluster.world.complain(f"{found[1]} is in quarantine after only {hits}")

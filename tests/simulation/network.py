@@ -6,6 +6,7 @@ from random import Random
 from types import SimpleNamespace
 
 from qshard.cluster.protocol import calls
+from qshard.wire.cluster_file import LOOPBACK
 from qshard.wire.errors import SilenceError
 from qshard.wire.frames import Frames
 from qshard.wire.tcp_info import _FIELDS, TcpInfo
@@ -44,7 +45,7 @@ class HostProcess(Process):
 
     def dial(self, address, protocol, port=COORDINATOR_PORT):
         """None if nothing answers, as when the other process is paused before the handshake."""
-        host = self._hosts[address]
+        host = self.host if address == LOOPBACK else self._hosts[address]
         if host is not self.host and (host.is_cut_off or self.host.is_cut_off):
             return None
         server, factory = host.listeners.get(port, (None, None))

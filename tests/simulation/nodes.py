@@ -9,7 +9,9 @@ from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.view import NoSuchRunError, RunView
+from qshard.wire import cluster_file
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SiteEtcd
+from tests.simulation import bucket
 from tests.simulation.etcd import Line, Store
 from tests.simulation.network import COORDINATOR_PORT, Host, HostProcess
 from tests.simulation.positions import StandInDisks
@@ -21,11 +23,17 @@ _SUPERVISOR = SimpleNamespace(setblocking=lambda _: None)
 
 
 class Cluster:
-    """`write` makes the coordinators' writes to the ledger. `folder` stays empty."""
+    """`write` makes the coordinators' writes to the ledger. `folder` stays empty.
+
+    With no `coordinators`, it lives in a bucket.
+    """
 
     def __init__(self, world, folder, coordinators, slots, step_s):
         self.world, self.folder, self.step_s = world, folder, step_s
-        self.store, self.hosts, self.meshes = Store(), {}, {}
+        self.store, self.hosts, self.meshes = Store() if coordinators else bucket.Objects(), {}, {}
+        self.ledger = EtcdLedger(self.store, PREFIX) if coordinators else self.store.ledger
+        self.cuts_spare_store = False
+        """Whether a machine that is cut off still reaches the bucket."""
         self.transfers, self.newcomers = {}, defaultdict(list)
         """The second has, by problem, epoch and step, the stand-ins that took that step over."""
         self.disks, self.has_ready_spares = StandInDisks(self), False
@@ -41,10 +49,17 @@ class Cluster:
                 Coordinator(host=each.address, port=COORDINATOR_PORT)
                 for each in hosts[:coordinators]
             ),
-            ledger=SiteEtcd(endpoints=(), ca_file="", cert_file="", key_file=""),
+            ledger=SiteEtcd(endpoints=(), ca_file="", cert_file="", key_file="")
+            if coordinators
+            else cluster_file.Store(bucket.URL, bucket.IDENTITY),
         )
         self.nodes = [
-            Node(self, host, slots[index], index if index < coordinators else None)
+            Node(
+                self,
+                host,
+                slots[index],
+                index if index < coordinators else None if coordinators else 0,
+            )
             for index, host in enumerate(hosts)
         ]
 
@@ -55,7 +70,7 @@ class Cluster:
 
     def manifest_of(self, run):
         with suppress(NoSuchRunError):
-            return RunView(EtcdLedger(self.store, PREFIX).run_log(run)).entry.manifest
+            return RunView(self.ledger.run_log(run)).entry.manifest
         return None
 
     @property
@@ -92,6 +107,7 @@ class Node:
             instance=f"{self.host.name}.{self._boots}",
             slots=self.slots,
             coordinator=self._index,
+            seat=self.cluster.file.store and Coordinator(self.host.address, COORDINATOR_PORT),
             folder=self.cluster.folder,
             cores=2,
         )
@@ -103,6 +119,13 @@ class Node:
         self._end_ranks()
         for process in self.processes:
             process.kill()
+
+    def replace(self):
+        """Lose the machine for good. The next boot is on one with a new name and address."""
+        self.host.is_cut_off = True
+        self.halt()
+        self.cluster.disks.wipe(self)
+        self.host = self.cluster.add_host(f"n{len(self.cluster.hosts)}")
 
     def give_notice(self, seconds):
         self.agent.call_soon(lambda: self._agent.take_notice(self.agent.time() + seconds))
@@ -144,5 +167,8 @@ class Node:
             self.restart_coordinator()
             raise Killed
 
-        self._main = CoordinatorProcess(self._settings, open_ledger, end_process)
+        def open_store(*_):
+            return self.cluster.store.ledger_of(process, self.cluster)
+
+        self._main = CoordinatorProcess(self._settings, open_ledger, end_process, open_store)
         process = self.coordinator = self._start("coordinator", self._main.run)

@@ -12,7 +12,7 @@ from unittest.mock import patch
 
 from qshard.cluster.coordinator import durable_job, handover, positions
 from tests.simulation.etcd import written_key
-from tests.simulation.faults import Faults, SilentLosses, SpotFaults
+from tests.simulation.faults import Faults, SilentLosses, SpotFaults, StoreFaults
 from tests.simulation.judge import Judge, judge_decision
 from tests.simulation.nodes import Cluster
 from tests.simulation.users import SparesUser, SpotUser, Steerer, User
@@ -26,6 +26,8 @@ FIRST_POSITION_SEED = 200_000
 """From this one on steps are longer, machines vanish with their disks, and runs keep spares."""
 FIRST_MIXED_SEED = 1_000_000
 """From this one on `Steerer`s meet handovers, and with odd seeds also positions."""
+FIRST_STORE_SEED = 2_000_000
+"""From this one on the cluster lives in a bucket. Every fourth seed is otherwise like the last."""
 _CALM_AT_S, _SPOT_CALM_AT_S = 50, 30
 _LONGEST_S = 1500
 _COUNTED = {
@@ -44,6 +46,7 @@ _COUNTED = {
     "gave its slots": "displacement",
     "is set aside": "quarantine",
     "adds 1 angle": "growth",
+    "gathers the nodes": "rally",
     "refused:": "refusal",
 }
 
@@ -86,7 +89,9 @@ def simulate(seed):
         is_spot, is_mixed = seed >= FIRST_SPOT_SEED, seed >= FIRST_MIXED_SEED
         steerers = 2 * (is_mixed or FIRST_STEERED_SEED <= seed < FIRST_SPOT_SEED)
         loses_disks = seed % 2 == 1 if is_mixed else seed >= FIRST_POSITION_SEED
-        _play(world, folder, steerers, is_spot and at_stage, loses_disks)
+        if (in_store := seed >= FIRST_STORE_SEED) and seed % 4 < 3:
+            is_spot, loses_disks, steerers = False, False, seed % 4
+        _play(world, folder, steerers, is_spot and at_stage, loses_disks, in_store)
     return Outcome(world.problems, world.lines, world.counts, world.now)
 
 
@@ -108,19 +113,20 @@ def _isolated(world):
         gc.enable()
 
 
-def _play(world, folder, steerers, at_stage, loses_disks):
+def _play(world, folder, steerers, at_stage, loses_disks, in_store):
     rng = world.rng
     coordinators = rng.choice([1, 2, 2, 3])
     slots = [rng.choice([0, 2, 2, 3]) for _ in range(coordinators)]
     slots += [rng.choice([2, 3]) for _ in range(rng.randint(1, 2))]
     slots += [rng.choice([1, 2]) for _ in range(2 if at_stage else 0)]
+    slots += [rng.choice([0, 1]) for _ in range(rng.randint(0, 3) if in_store else 0)]
     step_s = rng.choice([2, 4] if at_stage else [0.3, 1, 1, 6]) * (4 if loses_disks else 1)
-    cluster = Cluster(world, folder, coordinators, slots, step_s)
+    cluster = Cluster(world, folder, 0 if in_store else coordinators, slots, step_s)
     names = list("abcd"[: rng.choice([1, 1, 2, 4])])
     calm_at = _SPOT_CALM_AT_S if at_stage and not loses_disks else _CALM_AT_S
     spot_faults, spot_user = (SilentLosses, SparesUser) if loses_disks else (SpotFaults, SpotUser)
-    faults = (spot_faults if at_stage else Faults)(cluster, calm_at)
-    judge = Judge(world, cluster.store, names, cluster.newcomers)
+    faults = (spot_faults if at_stage else StoreFaults if in_store else Faults)(cluster, calm_at)
+    judge = Judge(world, cluster.ledger, names, cluster.newcomers)
 
     def after_write(request):
         if b"/cluster/" not in written_key(request):

@@ -12,6 +12,7 @@ from qshard.cluster.client.leader import Leader, UnreachableError
 from qshard.cluster.client.standing import StandingBackend
 from qshard.cluster.protocol.events import Committed
 from qshard.cluster.protocol.options import Options
+from qshard.cluster.protocol.seats import SeatFinder
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.model.adaptation import Adaptation, AdaptLimits
 from qshard.model.circuit import Circuit
@@ -57,7 +58,9 @@ class User:
             timeout_s = file.timeouts.connect_s / 4
             return ClientChannel(process, coordinator.host, timeout_s, faults.meddle_with_reply)
 
-        leader = Leader(cluster.file, is_starting=True, clock=self._world, dial=dial)
+        store = cluster.file.store and cluster.store.ledger_of(process, cluster)
+        finder = SeatFinder(cluster.file, store)
+        leader = Leader(cluster.file, is_starting=True, clock=self._world, dial=dial, finder=finder)
         self.client = _Client(cluster.file, leader)
         self._habits = self._rng.choice(
             [

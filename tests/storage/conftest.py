@@ -3,7 +3,10 @@ import secrets
 import pytest
 
 from qshard.storage.directory import DirectoryLedger
+from qshard.storage.store.bucket_ledger import BucketStore
+from qshard.storage.store.folder import FolderStore
 from tests.support.etcd import EtcdCluster
+from tests.support.minio import Minio
 
 
 @pytest.fixture(scope="module")
@@ -12,8 +15,19 @@ def shared_etcd(tmp_path_factory):
         yield cluster
 
 
-@pytest.fixture(params=["directory", "etcd"])
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with Minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture(params=["directory", "etcd", "store", "bucket"])
 def ledger(request, tmp_path):
+    if request.param == "bucket":
+        return BucketStore(request.getfixturevalue("minio").new_bucket(), "identity")
+    if request.param == "store":
+        (store := FolderStore(tmp_path / "ledger", "identity")).write_label()
+        return store
     if request.param == "etcd":
         return request.getfixturevalue("shared_etcd").ledger
     return DirectoryLedger(tmp_path / "ledger")
@@ -32,7 +46,8 @@ def at_point(monkeypatch):
     def fault_point(name, **_):
         actions.pop(name, lambda: None)()
 
-    for module in ("directory", "etcd.ledger", "names", "run", "run_import", "shard_files"):
+    back_ends = "directory", "etcd.ledger", "store.bucket_ledger"
+    for module in (*back_ends, "names", "run", "run_import", "shard_files"):
         monkeypatch.setattr(f"qshard.storage.{module}.fault_point", fault_point)
     yield actions.__setitem__
     assert not actions, "these points were never reached"

@@ -3,6 +3,7 @@
 import functools
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -16,6 +17,7 @@ import numpy as np
 import psutil
 from msgspec.structs import replace
 
+import qshard
 from qshard.cluster.client import Client
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.node.children import thread_states
@@ -220,7 +222,7 @@ class StandingCluster:
 
     def launch(self, *indices, slots=1, **settings):
         for index in indices:
-            coordinator = index if index < len(self.file.coordinators) else -1
+            coordinator = self._coordinator_option(index)
             program = (
                 "import pathlib, sys; from qshard.lifeline import die_with; "
                 f"die_with({psutil.Process().pid}); "
@@ -230,6 +232,9 @@ class StandingCluster:
             )
             command = [sys.executable, "-c", program, str(self.path)]
             self.nodes[index] = psutil.Popen(command, stdin=subprocess.DEVNULL, process_group=0)
+
+    def _coordinator_option(self, index):
+        return index if index < len(self.file.coordinators) else -1
 
     def start(self, *indices, **settings):
         self.launch(*indices, **settings)
@@ -276,3 +281,33 @@ class StandingCluster:
     def close(self):
         self.client.close()
         self.kill(*self.nodes)
+
+
+class StoreCluster(StandingCluster):
+    """Nodes on loopback whose cluster lives in the store at `location`. `followers` never lead."""
+
+    def __init__(self, folder, location, timeouts=LENIENT):
+        self.folder, self.path, self.nodes, self.followers = folder, folder / "cluster.toml", {}, ()
+        made = qshard.cluster_init(self.path, store=location, listen="127.0.0.1")
+        self.file = replace(made, timeouts=timeouts)
+        self.path.unlink()
+        write_cluster_file(self.path, self.file)
+        self.client = Client(self.path)
+
+    def _coordinator_option(self, index):
+        return -1 if index in self.followers else None
+
+    def start(self, *indices, **settings):
+        self.launch(*indices, **settings)
+        eventually(lambda: self._joined() >= {f"n{index}" for index in self.nodes})
+
+    def replace_all(self, *indices):
+        """Lose every machine with its disk, and start these."""
+        self.kill(*self.nodes)
+        shutil.rmtree(self.file.data_folder)
+        self.start(*indices)
+
+    def _joined(self):
+        with closing(Leader(self.file)) as leader, suppress(OSError):
+            return {node.name for node in leader.ask_once(calls.Survey(), ClusterStatus).nodes}
+        return set()

@@ -1,4 +1,7 @@
-"""System programs that tests need. A missing one is fetched from Debian, which needs no root."""
+"""System programs that tests need. A missing one is fetched, which needs no root.
+
+It comes from Debian, or with `micromamba` from conda-forge if Debian has none.
+"""
 
 import os
 import shutil
@@ -10,19 +13,23 @@ from filelock import FileLock
 
 TOOLS = Path(__file__).parents[2] / ".tools"
 PACKAGES = {"etcd": "etcd-server", "ip": "iproute2", "mkfs.ext4": "e2fsprogs", "nft": "nftables"}
+CONDA_PACKAGES = {"minio": "minio-server"}
 _PROGRAM_FOLDERS = "usr/bin", "usr/sbin", "bin", "sbin"
 
 
 def require_programs(*names):
     """Put them on the PATH of this process and its children."""
     _extend("PATH", ["/usr/sbin", "/sbin"])
-    for package in [PACKAGES[name] for name in names if not shutil.which(name)]:
+    for name in [name for name in names if not shutil.which(name)]:
+        package, fetch = (
+            (PACKAGES[name], _unpack) if name in PACKAGES else (CONDA_PACKAGES[name], _install)
+        )
         TOOLS.mkdir(exist_ok=True)
         root = TOOLS / package
         with FileLock(TOOLS / f"{package}.lock", timeout=600):
             if not root.exists():
                 with tempfile.TemporaryDirectory(dir=TOOLS) as scratch:
-                    _unpack(package, Path(scratch)).rename(root)
+                    fetch(package, Path(scratch)).rename(root)
         _extend("PATH", [root / folder for folder in _PROGRAM_FOLDERS])
         _extend("LD_LIBRARY_PATH", sorted({path.parent for path in root.glob("**/lib*.so.*")}))
 
@@ -30,6 +37,15 @@ def require_programs(*names):
 def _extend(variable, folders):
     present = filter(None, os.environ.get(variable, "").split(os.pathsep))
     os.environ[variable] = os.pathsep.join(dict.fromkeys([*present, *map(str, folders)]))
+
+
+def _install(package, scratch):
+    """Only for a program that is linked statically, since its folder is moved afterwards."""
+    assert shutil.which("micromamba"), f"install {package}, or micromamba so that the tests can"
+    place = "--root-prefix", scratch / "root", "--prefix", scratch / "files"
+    source = "--override-channels", "--channel", "conda-forge", "--no-deps", package
+    subprocess.run(["micromamba", "create", "-qy", *place, *source], check=True, timeout=500)
+    return scratch / "files"
 
 
 def _unpack(package, scratch):

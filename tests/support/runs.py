@@ -18,12 +18,14 @@ from qshard.rank.requests import Outcome
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.directory import DirectoryLog
+from qshard.storage.envelope import seal
 from qshard.storage.history import StepRecord
 from qshard.storage.manifest import PSI, RunSpec
 from qshard.storage.names import RunName
 from qshard.storage.run import Run
 from qshard.storage.shard_files import write_shards
 from qshard.storage.state import ShardRecord, StoredState
+from qshard.storage.store.bucket_ledger import BucketLog
 from qshard.storage.view import RunView
 
 
@@ -111,10 +113,24 @@ def flip_a_bit(log, item):
         path = Path(log.locate(item))
         for each in path, *path.parent.glob(f"{path.name}.copy"):
             each.write_bytes(_flipped(each.read_bytes()))
+    elif isinstance(log, BucketLog):
+        _flip_in_bucket(log, item)
     else:
         key = log.locate(item).encode()
         stored = log._client.call("kv/range", {"key": key})["kvs"][0]["value"]
         log._client.call("kv/put", {"key": key, "value": _flipped(b64decode(stored))})
+
+
+def _flip_in_bucket(log, item):
+    """An entry is damaged before its head was sealed, so that the other entries stay."""
+    bucket, head = log._bucket, log._head
+    if isinstance(item, str):
+        for key in filter(bucket.get, log._keys_of(item)):
+            bucket.put(key, _flipped(bucket.get(key).data))
+        return
+    entries = log.entries()
+    for key in head._key, head._copy_key:
+        bucket.put(key, seal(key, codec.encode(entries | {item: _flipped(entries[item])})))
 
 
 def _flipped(data):

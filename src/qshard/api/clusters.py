@@ -4,7 +4,7 @@ import math
 import time
 from collections.abc import Sequence
 from functools import partial
-from os import PathLike
+from os import PathLike, fspath
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
@@ -27,7 +27,8 @@ _POLL_S = 0.2
 def cluster_init(
     cluster: FilePath = _DEFAULT_FILE,
     *,
-    hosts: str | Sequence[str] = LOOPBACK,
+    store: FilePath | None = None,
+    hosts: str | Sequence[str] | None = None,
     ledger: Literal["directory", "etcd"] | None = None,
     port: int | None = None,
     listen: str | None = None,
@@ -36,14 +37,30 @@ def cluster_init(
     shard_folder: FilePath | None = None,
     exchange_network: str | None = None,
 ) -> ClusterFile:
-    """Write a cluster file with a fresh secret, and one coordinator for each of `hosts`."""
+    """Write a cluster file with a fresh secret.
+
+    With a `store`, which is a shared folder or `s3://BUCKET/PREFIX`, the cluster lives there, and
+    any node may lead. Otherwise it has one coordinator for each of `hosts`, by default on loopback.
+    """
     if ledger not in (None, "directory", "etcd"):
         raise InputError(f"the ledger is {ledger!r}, but must be directory or etcd")
-    names = hosts.replace(",", " ").split() if isinstance(hosts, str) else list(hosts)
     data, logs, shards = (
         None if each is None else local_path(each)
         for each in (data_folder, ledger_folder, shard_folder)
     )
+    if store is not None:
+        others = {"hosts": hosts, "ledger": ledger, "ledger-folder": logs, "shard-folder": shards}
+        if given := [f"--{name}" for name, value in others.items() if value is not None]:
+            raise InputError(
+                "a store holds the ledger and the amplitudes, and any node may lead it. "
+                f"Leave out {' and '.join(given)}"
+            )
+        if not (location := fspath(store)).strip():
+            raise InputError("--store is empty. Give a shared folder, or s3://BUCKET/PREFIX")
+        path = Path(local_path(cluster))
+        return standing.init_store(path, location, port, listen, data, exchange_network)
+    hosts = LOOPBACK if hosts is None else hosts
+    names = hosts.replace(",", " ").split() if isinstance(hosts, str) else list(hosts)
     return standing.init_cluster(
         Path(local_path(cluster)), names, ledger, port, listen, data, logs, shards, exchange_network
     )

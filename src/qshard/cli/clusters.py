@@ -33,9 +33,17 @@ Slots: TypeAlias = Annotated[int, Option(min=0, help="How many ranks a node can 
 def init(
     file: File = None,
     cluster: FileOption = _DEFAULT_FILE,
+    store: Annotated[
+        str | None,
+        Option(
+            metavar="PATH|URL",
+            help="A shared folder or s3://BUCKET/PREFIX, which outlives all machines.",
+        ),
+    ] = None,
     hosts: Annotated[
-        str, Option(metavar="H1,H2,...", help="One coordinator on each. A host may be repeated.")
-    ] = "127.0.0.1",
+        str | None,
+        Option(metavar="H1,H2,...", help="Without a store: one coordinator on each, or 127.0.0.1."),
+    ] = None,
     ledger: Annotated[
         Literal["directory", "etcd"] | None,
         Option(help="By default etcd for 3 or 5 machines, unless --ledger-folder is given."),
@@ -54,6 +62,7 @@ def init(
 
     made = qshard.cluster_init(
         path := file or cluster,
+        store=store,
         hosts=hosts,
         ledger=ledger,
         port=port,
@@ -64,7 +73,9 @@ def init(
         exchange_network=exchange_network,
     )
     say(f"Wrote {path}. Whoever can read it can use the cluster.")
-    if not isinstance(made.ledger, SharedDirectory):
+    if made.store:
+        say(f"The cluster lives in {made.store.location}, which each node and client must reach.")
+    elif not isinstance(made.ledger, SharedDirectory):
         say("The ledger is replicated by etcd, which each coordinator's machine must have.")
         say("If every node and client uses a copy of the file, give once: qshard cluster found")
     elif len({each.host for each in made.coordinators}) > 1:

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from qshard.errors import InputError
 from qshard.storage.directory import DirectoryLedger
-from qshard.storage.ledger import Ledger
+from qshard.storage.ledger import WitnessedLedger
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
 
@@ -15,8 +15,9 @@ def require_reachable(cluster: ClusterFile) -> None:
         raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
 
 
-def open_ledger(cluster: ClusterFile) -> Ledger:
-    """Open the cluster's ledger. An etcd is first reached when a log is used."""
+def open_ledger(cluster: ClusterFile) -> WitnessedLedger:
+    """Open the ledger of a cluster without a store. An etcd is first reached when a log is used."""
+    assert not cluster.store
     choice = cluster.ledger
     if isinstance(choice, SharedDirectory):
         return DirectoryLedger(Path(choice.path))

@@ -185,7 +185,6 @@ class DirectoryLog:
         _remove_folder(self._objects)
 
     def drop_copies(self) -> None:
-        """Make room on a full disk, in a name's log and its run, which is to be deleted."""
         with disk_access("remove copies in", self._folder):
             for folder in self._folder, *self._folder.glob(f"{NESTED}*"):
                 drop_older_copies(folder / "log")
@@ -340,11 +339,11 @@ class DirectoryLedger:
         return DirectoryLog(self._folder / "cluster" / checked_name(name))
 
     def run_logs(self) -> dict[str, int]:
-        folders: list[Path] = []
-        with disk_access("list", runs := self._folder / "runs"), suppress(FileNotFoundError):
-            folders = sorted(runs.iterdir())
-        found = {folder.name: _newest_entry(folder) for folder in folders}
-        return {name: number for name, number in found.items() if number is not None}
+        return newest_entries(self._folder / "runs")
+
+    def free_bytes(self) -> int:
+        with disk_access("measure", self._folder):
+            return shutil.disk_usage(self._folder).free
 
     def position(self) -> Position:
         return NOWHERE
@@ -395,6 +394,15 @@ class DirectoryLedger:
             with suppress(OSError):  # Such a folder cannot be served either.
                 for own in folder.glob(f"{NESTED}*"):
                     yield own, tally.nested(own.name)
+
+
+def newest_entries(runs: Path) -> dict[str, int]:
+    """Do as `Ledger.run_logs`, for the folder that holds the names' logs."""
+    folders: list[Path] = []
+    with disk_access("list", runs), suppress(FileNotFoundError):
+        folders = sorted(runs.iterdir())
+    found = {folder.name: _newest_entry(folder) for folder in folders}
+    return {name: number for name, number in found.items() if number is not None}
 
 
 def drop_older_copies(entries: Path) -> None:

@@ -37,9 +37,14 @@ def unseal(log: Log, item: int | str, data: bytes | None) -> bytes:
         raise DamagedError(f"{log.locate(item)} is missing")
     if not is_intact(item, data):
         raise DamagedError(f"{log.locate(item)} {DAMAGED}")
+    return unseal_body(log.locate(item), data)
+
+
+def unseal_body(place: str, data: bytes) -> bytes:
+    """Take the body from intact data, unless its format is a later one."""
     if (version := format_of(data)) > FORMAT_VERSION:
         raise InputError(
-            f"{log.locate(item)} has format {version}, "
+            f"{place} has format {version}, "
             f"and this release reads formats up to {FORMAT_VERSION}. Upgrade qshard"
         )
     return data[_BODY_START:]

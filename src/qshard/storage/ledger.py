@@ -12,6 +12,10 @@ OTHER_IS_INTACT = "is intact"
 NO_COPY = f"has no copy, but {OTHER_IS_INTACT}"
 NESTED = "run-"
 """With a run's identity, this names its log within the log of its name."""
+LEASE_LOG = "leader"
+"""The cluster's log that says who leads."""
+STORE_LABEL = "store"
+"""At a store's root, the file or object that holds its identity."""
 
 Position: TypeAlias = tuple[int, int]
 """The term and index of an entry in etcd's Raft log. Raft compares logs in this order."""
@@ -65,6 +69,9 @@ class Log(Protocol):
     def require_room(self) -> None:
         """Refuse a new run if it could leave no room to go on with the others, or delete them."""
 
+    def require_right_to_write(self) -> None:
+        """Raise now if this log alone is closed to this user."""
+
     def append(self, number: int, data: bytes) -> bool:
         """Create this entry if it is the next one, and drop all but the last `KEPT_ENTRIES`.
 
@@ -98,6 +105,9 @@ class Log(Protocol):
 
     def discard_objects(self) -> None: ...
 
+    def drop_copies(self) -> None:
+        """Make room on a full disk, in a name's log and its run, which is to be deleted."""
+
     def nested(self, identity: str) -> "Log":
         """A log of its own, for one of the runs that this log's name has pointed to."""
 
@@ -125,6 +135,28 @@ class Ledger(Protocol):
     def run_logs(self) -> dict[str, int]:
         """Every name that a run has had, with the number of its log's newest entry, or -1."""
 
+    def free_bytes(self) -> int | None:
+        """Measure the room that is left, if the back end can."""
+
+    def close(self) -> None: ...
+
+
+class StoreLedger(Ledger, Protocol):
+    """The ledger of a store, which is known by its label. Nothing else vouches for it."""
+
+    def read_label(self) -> str | None:
+        """Read the identity of the cluster that this store belongs to, if any."""
+
+    def write_label(self) -> None:
+        """Give the store the identity that it was opened with, unless it has one."""
+
+    def require_atomic_writes(self) -> None:
+        """Raise `InputError` if two writers can both take an entry's number."""
+
+
+class WitnessedLedger(Ledger, Protocol):
+    """The ledger of a cluster with fixed coordinators, which they compare with what they knew."""
+
     def position(self) -> Position:
         """Of a committed entry, in a ledger that is replicated."""
 
@@ -133,8 +165,6 @@ class Ledger(Protocol):
 
     def prefer(self, fingerprint: str) -> None:
         """Before its first use: which to take, if its addresses lead to several ledgers."""
-
-    def close(self) -> None: ...
 
 
 def is_name(name: str) -> bool:

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from qshard import codec
 from qshard.storage.disk import disk_access
-from qshard.storage.ledger import Ledger
+from qshard.storage.ledger import WitnessedLedger
 from qshard.storage.tally import read_signed_tally, write_signed_tally
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
@@ -68,7 +68,7 @@ UNSHARED = ShardOwner()
 
 
 def find_owner(
-    cluster: ClusterFile, ledger: Ledger, record: "GenerationRecord | None"
+    cluster: ClusterFile, ledger: WitnessedLedger, record: "GenerationRecord | None"
 ) -> ShardOwner:
     """Work out a cluster's marks. `record` is that of its own etcd, if it runs one."""
     choice = cluster.ledger
@@ -88,5 +88,5 @@ def find_owner(
     return ShardOwner(record.owner, frozenset(places))
 
 
-def _token_of(place: str, ledger: Ledger) -> str:
+def _token_of(place: str, ledger: WitnessedLedger) -> str:
     return codec.content_hash(f"{place.rstrip('/')!a} {ledger.fingerprint()}".encode())[:8]

@@ -1,7 +1,6 @@
 """Reading a run, while it goes on or afterwards."""
 
 import re
-from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from msgspec import Struct
@@ -51,6 +50,11 @@ def entries_in(log: Log) -> Register[RunEntry | Name]:
     return Register(log, cast(type[RunEntry | Name], RunEntry | Name))
 
 
+def _place_of(log: Log, levels: int = 1) -> str:
+    """Give the path or address so many levels above a log's entries, for messages."""
+    return log.locate(0).rsplit("/", levels)[0]
+
+
 def load_name(log: Log, register: Register[RunEntry | Name]) -> RunEntry | Name:
     """The newest entry of a name's log. If that log is lost, the run is found by its own.
 
@@ -60,7 +64,7 @@ def load_name(log: Log, register: Register[RunEntry | Name]) -> RunEntry | Name:
     name = stored or Name()
     if isinstance(name, RunEntry) or name.identity:
         return name
-    place = Path(log.locate(0)).parent
+    place = _place_of(log)
     others = filter(_IDENTITY.fullmatch, log.nested_identities())
     logs = {each: log.nested(each) for each in others if each not in name.deleted}
     newest = {each: max(own.entries(), default=-1) for each, own in logs.items()}
@@ -97,7 +101,7 @@ class RunView:
             self.log = log.nested(name.identity)
             self._register = entries_in(self.log)
             if self._register.load() is None and self._name.load() == name:
-                raise DamagedError(f"{Path(self.log.locate(0)).parent} is missing or empty")
+                raise DamagedError(f"{_place_of(self.log)} is missing or empty")
         _ = self.entry
 
     def refresh(self) -> None:
@@ -112,7 +116,7 @@ class RunView:
     @property
     def entry(self) -> RunEntry:
         if not isinstance(entry := self._register.value, RunEntry):
-            raise NoSuchRunError(f"there is no run at {Path(self._name_log.locate(0)).parents[1]}")
+            raise NoSuchRunError(f"there is no run at {_place_of(self._name_log, 2)}")
         return entry
 
     @property

@@ -3,7 +3,8 @@
 import socket
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
-from ipaddress import ip_address, ip_network
+from ipaddress import IPv4Address, IPv6Address, ip_address, ip_network
+from pathlib import Path
 
 import psutil
 
@@ -12,7 +13,10 @@ from qshard.wire.cluster_file import LOOPBACK
 
 EVERY_ADDRESS = "::"
 """Of both families. "0.0.0.0" is every IPv4 address."""
+WILDCARDS = "0.0.0.0", EVERY_ADDRESS
 _IPV6_LOOPBACK = "::1"
+_ROUTES = Path("/proc/net/route")
+"""Its columns 0, 6 and 7 are the interface, the metric and the mask."""
 
 
 def reserve_port(stack: ExitStack) -> int:
@@ -50,13 +54,7 @@ def exchange_address(network: str, listen: str) -> str:
         subnet = ip_network(network, strict=False) if "/" in network else None
     except ValueError as error:
         raise InputError(f"exchange_network is not a subnet: {error}") from error
-    own = [
-        (interface, address)
-        for interface, found in psutil.net_if_addrs().items()
-        for each in sorted(found, key=lambda each: each.family)
-        if each.family in (socket.AF_INET, socket.AF_INET6)
-        and not (address := ip_address(each.address)).is_link_local
-    ]
+    own = _own_addresses()
     on_network = [at for name, at in own if (at in subnet if subnet else name == network)]
     if not on_network:
         listed = ", ".join(f"{name} ({address})" for name, address in own)
@@ -70,6 +68,44 @@ def exchange_address(network: str, listen: str) -> str:
         f"exchange_network {network} is reached at {on_network[0]}, but the cluster listens on "
         f"{listen}. Set listen to 0.0.0.0, or to {EVERY_ADDRESS} for IPv6"
     )
+
+
+def own_address(listen: str) -> str:
+    """Find where others are likeliest to reach a port of this machine that is bound to `listen`.
+
+    That is the interface of the default route, or else the first that is running.
+    """
+    if listen not in WILDCARDS:
+        return listen
+    outward, stats = _default_interfaces(), psutil.net_if_stats()
+    usable = [
+        (interface not in outward, address.is_loopback, address.version, place, str(address))
+        for place, (interface, address) in enumerate(_own_addresses())
+        if stats[interface].isup and (listen == EVERY_ADDRESS or address.version == 4)
+    ]
+    return min(usable)[-1] if usable else LOOPBACK
+
+
+def local_address(listen: str) -> str:
+    """Give the address at which this machine itself reaches a port that is bound to `listen`."""
+    return {"0.0.0.0": LOOPBACK, EVERY_ADDRESS: _IPV6_LOOPBACK}.get(listen, listen)
+
+
+def _own_addresses() -> list[tuple[str, IPv4Address | IPv6Address]]:
+    return [
+        (interface, address)
+        for interface, found in psutil.net_if_addrs().items()
+        for each in sorted(found, key=lambda each: each.family)
+        if each.family in (socket.AF_INET, socket.AF_INET6)
+        and not (address := ip_address(each.address)).is_link_local
+    ]
+
+
+def _default_interfaces() -> list[str]:
+    """Name the interface of the cheapest default route for IPv4, if there is one."""
+    routes = [line.split() for line in _ROUTES.read_text().splitlines()[1:]]
+    defaults = [(int(route[6]), route[0]) for route in routes if int(route[7], 16) == 0]
+    return [interface for _, interface in sorted(defaults)[:1]]
 
 
 def _require_loopback() -> None:

@@ -1,10 +1,11 @@
 """The cluster file: where the coordinators are, where things are kept, and the secret."""
 
 import os
+import re
 import secrets
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated, ClassVar, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct, field
@@ -14,8 +15,12 @@ from qshard.errors import InputError
 from qshard.paths import local_path
 
 LOOPBACK = "127.0.0.1"
+DEFAULT_PORT = 7340
+BUCKET_SCHEME = "s3://"
+_BUCKET_URL = re.compile(r"s3://[A-Za-z0-9._-]{3,255}(/(?!\.\.?(/|$))[^/?#\x00-\x1f]+)*")
 
 Port: TypeAlias = Annotated[int, Meta(ge=1, le=65535)]
+Medium: TypeAlias = Literal["directory", "bucket", "etcd"]
 Seconds: TypeAlias = Annotated[float, Meta(gt=0, le=86400)]
 
 
@@ -41,6 +46,7 @@ class Coordinator(_Table, frozen=True):
 class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
     """The ledger is a folder that every coordinator sees."""
 
+    medium: ClassVar[Medium] = "directory"
     path: str
 
     def __post_init__(self) -> None:
@@ -50,6 +56,7 @@ class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
 class OwnEtcd(_Table, frozen=True, tag_field="kind", tag="etcd"):
     """Each coordinator node runs one etcd member on its own disk."""
 
+    medium: ClassVar[Medium] = "etcd"
     needs_permit: bool = False
     """Whether members that are all empty wait for a permit before they begin a ledger.
 
@@ -62,6 +69,7 @@ class OwnEtcd(_Table, frozen=True, tag_field="kind", tag="etcd"):
 class SiteEtcd(_Table, frozen=True, tag_field="kind", tag="site-etcd"):
     """An etcd that others run, reached by TLS with a client certificate."""
 
+    medium: ClassVar[Medium] = "etcd"
     endpoints: Annotated[
         tuple[Annotated[str, Meta(pattern=r"^https://[^/]+:[0-9]{1,5}/?$")], ...],
         Meta(min_length=1),
@@ -75,7 +83,38 @@ class SiteEtcd(_Table, frozen=True, tag_field="kind", tag="site-etcd"):
         self._expand_paths("ca_file", "cert_file", "key_file")
 
 
-LedgerChoice: TypeAlias = SharedDirectory | OwnEtcd | SiteEtcd
+class Store(_Table, frozen=True, tag_field="kind", tag="store"):
+    """One folder or bucket holds the ledger and the amplitudes, and says which node leads."""
+
+    location: Annotated[str, Meta(min_length=1)]
+    """A folder that all machines share, or s3://BUCKET/PREFIX."""
+    identity: str
+    """The store's label has it too."""
+    port: Port = DEFAULT_PORT
+    """Each node's coordinator listens on the first free port from this one."""
+
+    def __post_init__(self) -> None:
+        if not self.is_bucket:
+            force_setattr(self, "location", str(Path(local_path(self.location)).absolute()))
+            return
+        force_setattr(self, "location", self.location.rstrip("/"))
+        if not _BUCKET_URL.fullmatch(self.location):
+            raise InputError(f"{self.location!r} names no bucket. Write s3://BUCKET/PREFIX")
+
+    @property
+    def is_bucket(self) -> bool:
+        return self.location.startswith(BUCKET_SCHEME)
+
+    @property
+    def medium(self) -> Medium:
+        return "bucket" if self.is_bucket else "directory"
+
+    @property
+    def shard_folder(self) -> str | None:
+        return None if self.is_bucket else f"{self.location}/shards"
+
+
+LedgerChoice: TypeAlias = SharedDirectory | OwnEtcd | SiteEtcd | Store
 
 
 class Timeouts(_Table, frozen=True):
@@ -138,12 +177,19 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     Turn it on where machines are often replaced, if all who have the secret may run programs on
     them (journal/compiled-code.md).
     """
-    coordinators: Annotated[tuple[Coordinator, ...], Meta(min_length=1)]
+    coordinators: tuple[Coordinator, ...] = ()
+    """A cluster with a store has none."""
     ledger: LedgerChoice
     timeouts: Timeouts = field(default_factory=Timeouts)
 
     def __post_init__(self) -> None:
         self._expand_paths("data_folder", "shard_folder")
+        if isinstance(store := self.ledger, Store):
+            if self.coordinators or self.shard_folder not in (None, store.shard_folder):
+                raise InputError("a cluster with a store has no coordinators and no shard_folder")
+            force_setattr(self, "shard_folder", store.shard_folder)
+        elif not self.coordinators:
+            raise InputError("a cluster needs a store, or at least one of `coordinators`")
         ports = list(self._ports())
         if len(set(ports)) < len(ports):
             raise InputError("two of the coordinators' ports are the same on one host")
@@ -163,6 +209,10 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     @property
     def key(self) -> bytes:
         return bytes.fromhex(self.secret)
+
+    @property
+    def store(self) -> Store | None:
+        return self.ledger if isinstance(self.ledger, Store) else None
 
     @property
     def etcd_members(self) -> str:
@@ -200,7 +250,10 @@ def read_cluster_file(path: Path) -> ClusterFile:
 
 
 def as_toml(cluster: ClusterFile) -> bytes:
-    return msgspec.toml.encode(_without_nones(msgspec.to_builtins(cluster)))
+    settings = msgspec.to_builtins(cluster)
+    if cluster.store:  # Both follow from the store, also once it has been moved.
+        del settings["coordinators"], settings["shard_folder"]
+    return msgspec.toml.encode(_without_nones(settings))
 
 
 def write_cluster_file(path: Path, cluster: ClusterFile) -> None:

@@ -22,6 +22,8 @@ from qshard.wire.cluster_file import ClusterFile, OwnEtcd, SharedDirectory
 
 def require_clusters_ledger(cluster: ClusterFile) -> None:
     """Refuse a ledger folder that is not the coordinators', such as an empty mount point."""
+    if cluster.store:
+        raise InputError("etcd's folders cannot be imported into a cluster with a store")
     require_reachable(cluster)
     if not isinstance(cluster.ledger, SharedDirectory):
         return

@@ -2,6 +2,7 @@
 
 import ipaddress
 import random
+import secrets
 import signal
 import socket
 import ssl
@@ -22,27 +23,33 @@ from qshard.cluster.node.children import child_environment
 from qshard.cluster.node.identity import is_local, living_nodes, make_node_folder
 from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.protocol import calls, orders
+from qshard.cluster.protocol.seats import SeatFinder
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError
 from qshard.permissions import private_opener
 from qshard.storage.disk import disk_access, sync_ancestors
+from qshard.storage.store.opening import found_store, open_store
 from qshard.wire.addresses import listen_address
 from qshard.wire.cluster_file import (
+    DEFAULT_PORT,
     LOOPBACK,
     ClusterFile,
     Coordinator,
     OwnEtcd,
     SharedDirectory,
+    Store,
     read_cluster_file,
     write_cluster_file,
 )
 from qshard.wire.errors import AuthenticationError
 from qshard.wire.lookups import failed_lookups
 
-_DEFAULT_PORT = 7340
 _PORTS_PER_COORDINATOR = 4
+_SEATS = 8
+"""So many free ports are sought for a store's nodes on loopback. More nodes take later ones."""
 _LOG_TAIL_BYTES = 2000
 _SHUTDOWN_TRIES = 3
+_LEASES_TO_TAKE_OVER = 2
 
 _Outcomes: TypeAlias = dict[Coordinator, OSError | None]
 
@@ -70,7 +77,7 @@ def init_cluster(
     """
     if not hosts:
         raise InputError("a cluster needs at least one coordinator, but --hosts names none")
-    home = path.absolute().with_name(f"{path.stem}-data")
+    home = _home_of(path)
     on_loopback = all(host in (LOOPBACK, "localhost") for host in hosts)
     if ledger is None:
         is_spread = len(set(hosts)) > 1 and not on_loopback and len(hosts) in (3, 5)
@@ -79,7 +86,7 @@ def init_cluster(
     if ledger == "etcd" and ledger_folder:
         raise InputError("an etcd ledger lives in the nodes' data folders, not in --ledger-folder")
     needed = _PORTS_PER_COORDINATOR * len(hosts)
-    first = port or (_free_ports_from(_DEFAULT_PORT, needed) if on_loopback else _DEFAULT_PORT)
+    first = port or (_free_ports_from(DEFAULT_PORT, needed) if on_loopback else DEFAULT_PORT)
     earlier: Counter[str] = Counter()
     coordinators = []
     for host in hosts:
@@ -103,6 +110,41 @@ def init_cluster(
     with disk_access("sync", path):
         sync_ancestors(path)
     return cluster
+
+
+def init_store(
+    path: Path,
+    location: str,
+    port: int | None = None,
+    listen: str | None = None,
+    data_folder: str | None = None,
+    exchange_network: str | None = None,
+) -> ClusterFile:
+    """Make a store at `location`, and write a cluster file that names it and no machine."""
+    listen = listen or "0.0.0.0"
+    port = port or (
+        _free_ports_from(DEFAULT_PORT, _SEATS) if _is_loopback(listen) else DEFAULT_PORT
+    )
+    cluster = ClusterFile(
+        listen=listen,
+        exchange_network=exchange_network,
+        data_folder=str(Path(data_folder or _home_of(path) / "nodes").absolute()),
+        ledger=(store := Store(location, secrets.token_hex(8), port)),
+    )
+    ledger = open_store(store, cluster.timeouts)
+    write_cluster_file(path, cluster)  # First, so that no store is made whose file is refused.
+    try:
+        with disk_access("sync", path):
+            sync_ancestors(path)
+        found_store(store, ledger)
+    except BaseException:
+        path.unlink()
+        raise
+    return cluster
+
+
+def _home_of(path: Path) -> Path:
+    return path.absolute().with_name(f"{path.stem}-data")
 
 
 def cluster_up(path: Path, nodes: int = 3, slots: int = 1) -> ClusterStatus:
@@ -146,6 +188,12 @@ def cluster_down(path: Path) -> None:
     """End every node. Queued and running runs go on when the cluster is started again."""
     cluster = read_cluster_file(path)
     here = list(living_nodes(Path(cluster.data_folder), cluster).values())
+    if cluster.store:
+        try:
+            _end_through_store(cluster)
+        finally:
+            _end_processes(cluster, here)
+        return
     unresolved = failed_lookups(
         {one.host for one in cluster.coordinators}, cluster.timeouts.connect_s
     )
@@ -186,6 +234,27 @@ def cluster_down(path: Path) -> None:
         raise QshardError(
             f"some nodes may still run, since not every coordinator could be reached: {said}"
         )
+
+
+def _end_through_store(cluster: ClusterFile) -> None:
+    """Tell the coordinators that the store names. If none answers, wait for one to take over.
+
+    A lease that stays as it is shows that no node runs which may lead.
+    """
+    finder, timeouts = SeatFinder(cluster), cluster.timeouts
+    seats, first_entry = finder.find(), finder.entry_number
+    deadline = time.monotonic() + _LEASES_TO_TAKE_OVER * timeouts.lease_s
+    while all((outcomes := _tell_to_end(cluster, seats, set())).values()):
+        said = "; ".join(f"{one.host}:{one.port}: {error}" for one, error in outcomes.items())
+        is_refused = any(isinstance(error, AuthenticationError) for error in outcomes.values())
+        if is_refused and not finder.shares_secret:
+            raise InputError(f"the cluster refused this client, and may still run: {said}")
+        is_over, tried = time.monotonic() > deadline, seats
+        time.sleep(timeouts.heartbeat_s)
+        if (seats := finder.find()) == tried and is_over:
+            if finder.entry_number == first_entry:
+                return
+            raise QshardError(f"the cluster runs, but no coordinator can be reached: {said}")
 
 
 def _is_loopback(host: str) -> bool:
@@ -256,7 +325,7 @@ def _is_alive(process: psutil.Process) -> bool:
 def _start_node(
     path: Path, cluster: ClusterFile, name: str, index: int, slots: int, cores: int, memory: int
 ) -> subprocess.Popen[bytes]:
-    coordinator = index if index < len(cluster.coordinators) else -1
+    coordinator = None if cluster.store else index if index < len(cluster.coordinators) else -1
     program = (
         "import sys; from qshard.cluster.node.main import run_detached_node as run; "
         f"run(sys.argv[1], {name!r}, {slots}, {coordinator}, {cores}, {memory})"

@@ -24,7 +24,9 @@ from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Committed, Event, Notice
 from qshard.cluster.protocol.releases import MixedReleasesError
+from qshard.cluster.protocol.seats import SeatFinder
 from qshard.errors import InputError, QshardError, RefusedError
+from qshard.storage.ledger import DamagedError, UnavailableError
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.cluster_file import ClusterFile, Coordinator
 from qshard.wire.errors import AuthenticationError, SilenceError, is_from_signal_handler
@@ -71,6 +73,7 @@ class Leader:
         is_starting: bool = False,
         clock: Clock = time,
         dial: Callable[[ClusterFile, Coordinator], BlockingChannel[calls.FromLeader]] = dial,
+        finder: SeatFinder | None = None,
     ) -> None:
         self.clock, self._dial = clock, dial
         self._cluster, self.timeouts = cluster, cluster.timeouts
@@ -83,6 +86,8 @@ class Leader:
         self.permit = Permit()
         """It is shown to each coordinator, until a leader has answered."""
         self._coordinators = list(cluster.coordinators)
+        self._finder = (finder or SeatFinder(cluster)) if cluster.store else None
+        self._looks_again_at = -math.inf
         self._idle: list[tuple[Coordinator, BlockingChannel[calls.FromLeader]]] = []
         self._exists = is_starting
         """Until the cluster has been heard from, its absence is not waited out."""
@@ -188,7 +193,7 @@ class Leader:
 
     def exchange(self, call: calls.Call) -> Generator[Event | None, None, calls.Reply]:
         """One try, with one coordinator. If it fails, the next try goes to another."""
-        coordinator, channel, has_progress, message = self._coordinators[0], None, False, None
+        coordinator, channel, has_progress, message = self._first_to_try(), None, False, None
         try:
             try:
                 coordinator, channel = self._idle.pop()
@@ -238,6 +243,12 @@ class Leader:
             is_hangup = isinstance(error, ConnectionError | SSLError) and channel and not message
             if is_hangup and not self._was_answered:
                 self._refuse_earlier_release(coordinator)
+            if (
+                isinstance(error, AuthenticationError)
+                and self._finder
+                and self._finder.shares_secret
+            ):
+                raise ConnectionError("another program now has the leader's address") from error
             raise
         self._idle.append((coordinator, channel))
         self._note_answer()
@@ -249,6 +260,21 @@ class Leader:
         if not self._was_answered:
             self.permit.use_up()
         self._was_answered = True
+
+    def _first_to_try(self) -> Coordinator:
+        """Choose a coordinator. Before a new connection, a store is asked now and then who leads.
+
+        While it does not answer, those that it last named are tried in turn.
+        """
+        if self._finder and not self._idle and self.clock.monotonic() >= self._looks_again_at:
+            try:
+                self._coordinators = list(self._finder.find())
+            except (UnavailableError, DamagedError) as error:
+                _log(self._trouble.hear, str(error))
+            self._looks_again_at = self.clock.monotonic() + self.timeouts.heartbeat_s
+        for coordinator in self._coordinators:
+            return coordinator
+        raise ConnectionError("the store names none")
 
     def _note(self, seen: Testimony) -> None:
         """Keep the later of two positions, since a thread may read its answer late."""
@@ -288,6 +314,9 @@ class Leader:
                 "The same command goes on once that is mended"
             )
         places = ", ".join(f"{each.host}:{each.port}" for each in self._cluster.coordinators)
+        if self._cluster.store:
+            places = ", ".join(f"{each.host}:{each.port}" for each in self._coordinators)
+            places = places or self._cluster.store.location
         return UnreachableError(
             f"no leader answered at {places} for {waited_s:.0f} s ({error}). Check that the nodes "
             "are running. Committed steps are safe, and the same command goes on from them. "

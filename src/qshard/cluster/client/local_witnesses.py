@@ -7,11 +7,11 @@ from qshard.cluster.coordinator.alarm import OVERRIDE_LOG, read_override
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.cluster.coordinator.witnesses import mark_of
 from qshard.cluster.etcd.witness import POSITION_FILE, recall
-from qshard.storage.ledger import NOWHERE, Ledger, UnreadableError
+from qshard.storage.ledger import NOWHERE, UnreadableError, WitnessedLedger
 from qshard.wire.cluster_file import ClusterFile
 
 
-def doubt_about(ledger: Ledger, cluster: ClusterFile) -> str:
+def doubt_about(ledger: WitnessedLedger, cluster: ClusterFile) -> str:
     """Say why a folder or a site's etcd may have gone back, if a node's folder shows that."""
     files: list[Path] = []
     with suppress(OSError):  # Whoever may read the ledger need not be let into the nodes' folders.

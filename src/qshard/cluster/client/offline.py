@@ -12,6 +12,7 @@ from qshard.cluster.protocol import calls, records
 from qshard.errors import InputError
 from qshard.storage.backends import open_ledger, require_reachable
 from qshard.storage.ledger import Log, checked_name
+from qshard.storage.store.opening import open_store, require_store
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 
 R = TypeVar("R")
@@ -29,7 +30,10 @@ class OfflineBackend(StandingBackend):
         """Why what was read may lack confirmed steps."""
         self._file, self._held = cluster, ExitStack()
         self._find: Callable[[str], tuple[Log, str]]
-        if isinstance(cluster.ledger, OwnEtcd):
+        if cluster.store:
+            require_store(cluster.store, store := open_store(cluster.store, cluster.timeouts))
+            self._find = lambda name: (store.run_log(name), "")
+        elif isinstance(cluster.ledger, OwnEtcd):
             from qshard.cluster.etcd.offline_copy import StoppedLedger
 
             with ExitStack() as stack:

@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Collection, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
 
-from msgspec import Struct, field
+from msgspec import field
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.absences import Absences
@@ -15,6 +16,7 @@ from qshard.cluster.coordinator.machine_speeds import StoredSpeed
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth, Quarantine
 from qshard.cluster.protocol.orders import KeepAlive
+from qshard.cluster.protocol.seats import LeaseSeats
 from qshard.errors import QshardError
 from qshard.forecast.measured import Speeds
 from qshard.storage.ledger import FencedError, Log, UnavailableError
@@ -31,7 +33,7 @@ _LEASES_WITHOUT_LEDGER = 2
 log = logging.getLogger(__name__)
 
 
-class Lease(Struct, frozen=True):
+class Lease(LeaseSeats, frozen=True):
     """The newest entry of the cluster's own log: who leads, and what the next leader needs."""
 
     term: int = field(name="term", default=0)
@@ -53,6 +55,8 @@ class Lease(Struct, frozen=True):
     """The highest number that has left `drain_numbers`."""
     away_s: dict[str, int] = field(name="away_s", default_factory=dict)
     """For how long each absent machine with a drain, a lift or a quarantine has been away."""
+    holder: str = field(name="holder", default="")
+    """In a store, the instance of the leader's node."""
 
     def without_drains_of(self, names: Set[str]) -> "Lease":
         """Return the lease with no trace of these machines' drains and lifts."""
@@ -69,8 +73,11 @@ class Lease(Struct, frozen=True):
 class _CutOffWatch:
     """A leader that has lost the network may still renew its lease in a shared folder."""
 
-    def __init__(self, tick_s: float) -> None:
-        self._tick_s = tick_s
+    def __init__(self, heartbeat_s: float, looks_per_heartbeat: int) -> None:
+        self._tick_s, self._looks_per_heartbeat = (
+            heartbeat_s / looks_per_heartbeat,
+            looks_per_heartbeat,
+        )
         self._reached_at: dict[int, float] = {}
         self._looks = 0
 
@@ -86,7 +93,47 @@ class _CutOffWatch:
         self._looks = self._looks + 1 if 2 * missing > nodes else 0
         work_s = max((each.work_s for each in keep_alives if not each.misses_leader), default=0.0)
         is_worth_it = self._looks * self._tick_s >= scaled_timeout_s(0.0, work_s)
-        return self._looks > _LOOKS_PER_HEARTBEAT and is_worth_it
+        return self._looks > self._looks_per_heartbeat and is_worth_it
+
+
+class LeaseWatch:
+    """Decides, from one look at the lease to the next, when a standby tries to take over."""
+
+    def __init__(self, timeouts: Timeouts, looks_per_heartbeat: int) -> None:
+        self.unchanged_s = 0.0
+        self._lease_s = timeouts.lease_s
+        self._cut_off = _CutOffWatch(timeouts.heartbeat_s, looks_per_heartbeat)
+        self._number: int | None = None
+        self._outreached_s = self._in_flight_s = 0.0
+
+    def is_due(
+        self,
+        seen: Lease,
+        number: int,
+        since_s: float,
+        reach: int,
+        keep_alives: Collection[KeepAlive],
+    ) -> bool:
+        """Take in the entry with this `number`, which was read `since_s` after the last look."""
+        self.unchanged_s = self.unchanged_s + since_s if number == self._number else 0.0
+        # A leader that reaches the ledger but few of the nodes is of no use.
+        self._outreached_s = self._outreached_s + since_s if reach > 1.5 * seen.reach else 0.0
+        self._number, lease_s = number, self._lease_s
+        waited_s = max(self.unchanged_s, self._outreached_s)
+        work_s = max((keep_alive.work_s for keep_alive in keep_alives), default=0.0)
+        # Work that ends during the wait may have been finished by a leader that is back.
+        in_flight_s = self._in_flight_s = (
+            min(self._in_flight_s, max(work_s, waited_s + lease_s)) if waited_s else work_s
+        )
+        dead_leader_votes = sum(keep_alive.dead_term == seen.term for keep_alive in keep_alives)
+        # Ranks that train outlive a leader, so one that is not heard is not waited for.
+        is_missed = 2 * sum(each.misses_leader for each in keep_alives) >= max(1, seen.reach)
+        return (
+            2 * dead_leader_votes >= max(1, seen.reach)
+            or self._cut_off.is_cut_off(seen, keep_alives)
+            or self.unchanged_s >= scaled_timeout_s(lease_s, 0.0 if is_missed else in_flight_s)
+            or self._outreached_s >= scaled_timeout_s(lease_s / 2, in_flight_s)
+        )
 
 
 class Election:
@@ -98,6 +145,12 @@ class Election:
         """How many nodes the leader before this one was connected to."""
         self.complaint = ""
         """What is wrong with the ledger, as this coordinator last found."""
+        self.known_since = -math.inf
+        """Before this, the agents could not know that this coordinator may lead."""
+
+    def word(self, keep_alive: KeepAlive) -> KeepAlive:
+        """Add to a keep-alive what the agents cannot find in the cluster file."""
+        return keep_alive
 
     async def win(
         self,
@@ -142,50 +195,19 @@ class LedgerElection(Election):
         require_ledger: Callable[[], None] = lambda: None,
     ) -> None:
         tick_s = self._timeouts.heartbeat_s / _LOOKS_PER_HEARTBEAT
-        number, unchanged_s, outreached_s, in_flight_s = None, 0.0, 0.0, 0.0
-        watch = _CutOffWatch(tick_s)
+        watch = LeaseWatch(self._timeouts, _LOOKS_PER_HEARTBEAT)
         while True:
             try:
                 seen = await self._in_thread(self._register.load) or Lease()
-                unchanged_s = unchanged_s + tick_s if self._register.number == number else 0.0
-                # A leader that reaches the ledger but few of the nodes is of no use.
-                outreached_s = outreached_s + tick_s if self._reach() > 1.5 * seen.reach else 0.0
-                number = self._register.number
-                lease_s, waited_s = self._timeouts.lease_s, max(unchanged_s, outreached_s)
-                work_s = max((keep_alive.work_s for keep_alive in keep_alives), default=0.0)
-                # Work that ends during the wait may have been finished by a leader that is back.
-                in_flight_s = (
-                    min(in_flight_s, max(work_s, waited_s + lease_s)) if waited_s else work_s
+                is_due = watch.is_due(
+                    seen, self._register.number, tick_s, self._reach(), keep_alives
                 )
-                dead_leader_votes = sum(
-                    keep_alive.dead_term == seen.term for keep_alive in keep_alives
-                )
-                # Ranks that train outlive a leader, so one that is not heard is not waited for.
-                is_missed = 2 * sum(each.misses_leader for each in keep_alives) >= max(
-                    1, seen.reach
-                )
-                vacant = seen.leader in (-1, self._index) or not self._rivals
-                if (
-                    vacant
-                    or 2 * dead_leader_votes >= max(1, seen.reach)
-                    or watch.is_cut_off(seen, keep_alives)
-                    or unchanged_s >= scaled_timeout_s(lease_s, 0.0 if is_missed else in_flight_s)
-                    or outreached_s >= scaled_timeout_s(lease_s / 2, in_flight_s)
-                ):
-                    await self._in_thread(require_ledger)
-                    self.last_reach = seen.reach
-                    self.lease = replace(
-                        seen, term=seen.term + 1, leader=self._index, reach=self._reach()
-                    )
-                    with suppress(FencedError):
-                        await self._in_thread(lambda: self._register.store(self.lease))
-                        self.complaint, self.entry_number = "", self._register.number
-                        return
+                is_vacant = seen.leader in (-1, self._index) or not self._rivals
+                if (is_vacant or is_due) and await self._take(seen, require_ledger):
+                    return
                 self.complaint = ""
             except QshardError as error:
-                if str(error) != self.complaint:
-                    self.complaint = str(error)
-                    log.warning("waiting for the ledger: %s", error)
+                self._complain(error)
             await asyncio.sleep(tick_s)
 
     async def hold(self, membership: Membership, health: NodeHealth) -> None:
@@ -198,6 +220,7 @@ class LedgerElection(Election):
                 await self.set_queue(self.lease.queue)
                 raise FencedError(f"a run has term {self.lease.term}, so a later one must begin")
             self._review_machines(membership, health, absences)
+            self._appoint(membership)
             try:
                 async with asyncio.timeout(least_s):
                     await self.set_queue(self.lease.queue)
@@ -217,6 +240,27 @@ class LedgerElection(Election):
     async def set_queue(self, queue: tuple[str, ...]) -> None:
         lease = self.lease = replace(self.lease, reach=self._reach(), queue=queue)
         await self._in_thread(lambda: self._store(lease))
+
+    async def _take(self, seen: Lease, require_ledger: Callable[[], None]) -> bool:
+        """Try to write the entry after `seen`, and so begin a term."""
+        await self._in_thread(require_ledger)
+        self.last_reach, self.lease = seen.reach, self._succeeding(seen)
+        with suppress(FencedError):
+            await self._in_thread(lambda: self._register.store(self.lease))
+            self.complaint, self.entry_number = "", self._register.number
+            return True
+        return False
+
+    def _succeeding(self, seen: Lease) -> Lease:
+        return replace(seen, term=seen.term + 1, leader=self._index, reach=self._reach())
+
+    def _appoint(self, membership: Membership) -> None:
+        """Do nothing, since the cluster file names the standbys."""
+
+    def _complain(self, error: QshardError) -> None:
+        if str(error) != self.complaint:
+            self.complaint = str(error)
+            log.warning("waiting for the ledger: %s", error)
 
     def _review_machines(
         self, membership: Membership, health: NodeHealth, absences: Absences

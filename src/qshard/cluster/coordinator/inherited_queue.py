@@ -11,7 +11,6 @@ from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.leader_runs import LeaderRuns
 from qshard.cluster.protocol import records
 from qshard.errors import InputError
-from qshard.storage.directory import DirectoryLog
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
 from qshard.storage.run import Run
 
@@ -51,8 +50,7 @@ class InheritedQueue:
             run = await asyncio.to_thread(Run, self._runs.log_of(name))
             plan = partial(run.blob, run.spec.plan)
             await asyncio.to_thread(records.require_kernels, run.entry, plan)
-            if isinstance(run.log, DirectoryLog):
-                await asyncio.to_thread(run.log.require_right_to_write)
+            await asyncio.to_thread(run.log.require_right_to_write)
         except UnavailableError as error:
             if not is_of_one_file(error):
                 raise

@@ -20,10 +20,10 @@ from qshard.storage.ledger import (
     NOWHERE,
     DamagedError,
     FencedError,
-    Ledger,
     Position,
     UnavailableError,
     UnreadableError,
+    WitnessedLedger,
 )
 from qshard.storage.register import Register
 
@@ -46,7 +46,9 @@ class LedgerPositions(Protocol):
 class RaftPositions:
     """The `LedgerPositions` of the cluster's own etcd, whose record `read_record` reads."""
 
-    def __init__(self, ledger: Ledger, read_record: Callable[[], GenerationRecord | None]) -> None:
+    def __init__(
+        self, ledger: WitnessedLedger, read_record: Callable[[], GenerationRecord | None]
+    ) -> None:
         self._ledger, self._read_record, self._generation = ledger, read_record, ""
 
     def read(self) -> tuple[GenerationRecord, Position]:
@@ -99,7 +101,7 @@ class CountedRecord(GenerationRecord, frozen=True):
 class CountedPositions:
     """The `LedgerPositions` of a folder or a site's etcd."""
 
-    def __init__(self, ledger: Ledger) -> None:
+    def __init__(self, ledger: WitnessedLedger) -> None:
         self._ledger = ledger
         self._own = self._open()
         self._folder = ledger if isinstance(ledger, DirectoryLedger) else None

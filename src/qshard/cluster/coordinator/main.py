@@ -26,6 +26,7 @@ from qshard.cluster.coordinator.outbox import Outbox
 from qshard.cluster.coordinator.recording import record_on_most
 from qshard.cluster.coordinator.roll_call import RollCall
 from qshard.cluster.coordinator.sharing import Challenge, SharingProof
+from qshard.cluster.coordinator.store_election import StoreElection
 from qshard.cluster.coordinator.supervisor_links import SupervisorLinks
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.permit import Permit
@@ -41,11 +42,21 @@ from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import read_record
-from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError, is_of_one_file
+from qshard.storage.ledger import (
+    LEASE_LOG,
+    NOWHERE,
+    FencedError,
+    Ledger,
+    StoreLedger,
+    UnavailableError,
+    WitnessedLedger,
+    is_of_one_file,
+)
 from qshard.storage.shard_owner import UNSHARED, find_owner
+from qshard.storage.store.opening import open_store, require_store
 from qshard.wire import clock
 from qshard.wire.channel import Channel, listen
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.cluster_file import ClusterFile, OwnEtcd, Store, Timeouts
 from qshard.wire.errors import WireError
 from qshard.wire.many_connections import run_collecting, run_with_many_connections
 
@@ -92,10 +103,12 @@ class CoordinatorProcess:
     def __init__(
         self,
         settings: NodeSettings,
-        open_ledger: Callable[[ClusterFile], Ledger] = open_ledger,
+        open_ledger: Callable[[ClusterFile], WitnessedLedger] = open_ledger,
         end_process: Callable[[int], NoReturn] = os._exit,
+        open_store: Callable[[Store, Timeouts], StoreLedger] = open_store,
     ) -> None:
-        self._open_ledger, self._end_process = open_ledger, end_process
+        self._open_ledger, self._open_store = open_ledger, open_store
+        self._end_process = end_process
         self._settings, self._timeouts = settings, settings.cluster.timeouts
         self._agents: dict[Channel[Any], orders.KeepAlive] = {}
         """For each, what it last said of another coordinator's lead."""
@@ -111,8 +124,7 @@ class CoordinatorProcess:
         self._witnesses = Witnesses(settings)
         self._supervisors = SupervisorLinks(settings.cluster, self._witnesses)
         self._alarm: Alarm | None = None
-        self._owner, shared = UNSHARED, settings.cluster.shard_folder
-        self._clones = CloneGuard(shared, self._timeouts) if shared else None
+        self._owner = UNSHARED
         self._proof: SharingProof | None = None
         self._leading: tuple[Membership, CallHandler] | None = None
 
@@ -120,12 +132,12 @@ class CoordinatorProcess:
         await self._exit_after_first(self._start(supervisor))
 
     async def _start(self, supervisor: socket.socket) -> None:
-        cluster = self._settings.cluster
-        assert self._settings.coordinator is not None
+        cluster, own = self._settings.cluster, self._settings.own_coordinator
+        assert own
         await listen(
             self._serve,
             cluster.listen,
-            cluster.coordinators[self._settings.coordinator].port,
+            own.port,
             key=cluster.key,
             label=orders.LABEL,
             kind=_INCOMING,
@@ -133,17 +145,24 @@ class CoordinatorProcess:
         )
         self._started_at = clock.now()
         beating = keep_alive_until_hangup(supervisor, self._timeouts.heartbeat_s)
-        await self._exit_after_first(
-            beating, self._send_periodically(), self._lead(self._settings.coordinator)
-        )
+        leading = self._lead_store(cluster.store) if cluster.store else self._lead()
+        await self._exit_after_first(beating, self._send_periodically(), leading)
 
-    async def _lead(self, index: int) -> None:
-        cluster = self._settings.cluster
+    async def _lead_store(self, store: Store) -> NoReturn:
+        """Lead a cluster whose store alone decides. It has no witnesses, tallies or clones."""
+        ledger = await asyncio.to_thread(self._open_store, store, self._timeouts)
+        self._election = StoreElection(ledger, self._settings, self._agents.__len__, self._tell_all)
+        await self._election.win(self._agents.values(), partial(require_store, store, ledger))
+        await self._hold(ledger)
+
+    async def _lead(self) -> None:
+        cluster, index = self._settings.cluster, self._settings.coordinator
+        assert index is not None
         if self._settings.private:
             await self._hold(None)
         ledger = await asyncio.to_thread(self._open_ledger, cluster)
         rivals, reach = len(cluster.coordinators) - 1, self._agents.__len__
-        leases = ledger.cluster_log("leader")
+        leases = ledger.cluster_log(LEASE_LOG)
         self._election = LedgerElection(leases, index, rivals, reach, self._timeouts)
         node = self._settings
         recorded = await asyncio.to_thread(recall, Path(node.folder, POSITION_FILE))
@@ -164,7 +183,7 @@ class CoordinatorProcess:
             proof.keep_challenging(), alarm.keep_obeying(), self._elect(ledger, require_ledger)
         )
 
-    async def _lead_own_etcd(self, ledger: Ledger) -> NoReturn:
+    async def _lead_own_etcd(self, ledger: WitnessedLedger) -> NoReturn:
         from qshard.storage.etcd.access import own_client  # TLS takes long to import.
 
         node, cluster = self._settings, self._settings.cluster
@@ -175,22 +194,26 @@ class CoordinatorProcess:
             self._supervisors.run(), alarm.keep_obeying(), self._elect(ledger, alarm.check)
         )
 
-    async def _elect(self, ledger: Ledger, require_ledger: Callable[[], None]) -> None:
+    async def _elect(self, ledger: WitnessedLedger, require_ledger: Callable[[], None]) -> None:
+        shared = self._settings.cluster.shard_folder
+        clones = CloneGuard(shared, self._timeouts) if shared else None
+
         def prepare() -> None:
             require_ledger()
             record = self._alarm.record if self._alarm else None
             self._owner = find_owner(self._settings.cluster, ledger, record)
-            if self._clones:
-                self._owner = self._clones.owner_of(ledger, self._owner)
+            if clones:
+                self._owner = clones.owner_of(ledger, self._owner)
 
         if self._alarm:
             self._alarm.inherit_objection()
         await self._election.win(self._agents.values(), prepare)
-        await self._hold(ledger)
+        await self._hold(ledger, clones)
 
-    async def _hold(self, ledger: Ledger | None) -> NoReturn:
+    async def _hold(self, ledger: Ledger | None, clones: CloneGuard | None = None) -> NoReturn:
         election, membership = self._election, Membership(self._timeouts, self._heard_at)
-        membership.listening_since, membership.expected = self._started_at, election.last_reach
+        membership.listening_since = max(self._started_at, election.known_since)
+        membership.expected = election.last_reach
         membership.on_leaving = self._roll_call.note_end
         handler = CallHandler(
             self._settings,
@@ -209,8 +232,8 @@ class CoordinatorProcess:
             duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
         if isinstance(ledger, DirectoryLedger):
             duties.append(_note_runs(ledger))
-        if ledger and self._clones and isinstance(election, LedgerElection):
-            duties.append(self._clones.keep_noting(ledger, self._owner, election, membership))
+        if ledger and clones and isinstance(election, LedgerElection):
+            duties.append(clones.keep_noting(ledger, self._owner, election, membership))
         if self._alarm:
             record = partial(record_on_most, membership, self._timeouts.heartbeat_s)
             duties.append(self._alarm.keep_checking(record))
@@ -235,6 +258,15 @@ class CoordinatorProcess:
         complaint = self._election.complaint or (self._alarm.complaint if self._alarm else "")
         return ". ".join(filter(None, known)) or complaint
 
+    @property
+    def _keep_alive(self) -> orders.KeepAlive:
+        return self._election.word(orders.KeepAlive(trouble=self._trouble))
+
+    def _tell_all(self) -> None:
+        keep_alive = codec.encode(self._keep_alive)
+        for channel in self._agents:
+            channel.post(keep_alive)
+
     async def _send_periodically(self) -> None:
         """Show all that this coordinator lives. Very many agents take turns, if timeouts allow."""
         timeouts, told = self._timeouts, set[Channel[Any]]()
@@ -242,7 +274,7 @@ class CoordinatorProcess:
         while True:
             await asyncio.sleep(timeouts.heartbeat_s)
             is_halved = may_halve and len(self._agents) > _MOST_TOLD_AT_ONCE
-            keep_alive = codec.encode(orders.KeepAlive(trouble=self._trouble))
+            keep_alive = codec.encode(self._keep_alive)
             messages = dict.fromkeys([*self._agents, *self._callers], keep_alive)
             # The leader's machines are the ledger's witnesses.
             position = self._alarm and codec.encode(orders.Record(self._alarm.testimony))
@@ -333,6 +365,8 @@ class CoordinatorProcess:
         message: object = first
         self._connections[name] += 1
         try:
+            if (keep_alive := self._keep_alive).seats:
+                channel.post(keep_alive)
             if self._leading:
                 channel.post(self._welcome)
             while isinstance(message, orders.KeepAlive):

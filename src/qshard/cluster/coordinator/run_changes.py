@@ -19,7 +19,6 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.procedures.kinds import procedure_at
-from qshard.storage.directory import DirectoryLog
 from qshard.storage.disk import is_full_disk
 from qshard.storage.history import Receipt, StoredEvent
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
@@ -268,8 +267,7 @@ class RunChanges:
             retention = Retention(run.retention().runs, (), (run.epoch + 1, 0))
             pruning = self._context.store.prune(ref.name, retention, saved=run.saved)
             await pruning.wait(self._context.ledger_s)
-        if isinstance(name_log := self._runs.log_of(ref.name), DirectoryLog):
-            await asyncio.to_thread(name_log.drop_copies)
+        await asyncio.to_thread(self._runs.log_of(ref.name).drop_copies)
 
     async def keep_removing_deleted(self) -> None:
         """From the disks of machines that missed a deletion, or the replacement of a state."""

@@ -25,7 +25,7 @@ from qshard.cluster.etcd.labels import read_label, write_label
 from qshard.cluster.protocol import orders
 from qshard.errors import QshardError
 from qshard.storage.disk import disk_access
-from qshard.storage.ledger import Ledger, UnavailableError
+from qshard.storage.ledger import UnavailableError, WitnessedLedger
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
@@ -60,7 +60,7 @@ class UnsharedLedgerError(QshardError):
     """Too few coordinators are known to see this coordinator's ledger."""
 
 
-def is_unshared(cluster: ClusterFile, ledger: Ledger) -> bool:
+def is_unshared(cluster: ClusterFile, ledger: WitnessedLedger) -> bool:
     """Tell whether some coordinators answer, and none of them takes `ledger` for the cluster's."""
     objects, name = ledger.cluster_log("sharing"), _challenge_name()
     timeouts, answers = cluster.timeouts, []
@@ -90,7 +90,9 @@ def _challenge_name() -> str:
 class SharingProof:
     """One coordinator's part in the proof."""
 
-    def __init__(self, cluster: ClusterFile, index: int, ledger: Ledger, folder: Path) -> None:
+    def __init__(
+        self, cluster: ClusterFile, index: int, ledger: WitnessedLedger, folder: Path
+    ) -> None:
         self._cluster, self._index, self._ledger = cluster, index, ledger
         self._objects = ledger.cluster_log("sharing")
         self._others = [i for i in range(len(cluster.coordinators)) if i != index]

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import os
-import shutil
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -25,7 +24,6 @@ from qshard.cluster.protocol.orders import STUCK
 from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus, NodeStatus
 from qshard.storage.ledger import Ledger, UnavailableError
 from qshard.wire import clock
-from qshard.wire.cluster_file import SharedDirectory
 
 
 class Surveyor:
@@ -42,7 +40,7 @@ class Surveyor:
     ) -> None:
         self._settings, self._ledger_news = settings, ledger_news
         self._membership, self._election, self._scheduler = membership, election, scheduler
-        self.runs = RunList(ledger) if ledger else None
+        self._ledger, self.runs = ledger, RunList(ledger) if ledger else None
         self._submitted = ""
 
     def mark_changed(self, run: str) -> None:
@@ -108,21 +106,21 @@ class Surveyor:
     async def _read_ledger(
         self, with_runs: bool, every_run: bool
     ) -> tuple[list[JobStatus], set[str], LedgerStatus]:
-        if self.runs is None:
+        if not (self._ledger and self.runs):
             return [], set(), LedgerStatus("none")
-        place, (members, trouble) = self._settings.cluster.ledger, self._ledger_news()
-        is_folder = isinstance(place, SharedDirectory)
-        health = LedgerStatus("directory" if is_folder else "etcd", None, members, None, trouble)
+        members, trouble = self._ledger_news()
+        health = LedgerStatus(self._settings.cluster.ledger.medium, None, members, None, trouble)
         try:
             if every_run:
                 await self.runs.list_afresh()
             runs, unread = await self.runs.current(every_run), self.runs.left_out
             health = replace(health, read_s=self.runs.listing_s)
-            if with_runs and isinstance(place, SharedDirectory):
-                disk = await asyncio.to_thread(shutil.disk_usage, place.path)
-                health = replace(health, free_bytes=disk.free)
+            if with_runs:
+                health = replace(
+                    health, free_bytes=await asyncio.to_thread(self._ledger.free_bytes)
+                )
             return runs, unread, health
-        except (UnavailableError, OSError) as error:
+        except UnavailableError as error:
             if not with_runs:
                 raise
             return [], set(), replace(health, trouble=trouble or str(error))

@@ -8,9 +8,9 @@ import math
 import os
 import socket
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -24,6 +24,7 @@ from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.heap import map_large_buffers
+from qshard.cluster.node.hearsay import Hearsay
 from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
@@ -34,6 +35,7 @@ from qshard.storage.names import RunName
 from qshard.storage.retention import collect_garbage
 from qshard.storage.shard_files import verify_shards
 from qshard.wire import clock
+from qshard.wire.addresses import WILDCARDS, local_address
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import Coordinator
 from qshard.wire.errors import AuthenticationError
@@ -51,6 +53,7 @@ _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.5
 _LEAVING_POLL_S = 0.05
 _STAY_HEARTBEATS = 3
+_NOT_NAMED = "no coordinator names this one any more"
 
 log = logging.getLogger(__name__)
 
@@ -76,6 +79,7 @@ class Agent:
         self._heard_leader_at = 0.0
         self._is_cadence_halved = False
         self._leading: Coordinator | None = None
+        self._hearsay = settings.seat and Hearsay(settings.seat, self._timeouts)
         self._leaders_machine = ""
         self._standby_silences: dict[str, float] = {}
         self._position_file = Path(settings.folder, witness.POSITION_FILE)
@@ -100,6 +104,7 @@ class Agent:
         jobs = [
             *([self._fork_server.keep_running()] if self._settings.slots else []),
             *map(self._follow, self._settings.cluster.coordinators),
+            *([self._follow_hearsay(self._hearsay)] if self._hearsay else []),
             self._send_periodically(),
             self._call_silent_leader(),
             self._keep_recording(),
@@ -139,6 +144,21 @@ class Agent:
     def _with_notice(self, heartbeat: orders.Heartbeat) -> orders.Heartbeat:
         return replace(heartbeat, leaves_in_s=self._leaves_at - clock.now())
 
+    async def _follow_hearsay(self, hearsay: Hearsay) -> None:
+        """Stay connected to the node's own coordinator, the leader, and all that are named."""
+        links: dict[Coordinator, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                hearsay.has_changed.clear()
+                leading = self._leading if self._leader else None
+                named = [each for each in (self._settings.seat, leading, *hearsay.seats) if each]
+                for seat in [each for each in links if each not in named]:
+                    links.pop(seat).cancel(_NOT_NAMED)
+                    hearsay.forget(seat)
+                for seat in named:
+                    links[seat] = links.get(seat) or group.create_task(self._follow(seat))
+                await clock.wait_for(hearsay.has_changed, self._timeouts.silence_s)
+
     async def _follow(self, coordinator: Coordinator) -> None:
         redial_s, complaint, led_term = _FIRST_REDIAL_S, "", 0
         while True:
@@ -158,8 +178,9 @@ class Agent:
             await asyncio.sleep(redial_s)
 
     async def _dial(self, coordinator: Coordinator, timeout_s: float) -> Channel[orders.Order]:
+        is_own = coordinator == self._settings.seat  # Its address may work only from outside.
         return await connect(
-            coordinator.host,
+            local_address(self._settings.cluster.listen) if is_own else coordinator.host,
             coordinator.port,
             key=self._settings.cluster.key,
             label=orders.LABEL,
@@ -171,7 +192,6 @@ class Agent:
         """Returns the term of the coordinator if it led to the end, or else 0."""
         address = self._own_address(channel, coordinator)
         channel.post(self._keep_alive_for_standbys())
-        self._channels.add(channel)
 
         def gives_up(silent_s: float) -> bool:
             is_leader = channel is self._leader
@@ -180,10 +200,12 @@ class Agent:
             return silent_s >= scaled_timeout_s(self._timeouts.silence_s, worth_s)
 
         has_answered = False  # Until then, hanging up costs no ranks.
-        with suppress(OSError):
+        with suppress(OSError), self._connected(channel):
             while True:
                 order = await channel.receive_unless(gives_up, self._timeouts.silence_s)
                 has_answered = True
+                if self._hearsay and isinstance(order, orders.KeepAlive) and not order.silences:
+                    self._hearsay.hear(coordinator, order)
                 if isinstance(order, orders.Shutdown):
                     self._in_background(self._end_node(coordinator))
                 elif isinstance(order, orders.Welcome):
@@ -195,14 +217,31 @@ class Agent:
                     self._obey(order, coordinator)
                 elif isinstance(order, orders.KeepAlive) and order.silences:
                     self._standby_silences = order.silences
-        channel.abort()
-        self._channels.remove(channel)
+        if self._hearsay:
+            self._hearsay.forget(coordinator)
         if channel is not self._leader:
             return 0
         log.warning("lost the leader")
         self._leader = None
         self._halt_unless_adoptable()
         return self._term
+
+    @contextmanager
+    def _connected(self, channel: Channel[orders.Order]) -> Iterator[None]:
+        """Keep a channel while it is used. A coordinator that is left on purpose is told so."""
+        self._channels.add(channel)
+        try:
+            yield
+        except asyncio.CancelledError as error:
+            if _NOT_NAMED in error.args:
+                channel.post(orders.Leaving())
+                channel.close()
+            raise
+        except OSError:
+            channel.abort()
+            raise
+        finally:
+            self._channels.remove(channel)
 
     def _gets_through(self, channel: Channel[orders.Order]) -> bool:
         """Tell whether a coordinator's machine receives this one's heartbeats.
@@ -231,8 +270,7 @@ class Agent:
 
         It then gives this agent the order too.
         """
-        index = self._settings.coordinator
-        if index is not None and (own := self._settings.cluster.coordinators[index]) != told_by:
+        if (own := self._settings.own_coordinator) and own != told_by:
             limit_s = self._timeouts.connect_s / 2
             with suppress(OSError), closing(await self._dial(own, limit_s)) as channel:
                 channel.post(orders.Shutdown(is_under_way=True))
@@ -250,7 +288,7 @@ class Agent:
         """Many machines resolve their own name to loopback, which is of no use to the others."""
         if self._settings.advertise:
             return self._settings.advertise
-        if self._settings.cluster.listen not in ("0.0.0.0", "::"):
+        if self._settings.cluster.listen not in WILDCARDS:
             return self._settings.cluster.listen
         is_here = ipaddress.ip_address(channel.local_host).is_loopback
         return coordinator.host if is_here else channel.local_host
@@ -278,6 +316,7 @@ class Agent:
             plans=servers.plans,
             heartbeat=self._with_notice(servers.heartbeat()),
             is_coordinator=node.coordinator is not None,
+            seat=(node.seat.host, node.seat.port) if node.seat and node.coordinator == 0 else None,
             kept_ranks=kept_ranks,
             relay=(address, self._relay.port) if self._relay.port else None,
             release=__version__,
@@ -439,6 +478,7 @@ class Agent:
             self._seen,
             name=self._settings.name,
             misses_leader=self._misses_leader,
+            wants_lease=bool(self._hearsay and self._hearsay.wants_lease),
             silent_term=self._term if self._leader and self._misses_leader else 0,
             coordinator=self._settings.coordinator,
         )

@@ -80,6 +80,7 @@ def start_logging(settings: NodeSettings) -> None:
         level=logging.ERROR if settings.private else logging.INFO,
         format=f"%(asctime)s {settings.name.replace('%', '%%')} %(module)s: %(message)s",
     )
+    logging.getLogger("botocore").setLevel(logging.WARNING)
 
 
 async def keep_alive_until_hangup(

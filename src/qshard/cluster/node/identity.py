@@ -14,10 +14,13 @@ from qshard.cluster.etcd.labels import MEMBER_FOLDER, read_seat
 from qshard.cluster.etcd.witness import POSITION_FILE, recall
 from qshard.errors import InputError
 from qshard.storage.disk import make_folder, sync_ancestors
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.addresses import own_address
+from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd
 from qshard.wire.keys import derive
 
 _LOCK_FILE = "node.lock"
+_MOST_SEATS = 1024
+"""On one machine."""
 
 log = logging.getLogger(__name__)
 
@@ -107,13 +110,23 @@ def choose_coordinator(
         hosts = [each.host for each in cluster.coordinators]
         named = [index for index in everyone if hosts[index] == folder.name]
         candidates = named or _unclaimed(cluster, folder.parent)
-        return next((index for index in candidates if _take(cluster, index, held)), None)
+        free = (i for i in candidates if _take(cluster.listen, cluster.coordinators[i].port, held))
+        return next(free, None)
     if wanted not in everyone:
         raise InputError(f"there is no coordinator {wanted}: they are 0 to {everyone[-1]}")
-    if not _take(cluster, wanted, held):
-        port = cluster.coordinators[wanted].port
+    if not _take(cluster.listen, port := cluster.coordinators[wanted].port, held):
         raise InputError(f"cannot be coordinator {wanted}: {cluster.listen}:{port} is not free")
     return wanted
+
+
+def choose_seat(
+    listen: str, first_port: int, advertise: str | None, held: ExitStack
+) -> Coordinator:
+    """Find this node's address in a cluster with a store, and reserve the first free port."""
+    for port in range(first_port, min(first_port + _MOST_SEATS, 1 << 16)):
+        if _take(listen, port, held):
+            return Coordinator(advertise or own_address(listen), port)
+    raise InputError(f"this machine cannot listen on {listen} at any port from {first_port} on")
 
 
 def _unclaimed(cluster: ClusterFile, data_folder: Path) -> list[int]:
@@ -137,9 +150,8 @@ def _seat_in(folder: Path, cluster: ClusterFile) -> int | None:
     return addresses.index(seat.address) if seat.address in addresses else None
 
 
-def _take(cluster: ClusterFile, index: int, held: ExitStack) -> bool:
+def _take(host: str, port: int, held: ExitStack) -> bool:
     """An abstract socket's name keeps other nodes off the port while its coordinator restarts."""
-    host, port = cluster.listen, cluster.coordinators[index].port
     if not _can_bind(host, port):
         return False
     try:

@@ -13,6 +13,8 @@ from pathlib import Path
 from typing import Any
 
 from qshard.cluster.protocol import kernels, orders
+from qshard.cluster.protocol.seats import SeatFinder
+from qshard.errors import QshardError
 from qshard.numerics.code_files import CodeSet, digest, read_code, write_code
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.channel import Channel
@@ -54,8 +56,11 @@ def _find_peers(
     """Ask the coordinators in turn, for as long as an election may take. A standby hangs up."""
     timeouts = cluster.timeouts
     give_up_at, timeout_s = time.monotonic() + timeouts.connect_s, timeouts.connect_s / 4
+    finder, coordinators = SeatFinder(cluster), cluster.coordinators
     while time.monotonic() < give_up_at:
-        for coordinator in cluster.coordinators:
+        with suppress(QshardError):
+            coordinators = finder.find()
+        for coordinator in coordinators:
             address = coordinator.host, coordinator.port
             with (
                 suppress(OSError),

@@ -13,16 +13,17 @@ from typing import NoReturn
 
 from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.node.children import start_logging
-from qshard.cluster.node.identity import choose_coordinator, lock_folder
+from qshard.cluster.node.identity import choose_coordinator, choose_seat, lock_folder
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.supervisor import Supervisor
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.cluster.protocol.options import MAX_RANKS
 from qshard.errors import InputError, QshardError
 from qshard.faults import fault_point
-from qshard.storage.ledger import checked_name
+from qshard.storage.ledger import UnavailableError, checked_name
+from qshard.storage.store.opening import open_store, require_store
 from qshard.wire.addresses import exchange_address
-from qshard.wire.cluster_file import OwnEtcd, read_cluster_file
+from qshard.wire.cluster_file import OwnEtcd, Store, Timeouts, read_cluster_file
 
 _STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 _SIGNAL_POLL_S = 0.05
@@ -47,25 +48,39 @@ def run_node(
     """Be one node until SIGTERM, SIGINT or `cluster_down`. Call it from the main thread.
 
     It is also the coordinator whose host is its name or this machine, or number `coordinator`
-    (-1 for none). Its ranks listen from `rank_port` upwards. With no slots it runs no ranks.
+    (-1 for none). In a cluster with a store, any node may lead but one with -1.
+    Its ranks listen from `rank_port` upwards. With no slots it runs no ranks.
     After a first SIGTERM its jobs have `notice_s` to leave it. Any other signal ends it at once.
     Both signals stay ignored afterwards, since `cluster_down` also signals a node that obeys it.
     """
     cluster = read_cluster_file(path)
     name = name or socket.gethostname()
     _check(name, slots, rank_port, cores, memory_bytes, notice_s)
+    if cluster.store and coordinator not in (None, -1):
+        raise InputError(
+            "any node may lead a cluster with a store, so leave --coordinator out, or give -1 "
+            "for a node that must not"
+        )
+    given_address = advertise
     if slots and cluster.exchange_network and not advertise:
         advertise = exchange_address(cluster.exchange_network, cluster.listen)
     folder = Path(data_folder or cluster.data_folder, name).absolute()
     with ExitStack() as stack:
         stack.enter_context(lock_folder(folder, cluster))
-        index = choose_coordinator(cluster, folder, coordinator, stack)
+        if cluster.store:
+            seat = choose_seat(cluster.listen, cluster.store.port, given_address, stack)
+            index = None if coordinator == -1 else 0
+            role = f", at {seat.host}:{seat.port}"
+        else:
+            seat, index = None, choose_coordinator(cluster, folder, coordinator, stack)
+            role = "" if index is None else f", as coordinator {index}"
         settings = NodeSettings(
             cluster=cluster,
             name=name,
             instance=secrets.token_hex(8),
             slots=slots,
             coordinator=index,
+            seat=seat,
             folder=str(folder),
             advertise=advertise,
             rank_port=rank_port,
@@ -74,14 +89,14 @@ def run_node(
             notice_s=notice_s,
         )
         start_logging(settings)
-        log.info(
-            "starts with %d slots%s", slots, "" if index is None else f", as coordinator {index}"
-        )
+        log.info("starts with %d slots%s", slots, role)
         # If it is ignored, as some launchers leave it, every child seems to exit with code 0.
         stack.callback(signal.signal, signal.SIGCHLD, signal.signal(signal.SIGCHLD, signal.SIG_DFL))
         with suppress(KeyboardInterrupt):
             for number in _STOP_SIGNALS:
                 signal.signal(number, _interrupt_once)
+            if cluster.store:
+                _await_store(cluster.store, cluster.timeouts)
             if index is not None and isinstance(cluster.ledger, OwnEtcd):
                 from qshard.cluster.etcd.former_folder import FormerFolder
                 from qshard.cluster.etcd.member import EtcdMember
@@ -103,12 +118,24 @@ def run_node(
 
 
 def run_detached_node(
-    path: str, name: str, slots: int, coordinator: int, cores: int, memory_bytes: int
+    path: str, name: str, slots: int, coordinator: int | None, cores: int, memory_bytes: int
 ) -> None:
     try:
         run_node(Path(path), name, slots, coordinator, cores=cores, memory_bytes=memory_bytes)
     except QshardError as error:
         sys.exit(str(error))
+
+
+def _await_store(store: Store, timeouts: Timeouts) -> None:
+    """Refuse a store that is not the cluster's or not safe, and wait for one that is silent."""
+    ledger, complaint = open_store(store, timeouts), ""
+    while True:
+        try:
+            return require_store(store, ledger, tests_writes=True)
+        except UnavailableError as error:
+            if not complaint:
+                log.warning("waits for the store: %s", complaint := str(error))
+        time.sleep(timeouts.heartbeat_s)
 
 
 def _give_notice(supervisor: Supervisor, *_: object) -> None:

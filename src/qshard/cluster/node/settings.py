@@ -12,7 +12,7 @@ from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.storage.directory import require_same_run
 from qshard.storage.disk import held_open
 from qshard.units import COMPILING_BYTES
-from qshard.wire.cluster_file import ClusterFile
+from qshard.wire.cluster_file import ClusterFile, Coordinator
 
 _PORTS_PER_SLOT = 4
 
@@ -26,7 +26,10 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     """Tells this start of the node from any other with its name."""
     slots: int
     coordinator: int | None
-    """This node's place among the cluster's coordinators, if it has one."""
+    """This node's place among the cluster's coordinators, if it has one. In a store it is 0 for all
+    that may lead."""
+    seat: Coordinator | None = None
+    """In a store, where this node's coordinator listens. One that may not lead finds the leader."""
     private: bool = False
     """A private cluster is this node alone, and its runs are named by their directories."""
     folder: str = ""
@@ -36,6 +39,12 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     memory_bytes: int | None = None
     notice_s: float = DEFAULT_NOTICE_S
     """How long jobs may stay after the node gets SIGTERM, or is drained."""
+
+    @property
+    def own_coordinator(self) -> Coordinator | None:
+        if self.seat or self.coordinator is None:
+            return self.seat
+        return self.cluster.coordinators[self.coordinator]
 
     @property
     def etcd_folder(self) -> Path:

@@ -38,7 +38,7 @@ class Supervisor:
         self._lines: dict[str, socket.socket] = {}
         self._leaves_at = math.inf
         patience_s = {_AGENT: settings.cluster.timeouts.silence_s}
-        if settings.coordinator is not None:
+        if settings.own_coordinator:
             factor = 1 if len(settings.cluster.coordinators) == 1 else _STANDBY_PATIENCE
             patience_s["coordinator.main"] = factor * settings.cluster.timeouts.silence_s
         self._threads = [

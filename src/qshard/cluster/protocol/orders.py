@@ -73,6 +73,12 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From a standby to its own machine's agent: the seconds since it heard each machine."""
     silent_term: int = 0
     """From an agent to a standby: it still follows this term's leader, and misses it."""
+    seats: tuple[Endpoint, ...] = ()
+    """From a coordinator of a store: those that agents should call, as far as it knows."""
+    is_on_duty: bool = False
+    """From a coordinator of a store: it leads or stands by, and reaches the store."""
+    wants_lease: bool = False
+    """From an agent to its own node's coordinator: read the store's lease."""
     coordinator: int | None = None
     """From an agent: the coordinator that its node runs."""
 
@@ -453,6 +459,8 @@ class Hello(_NodeMessage, frozen=True):
     """The hash of the plan of each job that it still has."""
     heartbeat: Heartbeat
     is_coordinator: bool = False
+    seat: Endpoint | None = None
+    """In a store, where its node's coordinator listens, if that may stand by."""
     kept_ranks: dict[str, KeptRanks] = {}
     """By job. The leader adopts them or halts them."""
     relay: Endpoint | None = None

@@ -55,7 +55,7 @@ class JobStatus(Struct, frozen=True):
 class LedgerStatus(Struct, frozen=True):
     """The ledger's health, as the leader finds it."""
 
-    kind: Literal["directory", "etcd", "none"]
+    kind: Literal["directory", "bucket", "etcd", "none"]
     read_s: float | None = None
     """How long it took to list the runs. None if that failed."""
     members: dict[str, str] = {}

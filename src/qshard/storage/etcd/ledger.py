@@ -106,6 +106,9 @@ class EtcdLog:
         self._counter_before: dict[int, bytes | None] = {}
         """What the counter was when the log was last read, by the number that was next then."""
 
+    def require_right_to_write(self) -> None:
+        """Do nothing, since one right covers all runs."""
+
     def append(self, number: int, data: bytes) -> bool:
         key, where = self.locate(number), {"number": number, "of_run": int(NESTED in self._name)}
         with disk_access("write", key):
@@ -176,6 +179,9 @@ class EtcdLog:
     def discard_objects(self) -> None:
         objects = f"{self._root}/objects"
         self._remove([keys_under(objects), keys_under(self._parts_of(objects))])
+
+    def drop_copies(self) -> None:
+        """Do nothing, since the copies are the members' own."""
 
     def nested(self, identity: str) -> "EtcdLog":
         name = f"{self._name}/{checked_name(NESTED + identity)}"
@@ -341,6 +347,9 @@ class EtcdLedger:
         return {
             n: int(text) - 1 if text.isdigit() else 0 for n, text in names.items() if "/" not in n
         }
+
+    def free_bytes(self) -> None:
+        """Return nothing, since each member has a disk of its own."""
 
     def position(self) -> Position:
         """A linearizable read shows that an entry of its term is committed.

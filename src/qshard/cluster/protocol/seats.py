@@ -1,0 +1,48 @@
+"""Where the coordinators are, in a cluster whose file names none: its store's lease says so."""
+
+from msgspec import Struct, field
+
+from qshard.cluster.protocol.orders import Endpoint
+from qshard.storage.ledger import LEASE_LOG, StoreLedger
+from qshard.storage.register import Register
+from qshard.storage.store.opening import open_store, require_store
+from qshard.wire.cluster_file import ClusterFile, Coordinator
+from qshard.wire.keys import derive
+
+
+class LeaseSeats(Struct, frozen=True, kw_only=True):
+    """The part of a lease by which nodes and clients find the coordinators."""
+
+    seats: tuple[Endpoint, ...] = field(name="seats", default=())
+    """The leader's address, and then those of the standbys that it has appointed."""
+    secret_mark: str = field(name="secret_mark", default="")
+    """Tells a caller with a wrong secret from one that has reached a stranger at an old address."""
+
+
+def secret_mark(cluster: ClusterFile) -> str:
+    return derive(cluster.key, "seats").hex()[:8]
+
+
+class SeatFinder:
+    """Finds a cluster's coordinators, in its file or else in its store."""
+
+    def __init__(self, cluster: ClusterFile, ledger: StoreLedger | None = None) -> None:
+        self.shares_secret = False
+        """Whether those that were last found are known to have this file's secret."""
+        self.entry_number = -1
+        """Of the lease, when it was last read."""
+        self._cluster, self._ledger = cluster, ledger
+        self._is_checked = False
+
+    def find(self) -> tuple[Coordinator, ...]:
+        """List them, a store's leader first. Raises `UnavailableError` if that is out of reach."""
+        if not (store := self._cluster.store):
+            return self._cluster.coordinators
+        ledger = self._ledger = self._ledger or open_store(store, self._cluster.timeouts)
+        if not self._is_checked:
+            require_store(store, ledger)
+            self._is_checked = True
+        leases = Register(ledger.cluster_log(LEASE_LOG), LeaseSeats)
+        found, self.entry_number = leases.load() or LeaseSeats(), leases.number
+        self.shares_secret = found.secret_mark == secret_mark(self._cluster)
+        return tuple(Coordinator(*seat) for seat in found.seats)

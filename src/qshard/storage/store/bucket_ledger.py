@@ -1,0 +1,174 @@
+"""A store's ledger in a bucket. `docs/internals/formats.md` lists the keys."""
+
+from collections import defaultdict
+
+from qshard.faults import Where, fault_point
+from qshard.storage.disk import disk_access
+from qshard.storage.envelope import DAMAGED, is_intact
+from qshard.storage.ledger import (
+    NESTED,
+    NO_COPY,
+    OTHER_IS_INTACT,
+    STORE_LABEL,
+    UnavailableError,
+    checked_name,
+    is_name,
+)
+from qshard.storage.store.bucket import Bucket
+from qshard.storage.store.head import CLOSED, COPY, HEAD, Head
+
+_HASH_DIGITS = 64
+
+
+class BucketLog:
+    """A `Log` whose objects and nested logs are under `folder`, and its head under `heads`.
+
+    One that `is_polled` reads only its head, as long as that is intact.
+    """
+
+    def __init__(self, bucket: Bucket, folder: str, heads: str, is_polled: bool = False) -> None:
+        self.damaged_copies: dict[int, str] = {}
+        self._bucket, self._folder, self._head = bucket, folder, Head(bucket, heads)
+        self._objects, self._is_polled = f"{folder}/objects", is_polled
+
+    def require_room(self) -> None:
+        """Do nothing, since anyone can make room in a bucket."""
+
+    def require_right_to_write(self) -> None:
+        """Do nothing, since one right covers all runs."""
+
+    def append(self, number: int, data: bytes) -> bool:
+        name = self._folder.rpartition("/")[2]
+        where: Where = {"number": number, "log": name, "of_run": int(NESTED in name)}
+        with disk_access("write", self.locate(number)):
+            fault_point("ledger.writing", **where)
+            fault_point("ledger.placing", **where)
+            if is_placed := self._head.append(number, data):
+                fault_point("ledger.written", **where)
+        return is_placed
+
+    def entries(self) -> dict[int, bytes]:
+        entries, fault = (self._head.read(), None) if self._is_polled else self._head.read_both()
+        self.damaged_copies = {max(entries): fault} if fault else {}
+        return entries
+
+    def put(self, name: str, data: bytes, twice: bool = False) -> None:
+        for key in self._keys_of(name)[: 1 + twice]:
+            self._bucket.put(key, data)
+        if self._head.is_closed():
+            self.discard(name)
+            raise UnavailableError(f"cannot write {self.locate(name)}: its run has been deleted")
+
+    def get(self, name: str) -> bytes | None:
+        key, copy_key = self._keys_of(name)
+        first = self._read(key)
+        if first is not None and is_intact(name, first):
+            return first
+        copy = self._read(copy_key)
+        return first if copy is None else copy
+
+    def sync_objects(self) -> None:
+        """Do nothing, since a bucket shows only what it has stored."""
+
+    def damaged_copy(self, name: str) -> str | None:
+        first, copy = map(self._read, self._keys_of(name))
+        is_first_intact, is_copy_intact = (is_intact(name, data or b"") for data in (first, copy))
+        if is_first_intact == is_copy_intact:
+            return None
+        if is_copy_intact:
+            fault = "is missing" if first is None else DAMAGED
+            return f"{self.locate(name)} {fault}, but its copy {OTHER_IS_INTACT}"
+        if copy is None:
+            return f"{self.locate(name)} {NO_COPY}"
+        return f"{self.locate(name)}.copy {DAMAGED}, but {name} {OTHER_IS_INTACT}"
+
+    def discard(self, name: str) -> None:
+        for key in reversed(self._keys_of(name)):
+            self._bucket.delete(key)
+
+    def has_objects(self) -> bool:
+        return any(len(name) == _HASH_DIGITS for name in self._bucket.listing(self._objects))
+
+    def discard_objects(self) -> None:
+        for name in self._bucket.listing(self._objects):
+            self._bucket.delete(f"{self._objects}/{name}")
+
+    def drop_copies(self) -> None:
+        """Do nothing, since a deletion's entry takes the place of a larger one."""
+
+    def nested(self, identity: str) -> "BucketLog":
+        folder = f"{self._folder}/{checked_name(NESTED + identity)}"
+        return BucketLog(self._bucket, folder, folder)
+
+    def nested_identities(self) -> list[str]:
+        folders = {
+            key.partition("/")[0]
+            for key, listed in self._bucket.listing(self._folder).items()
+            if not (key.endswith((HEAD, COPY)) and listed.size == len(CLOSED))
+        }
+        return sorted(name.removeprefix(NESTED) for name in folders if name.startswith(NESTED))
+
+    def remove_nested(self, identity: str) -> None:
+        own = self.nested(identity)
+        own._head.close()
+        own.discard_objects()
+
+    def discard_shards(self, identities: tuple[str, ...]) -> None:
+        """Do nothing, since only a folder can have any."""
+
+    def locate(self, item: int | str) -> str:
+        if isinstance(item, int):
+            return self._head.locate(item)
+        return self._bucket.locate(self._keys_of(item)[0])
+
+    def _keys_of(self, name: str) -> tuple[str, str]:
+        key = f"{self._objects}/{checked_name(name)}"
+        return key, f"{key}.copy"
+
+    def _read(self, key: str) -> bytes | None:
+        stored = self._bucket.get(key)
+        return stored.data if stored else None
+
+
+class BucketStore:
+    """A `StoreLedger` in a bucket. Names have their heads apart, so one listing finds them all."""
+
+    def __init__(self, bucket: Bucket, identity: str) -> None:
+        self._bucket, self._identity = bucket, identity
+        self._newest: dict[str, tuple[list[str], int]] = {}
+        """For each name, the ETags of its head and copy, and its newest entry's number then."""
+
+    def run_log(self, name: str) -> BucketLog:
+        return BucketLog(self._bucket, f"runs/{checked_name(name)}", f"names/{name}")
+
+    def cluster_log(self, name: str) -> BucketLog:
+        folder = f"cluster/{checked_name(name)}"
+        return BucketLog(self._bucket, folder, folder, is_polled=True)
+
+    def run_logs(self) -> dict[str, int]:
+        etags: defaultdict[str, list[str]] = defaultdict(list)
+        for key, listed in self._bucket.listing("names").items():
+            name, _, rest = key.partition("/")
+            if is_name(name) and rest in (HEAD, COPY):
+                etags[name].append(listed.etag)
+        for name, now in etags.items():
+            if name not in self._newest or self._newest[name][0] != now:
+                entries = Head(self._bucket, f"names/{name}").read()
+                self._newest[name] = now, max(entries, default=-1)
+        return {name: self._newest[name][1] for name in etags}
+
+    def free_bytes(self) -> None:
+        """Return nothing, since a bucket has no size."""
+
+    def close(self) -> None:
+        """Do nothing, since the connections belong to the process."""
+
+    def read_label(self) -> str | None:
+        stored = self._bucket.get(STORE_LABEL)
+        return stored.data.decode(errors="replace").strip() if stored else None
+
+    def write_label(self) -> None:
+        self._bucket.swap(STORE_LABEL, f"{self._identity}\n".encode(), None)
+
+    def require_atomic_writes(self) -> None:
+        self._bucket.require_atomic_writes()

@@ -1,0 +1,84 @@
+"""A store in a folder that all machines share."""
+
+import shutil
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from qshard.storage.directory import DirectoryLog, newest_entries
+from qshard.storage.disk import disk_access, make_folder, sync_folder, write_new_file
+from qshard.storage.ledger import NESTED, STORE_LABEL, UnavailableError, checked_name
+
+
+class _MountedLog(DirectoryLog):
+    """A log that takes nothing for absent, and makes no folder, while its store is not there."""
+
+    def __init__(self, folder: Path, require_store: Callable[[], None]) -> None:
+        super().__init__(folder)
+        self._require_store = require_store
+
+    def append(self, number: int, data: bytes) -> bool:
+        if number == 0:
+            self._require_store()
+        return super().append(number, data)
+
+    def entries(self) -> dict[int, bytes]:
+        if not (found := super().entries()):
+            self._require_store()
+        return found
+
+    def put(self, name: str, data: bytes, twice: bool = False) -> None:
+        self._require_store()
+        super().put(name, data, twice)
+
+    def get(self, name: str) -> bytes | None:
+        if (found := super().get(name)) is None:
+            self._require_store()
+        return found
+
+    def nested(self, identity: str) -> "_MountedLog":
+        return _MountedLog(self._folder / checked_name(NESTED + identity), self._require_store)
+
+
+class FolderStore:
+    """A `StoreLedger` in a folder. An empty mount point is never taken for it."""
+
+    def __init__(self, folder: Path, identity: str) -> None:
+        self._folder, self._identity = folder, identity
+
+    def run_log(self, name: str) -> DirectoryLog:
+        return _MountedLog(self._folder / "runs" / checked_name(name), self._require_label)
+
+    def cluster_log(self, name: str) -> DirectoryLog:
+        return _MountedLog(self._folder / "cluster" / checked_name(name), self._require_label)
+
+    def run_logs(self) -> dict[str, int]:
+        if not (found := newest_entries(self._folder / "runs")):
+            self._require_label()
+        return found
+
+    def free_bytes(self) -> int:
+        with disk_access("measure", self._folder):
+            return shutil.disk_usage(self._folder).free
+
+    def close(self) -> None:
+        """Do nothing, since nothing is held open."""
+
+    def read_label(self) -> str | None:
+        label = self._folder / STORE_LABEL
+        with disk_access("read", label), suppress(FileNotFoundError, NotADirectoryError):
+            return label.read_text(errors="replace").strip()
+        return None
+
+    def write_label(self) -> None:
+        with disk_access("create", self._folder), suppress(FileExistsError):
+            make_folder(self._folder, mode=0o700)
+            write_new_file(self._folder / STORE_LABEL, f"{self._identity}\n".encode())
+            sync_folder(self._folder)
+
+    def require_atomic_writes(self) -> None:
+        """Do nothing. A file system without hard links fails at the first entry, and says so."""
+
+    def _require_label(self) -> None:
+        if self.read_label() != self._identity:
+            raise UnavailableError(f"{self._folder} is not the cluster's store. Is it mounted?")

@@ -1,0 +1,70 @@
+"""Requests to an S3 server, by boto3. Nothing else in qshard knows that library."""
+
+import errno
+import os
+from functools import lru_cache
+from http import HTTPStatus
+from typing import Any
+
+import boto3
+from botocore.config import Config
+from botocore.exceptions import (
+    BotoCoreError,
+    ClientError,
+    NoCredentialsError,
+    ParamValidationError,
+    PartialCredentialsError,
+    ProfileNotFound,
+)
+
+from qshard.storage.store.bucket import RequestError
+
+_CONNECTIONS = 32
+_WRONG_SETTINGS = (
+    NoCredentialsError,
+    PartialCredentialsError,
+    ProfileNotFound,
+    ParamValidationError,
+    ValueError,  # An endpoint that is no URL.
+)
+_NO_ROOM = "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded", "QuotaExceeded"
+
+
+def send(timeout_s: float, method: str, request: dict[str, Any]) -> dict[str, Any]:
+    """Make one request, once, and return its reply with the whole `Body`.
+
+    The endpoint and the credentials are found as by every AWS tool.
+    """
+    try:
+        reply: dict[str, Any] = getattr(_client(os.getpid(), timeout_s), method)(**request)
+        if "Body" in reply:
+            reply["Body"] = reply["Body"].read()
+        return reply
+    except ClientError as error:
+        said, status = error.response["Error"], error.response["ResponseMetadata"]["HTTPStatusCode"]
+        code = said.get("Code", "")
+        if code in _NO_ROOM:
+            raise OSError(errno.ENOSPC, said.get("Message") or code) from error
+        raise RequestError(said.get("Message") or f"status {status}", status, code) from error
+    except _WRONG_SETTINGS as error:
+        _client.cache_clear()  # A client looks for credentials only when it is made.
+        raise RequestError(str(error), HTTPStatus.UNAUTHORIZED) from error
+    except BotoCoreError as error:
+        raise RequestError(str(error)) from error
+
+
+@lru_cache(maxsize=4)
+def _client(pid: int, timeout_s: float) -> Any:
+    """Make a client for this process, since a forked child must not use its parent's sockets.
+
+    It does not retry: after a lost reply, a repeated write is refused although it has landed.
+    """
+    settings = Config(
+        connect_timeout=timeout_s,
+        read_timeout=timeout_s,
+        retries={"total_max_attempts": 1},
+        max_pool_connections=_CONNECTIONS,
+        request_checksum_calculation="when_required",  # All that is stored has its own.
+        response_checksum_validation="when_required",
+    )
+    return boto3.Session().client("s3", config=settings)

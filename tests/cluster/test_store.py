@@ -1,0 +1,124 @@
+"""A cluster that lives in a folder or a bucket, with real nodes."""
+
+import shutil
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from qshard.cluster.client import Client
+from qshard.cluster.node.main import run_node
+from qshard.cluster.protocol.seats import SeatFinder
+from qshard.errors import InputError
+from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
+from tests.support.clusters import (
+    ENDLESS,
+    StoreCluster,
+    assert_matches_reference_run,
+    steps_in,
+    train,
+    until_step,
+)
+from tests.support.etcd import eventually
+from tests.support.minio import Minio
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with Minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def location(request, tmp_path):
+    if request.param == "bucket":
+        return request.getfixturevalue("minio").new_url()
+    return str(tmp_path / "store")
+
+
+@pytest.fixture
+def cluster(tmp_path, location, arm, timeouts):
+    arm("stragglers.ignored", "damage", times=ENDLESS)
+    with closing(StoreCluster(tmp_path, location, timeouts)) as made:
+        yield made
+
+
+def test_a_run_outlives_every_machine_and_disk(cluster):
+    cluster.start(0, 1, slots=2)
+    events = train(cluster.client, "run", ENDLESS)
+    seen = until_step(events, step=3)
+    cluster.replace_all(2, 3, 4)
+    last = cluster.client.status("run").step
+    seen += until_step(events, step=last + 3)
+    cluster.client.stop("run")
+    seen += steps_in(cluster.client.watch("run", last + 3))
+    assert [step.step for step in steps_in(seen)] == list(range(1, len(steps_in(seen)) + 1))
+    assert_matches_reference_run(cluster.client, "run", seen)
+
+    qshard.cluster_down(cluster.path)
+    assert [cluster.nodes.pop(index).wait(60) for index in (2, 3, 4)] == [0, 0, 0]
+    with qshard.Connection(cluster.path, offline=True) as offline:
+        assert qshard.status("run", cluster=offline).step == len(steps_in(seen))
+
+
+def test_the_leader_appoints_two_standbys_and_replaces_them(cluster):
+    cluster.followers = (0,)
+    cluster.start(0, 1, 2, 3, 4, slots=0)
+    finder = SeatFinder(cluster.file)
+    first = eventually(lambda: len(seats := finder.find()) == 3 and seats)
+    leader = cluster.leader()
+    assert leader != 0
+    cluster.kill(leader)
+    eventually(lambda: len(seats := finder.find()) == 3 and first[0] not in seats)
+    assert finder.find()[0] in first[1:] and cluster.leader() not in (0, leader)
+    assert cluster.client.cluster_status().ledger.kind == cluster.file.store.medium
+
+
+def test_a_client_with_another_secret_is_refused(cluster, tmp_path):
+    cluster.start(0, slots=0)
+    write_cluster_file(other := tmp_path / "other.toml", replace(cluster.file, secret="0" * 64))
+    with Client(other) as client, pytest.raises(InputError, match="refused this client"):
+        client.cluster_status()
+
+
+def test_the_file_names_no_machine_and_a_store_has_one_cluster(tmp_path, location):
+    made = qshard.cluster_init(path := tmp_path / "cluster.toml", store=f"{location}/")
+    assert read_cluster_file(path) == made and made.store.location == location
+    assert "coordinators" not in path.read_text() and "shard_folder" not in path.read_text()
+    with pytest.raises(InputError, match="holds a cluster already"):
+        qshard.cluster_init(tmp_path / "second.toml", store=location)
+    assert not (tmp_path / "second.toml").exists()
+    with pytest.raises(InputError, match="leave --coordinator out"):
+        run_node(path, coordinator=0)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"store": "gs://bucket/prefix"}, "gs:// URLs are not supported"),
+        ({"store": "s3://"}, "names no bucket"),
+        ({"store": "s3://bucket/a/../b"}, "names no bucket"),
+        ({"store": ""}, "--store is empty"),
+        ({"store": "here", "hosts": "a,b,c"}, "Leave out --hosts"),
+        ({"store": "here", "shard_folder": "there"}, "Leave out --shard-folder"),
+    ],
+)
+def test_bad_options_leave_nothing_behind(tmp_path, monkeypatch, options, message):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(InputError, match=message):
+        qshard.cluster_init(**options)
+    assert not list(tmp_path.iterdir())
+
+
+def test_an_empty_mount_point_or_another_store_is_refused(tmp_path):
+    path, store = tmp_path / "cluster.toml", tmp_path / "store"
+    qshard.cluster_init(path, store=store, listen="127.0.0.1")
+    shutil.rmtree(store)
+    store.mkdir()
+    with pytest.raises(InputError, match="Check that it is mounted"):
+        qshard.cluster_status(path)
+    assert not list(store.iterdir())
+    qshard.cluster_init(tmp_path / "other.toml", store=store)
+    with pytest.raises(InputError, match="store of another cluster"):
+        qshard.cluster_status(path)
