@@ -19,6 +19,7 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
+    load_circuit_for,
     load_operator,
     load_point,
     load_state,
@@ -105,6 +106,9 @@ def analyze(
     began = time.perf_counter()
     electrons = None if electrons is None else electron_counts(electrons)
     with started(resources) as (connection, options):
+        observables = [*observables]
+        if circuit is not None:
+            circuit = load_circuit_for(circuit, hamiltonian, *observables)
         source = subject_of(
             connection, options, circuit, hamiltonian, params, run, spin_order, state
         )
@@ -156,7 +160,7 @@ def analyze(
         problem = replace(problem, space=subject.space and replace(subject.space, vectors=1))
         if variance and _keeps_more_than_its_pool(subject):
             problem = replace(problem, adaptation=subject.adaptation)
-        questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
+        questions = Questions(subject.circuit, amplitudes, largest, marginals, shots, seed)
         queries: tuple[Query, ...] = *questions.queries, Expectations(), *pairs.queries
         if over_orbitals:
             queries = *queries, DensityMatrices(of_orbitals or not is_shared)

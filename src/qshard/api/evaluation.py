@@ -11,7 +11,10 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
+    load_circuit,
+    load_circuit_for,
     load_point,
+    load_sampled,
     load_state,
     read_operator,
 )
@@ -58,6 +61,8 @@ class Simulation(Cost, frozen=True, eq=False):
     marginals: Floats | None
     seed: int | None
     """Gives the same counts again, on any ranks."""
+    measured: tuple[int, ...] | None
+    """The qubit that each bit of a count's key reads, or -1. None if bit k is qubit k."""
 
 
 def evaluate(
@@ -79,7 +84,7 @@ def evaluate(
     began = time.perf_counter()
     with started(resources) as (connection, options):
         content = read_operator(hamiltonian)
-        loaded, values = load_point(circuit, params)
+        loaded, values = load_point(load_circuit_for(circuit, hamiltonian), params)
         problem, values = load_state(
             start_for(content, determinants, loaded, spin_order), content, values, spin_order
         )
@@ -106,14 +111,18 @@ def simulate(
     """Run a circuit, and read from its state.
 
     The chosen and the `largest` amplitudes, the distribution of some qubits, and samples.
+    Samples are of the classical bits if the circuit ends in measurements.
 
     With `run`, the state is saved between stages, and the same call again goes on from there.
     """
     began = time.perf_counter()
     with started(resources) as (connection, options):
-        loaded, values = load_point(circuit, params)
+        amplitudes, marginals = [*amplitudes], [*marginals]
+        is_only_sampled = shots and not (amplitudes or largest or marginals)
+        loaded = load_sampled(circuit) if is_only_sampled else load_circuit(circuit)
+        questions = Questions(loaded, amplitudes, largest, marginals, shots, seed)
+        loaded, values = load_point(loaded, params)
         problem, qubits = Problem(loaded), loaded.qubits
-        questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
         request = Prepare(values, queries=questions.queries)
         if run is None:
             if questions.is_first_amplitude and (parts := as_overlap(problem.circuit)):

@@ -27,6 +27,8 @@ from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.foreign import from_fermionic, is_fermionic
 from qshard.errors import InputError
 from qshard.formats.params import parameter_values
+from qshard.formats.qasm.cirq_numbers import TwoNumberingsError, has_line_qubits
+from qshard.formats.text import read_bytes
 from qshard.model.builder import CircuitBuilder, checked_circuit
 from qshard.model.circuit import Circuit
 from qshard.model.composition import in_order_of
@@ -50,6 +52,32 @@ def load_circuit(source: CircuitLike) -> Circuit:
     if isinstance(source, CircuitBuilder):
         raise InputError("expected a Circuit, not a CircuitBuilder; call its build() first")
     return formats.read_circuit(_path(source, "Circuit", "parse_qasm"))
+
+
+def load_circuit_for(source: CircuitLike, *operators: OperatorLike | None) -> Circuit:
+    """Load a circuit. Beside operators that Cirq printed, its export has Cirq's qubit numbers."""
+    try:
+        return load_circuit(source)
+    except TwoNumberingsError:
+        given = [each for each in operators if each is not None]
+        if isinstance(source, Circuit) or not (given and all(map(_is_from_cirq, given))):
+            raise
+        return formats.read_circuit(source, cirq_numbers=True)
+
+
+def load_sampled(source: CircuitLike) -> Circuit:
+    """Load a circuit of which only samples are wanted. Classical bits need no qubit's number."""
+    try:
+        return load_circuit(source)
+    except TwoNumberingsError:
+        assert not isinstance(source, Circuit)
+        if not (circuit := formats.read_circuit(source, cirq_numbers=False)).readout:
+            raise
+        return circuit
+
+
+def _is_from_cirq(operator: OperatorLike) -> bool:
+    return isinstance(operator, str | PathLike) and has_line_qubits(read_bytes(operator))
 
 
 def load_operator(source: OperatorLike, spin_order: SpinOrder) -> PauliSum:

@@ -8,7 +8,13 @@ from msgspec.structs import asdict, replace
 
 from qshard.api.choices import Fields, completed
 from qshard.api.exact import checked_counts, load_searched
-from qshard.api.inputs import CircuitLike, OperatorLike, load_circuit, load_operator, read_operator
+from qshard.api.inputs import (
+    CircuitLike,
+    OperatorLike,
+    load_circuit_for,
+    load_operator,
+    read_operator,
+)
 from qshard.api.probing import read_probe
 from qshard.api.search_problem import Wanted, search_problem
 from qshard.api.starts import start_for
@@ -93,7 +99,7 @@ def plan(
         raise InputError("--states and --vectors are for --exact")
     else:
         content = None if hamiltonian is None else read_operator(hamiltonian)
-        loaded = load_circuit(circuit)
+        loaded = load_circuit_for(circuit, hamiltonian)
         order = loaded.spin_order_under(spin_order) or "interleaved"
         operator = None if content is None else load_operator(content, order)
         problem = Problem(start_for(content, determinants, loaded, order), operator)

@@ -9,6 +9,8 @@ import numpy as np
 
 from qshard.arrays import Floats
 from qshard.errors import InputError
+from qshard.model.circuit import Circuit
+from qshard.model.readout import Readout, changes_samples, measured_counts, require_clear
 from qshard.rank.queries import (
     Amplitudes,
     Answer,
@@ -28,18 +30,22 @@ class Replies(NamedTuple):
     counts: dict[int, int]
     marginals: Floats | None
     seed: int | None
+    measured: Readout | None
 
 
 class Questions:
     def __init__(
         self,
-        qubits: int,
+        circuit: Circuit,
         amplitudes: Iterable[int],
         largest: int,
         marginals: Iterable[int],
         shots: int,
         seed: int | None,
     ) -> None:
+        qubits, readout = circuit.qubits, circuit.readout
+        self._readout = readout if shots and changes_samples(readout, qubits) else None
+        require_clear(self._readout)
         indices, chosen = [*map(operator.index, amplitudes)], (*map(operator.index, marginals),)
         for index in min(indices, default=0), max(indices, default=0):
             if not 0 <= index < 1 << qubits:
@@ -66,8 +72,10 @@ class Questions:
             match answer:
                 case States(indices, values):
                     amplitudes.update(zip(indices.tolist(), values.tolist(), strict=True))
+                case Tally(seen, times) if self._readout:
+                    counts = measured_counts(seen, times, self._readout)
                 case Tally(seen, times):
                     counts.update(zip(seen.tolist(), times.tolist(), strict=True))
                 case Values(probabilities):
                     marginals = probabilities
-        return Replies(amplitudes, counts, marginals, self._seed)
+        return Replies(amplitudes, counts, marginals, self._seed, self._readout)

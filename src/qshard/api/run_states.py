@@ -20,6 +20,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
+from qshard.model.readout import changes_samples
 from qshard.model.search import basis_state_circuit
 from qshard.model.spin_order import in_spin_order
 from qshard.rank.queries import Query
@@ -124,6 +125,13 @@ def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, 
         return source.problem.circuit, source.params
 
 
+def readout_label(circuit: Circuit) -> dict[str, str | int | float]:
+    """Give the label in which a run keeps its final measurements, which its problem lacks."""
+    if not changes_samples(circuit.readout, circuit.qubits):
+        return {}
+    return {"readout": " ".join(map(str, circuit.readout or ()))}
+
+
 def _made_by_circuit(
     connection: Connection,
     options: Options,
@@ -134,6 +142,9 @@ def _made_by_circuit(
 ) -> StateSource:
     """Diagonalise among a run's several states. Offline, ranks on this machine do that."""
     require_state(run.name, index, len(problem.starts) or 1)
+    if (label := run.entry.spec.labels.get("readout")) is not None:
+        readout = tuple(map(int, str(label).split()))
+        problem = replace(problem, circuit=problem.circuit.with_readout(readout))
     shape = connection.client.shape(run)
     if problem.starts:
         with connected(None if connection.client.is_offline else connection) as ranks:

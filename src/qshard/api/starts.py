@@ -56,7 +56,7 @@ def start_for(
         return loaded
     if isinstance(hamiltonian, Molecule) and not is_trial:
         check_order_without_start(loaded, hamiltonian, spin_order)
-    return start.before(loaded).with_spin_order(order)
+    return start.before(loaded).with_spin_order(order).with_readout(loaded.readout)
 
 
 def start_of_system(

@@ -21,7 +21,7 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
-    load_circuit,
+    load_circuit_for,
     load_params,
     load_point,
     load_problem,
@@ -30,6 +30,7 @@ from qshard.api.inputs import (
 )
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
+from qshard.api.run_states import readout_label
 from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.spin_order import order_label
 from qshard.api.starts import start_for
@@ -94,9 +95,9 @@ def train(
         earlier = intact_problem(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         stated = spin_order or stored_order
-        if params is None:
-            circuit = load_circuit(circuit)
-        else:
+        circuit = load_circuit_for(circuit, hamiltonian)
+        readout = readout_label(circuit)
+        if params is not None:
             circuit, params = load_point(circuit, params)
         warm, source = None, "" if warm_start is None else os.path.normpath(warm_start)
         may_be_gone = entry and entry.spec.labels.get("warm_start") == source
@@ -142,7 +143,7 @@ def train(
             raise InputError("limits are for a circuit that grows, so give a pool too")
         if problem.circuit.spin_order and not problem.notes:
             problem = _with_spin_order(problem, problem.circuit.spin_order, entry, stored_order)
-        labels |= order_label(problem)
+        labels |= order_label(problem) | readout
         events = connection.client.train(
             ref, problem, start, settings, steps, save_state, options, labels=labels
         )

@@ -25,7 +25,7 @@ class StateOptions:
     marginals: Annotated[
         str | None, Option(metavar="Q0,Q1,...", help="The joint distribution of these qubits.")
     ] = None
-    shots: Annotated[int, Option(help="Sample all qubits this many times.")] = 0
+    shots: Annotated[int, Option(help="Sample the final measurements, or else all qubits.")] = 0
     seed: Annotated[int | None, Option(help="For the samples. Random if not given.")] = None
 
     def keywords(self, usual_largest: bool) -> dict[str, Any]:
@@ -58,8 +58,10 @@ def print_state(found: "Simulation", sector: "SectorAnalysis | None" = None) -> 
         rows = [(f"{k:0{width}b}", f"{p:.12f}") for k, p in enumerate(found.marginals.tolist())]
         _print_section(("outcome", "probability"), rows)
     by_count = sorted(found.counts.items(), key=lambda item: -item[1])
-    counts = [(index, f"{index:0{found.qubits}b}", count) for index, count in by_count]
-    _print_section(("index", "bits", f"count (seed {found.seed})"), counts)
+    width = len(found.measured) if found.measured else found.qubits
+    counts = [(index, f"{index:0{width}b}", count) for index, count in by_count]
+    name = "classical bits" if found.measured else "bits"
+    _print_section(("index", name, f"count (seed {found.seed})"), counts)
 
 
 def _determinant(index: int, qubits: int, spin_order: "SpinOrder") -> str:

@@ -56,8 +56,8 @@ def stated_columns(text: Text, separator: str, width: int) -> Columns | None:
         label, _, words = text.words.rstrip(": \t").rpartition(":")
         for names in (_names(words, mark) for mark in (",", separator, "")):
             sites = _site_columns(names)
-            is_header = sites == [0, 1] or (sites and _HEADER_LABEL.fullmatch(label))
-            if is_header and len(names) == width and not any(map(VALUE.fullmatch, names)):
+            has_sites = sites == [0, 1] or (sites and _HEADER_LABEL.fullmatch(label))
+            if has_sites and len(names) == width and not any(map(VALUE.fullmatch, names)):
                 return _unscaled_columns(names, words)
         return None
     names = _names(text.words, separator)

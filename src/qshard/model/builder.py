@@ -126,7 +126,7 @@ def checked_circuit(circuit: Circuit) -> Circuit:
         if is_immutable:
             vars(circuit)["_checked"] = key, gates, checked
     result.gates.extend(checked)
-    return result.with_spin_order(circuit.spin_order)
+    return result.with_spin_order(circuit.spin_order).with_readout(circuit.readout)
 
 
 def _checked_gates(gates: list[Gate], circuit: Circuit) -> tuple[list[Gate], bool]:

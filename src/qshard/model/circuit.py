@@ -1,12 +1,14 @@
 """A circuit as the user wrote it: a flat list of gates from the gate table."""
 
 from collections.abc import Callable, Iterable, Mapping
+from copy import copy
 
 from msgspec import Struct, field
 from msgspec.structs import astuple, replace
 
 from qshard.arrays import Complexes
 from qshard.model.expression import Angle
+from qshard.model.readout import Readout, checked_readout
 from qshard.model.spin_order import SpinOrder, agreed_order, checked_order
 
 
@@ -106,8 +108,23 @@ class Circuit(Struct, dict=True):
         """Return the order that it carries or that is stated, and refuse if they differ."""
         return agreed_order({"the circuit or its parameters": self.spin_order, "this call": stated})
 
+    @property
+    def readout(self) -> Readout | None:
+        """The qubit that each classical bit reads, or -1, if it ends in measurements.
+
+        Only samples follow it. It is no field, and in no hash.
+        """
+        readout: Readout | None = vars(self).get("_readout")
+        return readout
+
+    def with_readout(self, readout: Readout | None) -> "Circuit":
+        """Return the same circuit with these final measurements, or with none."""
+        result = copy(self)
+        vars(result)["_readout"] = checked_readout(readout, self.qubits)
+        return result
+
     def __reduce__(self) -> tuple[object, ...]:
-        return Circuit, astuple(self), {"_spin_order": self.spin_order}
+        return Circuit, astuple(self), {"_spin_order": self.spin_order, "_readout": self.readout}
 
     def __copy__(self) -> "Circuit":
         return self.with_spin_order(self.spin_order)

@@ -11,6 +11,7 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle, parameter, substitute
 from qshard.model.gates import GATES, modified, primitives
 from qshard.model.numbers import named_or_ordered, real_number, whole_numbers
+from qshard.model.readout import moved_readout
 from qshard.model.spin_order import agreed_order, order_of_params
 
 
@@ -38,6 +39,7 @@ def composed(first: Circuit, second: Circuit, qubits: Iterable[int] | None, pref
         "the first circuit": first.spin_order if first.qubits == width else None,
         "the second": second.spin_order if places == [*range(width)] else None,
     }
+    result = result.with_readout(moved_readout(second.readout, places))
     return result.with_junction(len(first.gates)).with_spin_order(agreed_order(orders))
 
 
@@ -72,6 +74,7 @@ def bound(circuit: Circuit, values: Mapping[str, float] | Iterable[float]) -> Ci
         circuit.qubits, free, substituted(circuit.gates, tuple(map(angles.__getitem__, names)))
     )
     validate(result)
+    result = result.with_readout(circuit.readout)
     return result.with_junction(circuit.junction).with_spin_order(circuit.spin_order)
 
 

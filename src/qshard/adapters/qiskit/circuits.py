@@ -1,6 +1,8 @@
 """A `QuantumCircuit` as a `Circuit`, with its parameters in the order of `circuit.parameters`."""
 
 from collections.abc import Callable, Sequence
+from itertools import groupby
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
@@ -23,6 +25,7 @@ from qshard.errors import InputError
 from qshard.model.builder import validate
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES, modified
+from qshard.model.readout import Readout, joined_registers
 
 _RENAMED = {"c3sx": "c3sqrtx", "rcccx": "rc3x", "global_phase": "gphase"}
 _EXACT_IF_TERMS_COMMUTE = LieTrotter, SuzukiTrotter, MatrixExponential
@@ -32,11 +35,25 @@ _STANDARD: Any = qk.library.get_standard_gate_name_mapping()
 def to_circuit(circuit: Any) -> Circuit:
     """A `QuantumCircuit` as qshard's `Circuit`.
 
-    Qubit k stays qubit k. Final measurements are left out, and the global phase is kept.
+    Qubit k stays qubit k. Final measurements become its `readout`, and the global phase is kept.
     """
-    converted = CircuitConversion(circuit).circuit
-    validate(converted)
-    return converted
+    converted = CircuitConversion(circuit)
+    validate(converted.circuit)
+    if not converted.measured:
+        return converted.circuit
+    return converted.circuit.with_readout(_readout(circuit, converted.measured))
+
+
+def _readout(circuit: Any, measured: dict[Any, int]) -> Readout:
+    """The bits have the circuit's order, but one may be in several registers, or in none."""
+    places = (circuit.find_bit(bit).registers for bit in circuit.clbits)
+    owners = [registers[0][0] if registers else None for registers in places]
+    runs = groupby(zip(owners, circuit.clbits, strict=True), key=itemgetter(0))
+    registers = [[bit for _, bit in run] for _, run in runs]
+    return joined_registers(
+        (len(bits), {k: measured[bit] for k, bit in enumerate(bits) if bit in measured})
+        for bits in registers
+    )
 
 
 class CircuitConversion:

@@ -45,6 +45,7 @@ def analysed(
         counts={},
         marginals=None,
         seed=None,
+        measured=None,
         energy=energy,
         variance=variance,
         observables=means[: -len(spins)],

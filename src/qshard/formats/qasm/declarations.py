@@ -5,6 +5,7 @@ import math
 from qshard.errors import InputError
 from qshard.formats.qasm.expressions import MAX_SIZE, ExpressionReader, checked_index, element
 from qshard.formats.qasm.inlining import Inliner
+from qshard.formats.qasm.measurements import MeasuredBits
 from qshard.formats.qasm.registers import MEASURED, Registers, members
 from qshard.formats.qasm.values import (
     SCALAR_TYPES,
@@ -99,9 +100,11 @@ class DeclarationReader:
         self._inliner.spend(math.prod(kind.shape) - 1)
         if read_only:
             tokens.expect("=")
-        value = self.value_of(kind) if read_only or tokens.accept("=") else _unset(kind.shape)
+        variable = Variable(kind, _unset(kind.shape), read_only)
+        if read_only or tokens.accept("="):
+            variable.value = self.value_of(kind, MeasuredBits(variable, range(kind.width or 1), 0))
         tokens.expect(";")
-        self._scopes.declare(name, Variable(kind, value, read_only))
+        self._scopes.declare(name, variable)
 
     def assignment(self, variable: Variable) -> None:
         """A whole statement such as `a[i] += 1;` or `c[0:1] = measure q;`."""
@@ -114,10 +117,11 @@ class DeclarationReader:
         is_measurement = tokens.peek() == "=" and tokens.peek(1).lower() == "measure"
         tokens.place = start
         if is_measurement:
-            self._registers.read_measurement_target()
+            target = self._registers.read_measurement_target()
             tokens.expect("=")
-            self.value_of(variable.type)
+            self.value_of(variable.type, target)
         else:
+            self._registers.measurements.note_assignment(variable)
             self._assign(tokens.take(), variable, self._expressions.indices())
             if variable.aliased:
                 variable.forget(_ALIAS)
@@ -139,15 +143,18 @@ class DeclarationReader:
             raise InputError(f"expected a type such as int or float, but found {name[:40]!r}")
         return ClassicalType(name, self._expressions.optional_size())
 
-    def value_of(self, kind: ClassicalType) -> Value:
-        """An expression, a measurement or an array in braces, as a value of this type."""
+    def value_of(self, kind: ClassicalType, target: MeasuredBits | None = None) -> Value:
+        """An expression, a measurement or an array in braces, as a value of this type.
+
+        A measurement's bits are the `target`. Without one they cannot be followed.
+        """
         tokens = self._tokens
         if kind.name in TIME_TYPES:
             tokens.skip_until((";", ",", ")", "}"))
             return _TIME
         if tokens.peek().lower() == "measure":
             tokens.take()
-            self._registers.read_measurement()
+            self._registers.measurements.record(self._registers.read_measurement(), target)
             return MEASURED
         if not kind.shape:
             return self._converted(kind, self._expressions.read(_divides_integers(kind)))

@@ -5,6 +5,7 @@ from typing import TypeAlias, cast
 
 from qshard.errors import InputError
 from qshard.formats.qasm.expressions import ExpressionReader, checked_index
+from qshard.formats.qasm.measurements import MeasuredBits, Measurements
 from qshard.formats.qasm.values import QubitName, Unknown, Variable
 from qshard.model.pauli import check_width
 
@@ -26,6 +27,7 @@ class Registers:
         self._has_physical_qubits = False
         self._touched: set[int] = set()
         self._measured: set[int] = set()
+        self.measurements = Measurements(self._scopes)
 
     def declare_qubits(self, name: str, size: int | None) -> None:
         if self._has_physical_qubits:
@@ -41,9 +43,11 @@ class Registers:
             )
         self._touched.update(qubits)
 
-    def read_measurement(self) -> None:
+    def read_measurement(self) -> list[int]:
         """The operand of `measure`."""
-        self._measured.update(members(self.qubit_operand()))
+        qubits = [*members(self.qubit_operand())]
+        self._measured.update(qubits)
+        return qubits
 
     def read_reset(self) -> None:
         for operand in self.qubit_operands():
@@ -74,16 +78,16 @@ class Registers:
             qubits = qubits[chosen] if isinstance(chosen, int) else [qubits[k] for k in chosen]
         return qubits
 
-    def read_measurement_target(self) -> None:
+    def read_measurement_target(self) -> MeasuredBits:
         name = self._tokens.name()
         symbol = self._scopes.find(name)
         if not isinstance(symbol, Variable) or symbol.read_only:
             raise InputError(f"{name[:40]!r} is not a declared bit register")
-        if self._tokens.accept("["):
-            self.subscript(
-                name, symbol.type.shape[0] if symbol.type.shape else symbol.type.width or 1
-            )
+        size = symbol.type.shape[0] if symbol.type.shape else symbol.type.width or 1
+        bits = self.subscript(name, size) if self._tokens.accept("[") else range(size)
+        target = MeasuredBits(symbol, [bits] if isinstance(bits, int) else bits, symbol.value)
         symbol.forget(MEASURED)
+        return target
 
     def subscript(self, name: str, size: int) -> int | Sequence[int]:
         """What follows '[': an index, a set or a range, as places from 0 to `size` - 1."""

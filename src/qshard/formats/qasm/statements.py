@@ -8,6 +8,7 @@ from pathlib import Path
 
 from qshard.errors import InputError
 from qshard.formats.qasm.calls import GateCallReader
+from qshard.formats.qasm.cirq_numbers import as_numbered
 from qshard.formats.qasm.control_flow import ControlFlowReader, Jump
 from qshard.formats.qasm.declarations import ASSIGNMENTS, TIME_TYPES, DeclarationReader
 from qshard.formats.qasm.expressions import ExpressionReader
@@ -51,17 +52,24 @@ _NOT_IN_GATES = ("measure", "reset", "creg", "bit", "end", "return")
 _DECLARATIONS = (*SCALAR_TYPES, *TIME_TYPES, "array", "complex")
 
 
-def read_circuit(path: FilePath) -> Circuit:
-    """Read an OpenQASM 2 or 3 file. What it includes is looked for in its folder."""
-    return _parse(read_text(path, MAX_FILE_BYTES), str(path), Path(local_path(path)).parent)
+def read_circuit(path: FilePath, *, cirq_numbers: bool | None = None) -> Circuit:
+    """Read an OpenQASM 2 or 3 file. What it includes is looked for in its folder.
+
+    If Cirq renumbered its line qubits on export, `cirq_numbers` must say whether they get their
+    numbers back, with idle qubits between them, or keep the file's.
+    """
+    text, folder = read_text(path, MAX_FILE_BYTES), Path(local_path(path)).parent
+    return as_numbered(_parse(text, str(path), folder), text, str(path), cirq_numbers)
 
 
-def parse_qasm(text: str, source: str = "<text>") -> Circuit:
+def parse_qasm(text: str, source: str = "<text>", *, cirq_numbers: bool | None = None) -> Circuit:
     """The circuit in a text.
 
     OpenQASM 2 or 3. Parameters are the inputs, in the order of their declaration.
+    `cirq_numbers` is as in `read_circuit`.
     """
-    return _parse(text.removeprefix("\N{BYTE ORDER MARK}"), source, None)
+    text = text.removeprefix("\N{BYTE ORDER MARK}")
+    return as_numbered(_parse(text, source, None), text, source, cirq_numbers)
 
 
 def _parse(text: str, name: str, folder: Path | None) -> Circuit:
@@ -188,7 +196,9 @@ class ProgramReader:
             cause = "the program is nested too deeply" if type(error) is RecursionError else error
             source = self.tokens.source
             raise located(source.name, source.line(self.tokens.place - 1), cause) from None
-        return Circuit(self.registers.qubit_count, self.declarations.parameters, self.inliner.gates)
+        qubits, parameters = self.registers.qubit_count, self.declarations.parameters
+        readout = self.registers.measurements.readout()
+        return Circuit(qubits, parameters, self.inliner.gates).with_readout(readout)
 
     def follows_specification(self) -> bool:
         """Whether this is version 3 with the standard library, or with no library at all."""
@@ -343,7 +353,7 @@ class ProgramReader:
         self.flow.block()
 
     def _measure(self) -> None:
-        self.registers.read_measurement()
+        qubits = self.registers.read_measurement()
         if self.tokens.accept("->"):
-            self.registers.read_measurement_target()
+            self.registers.measurements.record(qubits, self.registers.read_measurement_target())
         self.tokens.expect(";")

@@ -10,6 +10,7 @@ from qshard.model.builder import checked_circuit
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle, Expression
 from qshard.model.gates import GATES, primitives
+from qshard.model.readout import changes_samples
 from qshard.model.two_level import two_level_factors
 
 _STANDARD = {"U", "x", "y", "z", "h", "s", "sdg", "t", "tdg", "sx", "p", "rx", "ry", "rz", "swap"}
@@ -33,6 +34,10 @@ def write_qasm(circuit: Circuit) -> str:
     lines += [f"input float[64] {name};" for name in names]
     lines.append(f"qubit[{circuit.qubits}] q;")
     lines += [_statement(part, names) for gate in circuit.gates for part in _standard_gates(gate)]
+    if (readout := circuit.readout) and changes_samples(readout, circuit.qubits):
+        bits = _identifiers([*names, "c"])[-1]
+        lines.append(f"bit[{len(readout)}] {bits};")
+        lines += [f"{bits}[{k}] = measure q[{x}];" for k, x in enumerate(readout) if x >= 0]
     return "\n".join(lines) + "\n"
 
 
