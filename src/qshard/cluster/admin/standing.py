@@ -19,6 +19,7 @@ import psutil
 
 from qshard.cluster.client.leader import Leader, dial
 from qshard.cluster.etcd.permit import Permit, SpokenPermit
+from qshard.cluster.node.affinity import on_given_cores
 from qshard.cluster.node.children import child_environment
 from qshard.cluster.node.identity import is_local, living_nodes, make_node_folder
 from qshard.cluster.node.resources import available_memory_bytes, usable_cores
@@ -332,7 +333,7 @@ def _start_node(
     )
     log_path = _log_path(cluster, name)
     make_node_folder(log_path.parent)
-    with open(log_path, "ab", opener=private_opener) as output:
+    with on_given_cores(), open(log_path, "ab", opener=private_opener) as output:
         return subprocess.Popen(
             [sys.executable, "-P", "-c", program, str(path.absolute())],
             stdin=subprocess.DEVNULL,
