@@ -79,7 +79,7 @@ def test_a_circuit_and_its_orbitals_keep_the_same_symmetry(
     ansatz, is_adapted, tmp_path, cluster, monkeypatch
 ):
     """Water's orbitals gain 37 mHa if they fall out of C2v, which rounding is enough to start."""
-    monkeypatch.setattr(active_irreps, "is_exact_quick", lambda _: False)
+    monkeypatch.setattr(active_irreps, "has_pyscf", lambda: False)
     field = mean_field(WATER)
     if not is_adapted:  # No active integral shows this mixture of empty orbitals.
         turn = np.linalg.qr(np.random.default_rng(0).normal(size=(6, 6)))[0]
@@ -130,8 +130,8 @@ def test_a_run_of_an_earlier_release_keeps_its_orbitals_in_their_places(
 ):
     field = mean_field(WATER, "sto-3g")
     with monkeypatch.context() as earlier:
-        earlier.setattr(relaxation, "_ORDER", "unknown")
-        earlier.setattr(active_irreps, "is_exact_quick", lambda _: False)
+        earlier.setattr(relaxation, "ORBITAL_ORDER", "unknown")
+        earlier.setattr(active_irreps, "has_pyscf", lambda: False)
         before = solve(field, (4, 4), tmp_path, cluster).energy
     assert solve(field, (4, 4), tmp_path, cluster).energy == before
 
@@ -155,10 +155,12 @@ def test_orbitals_without_labels_keep_an_irrep_that_is_asked_for(tmp_path, clust
 
 
 def test_orbitals_do_not_choose_between_two_mirror_images(tmp_path, cluster):
-    """Two electrons of water would be 21 mHa lower in either bond."""
+    """Two electrons of water would be 8 mHa lower in either bond."""
     found = solve(mean_field(WATER), (2, 2), tmp_path, cluster)
-    symmetric = casscf(mean_field(WATER, symmetry=True), (2, 2))
-    assert found.energy == pytest.approx(symmetric.e_tot, abs=1e-5, rel=0)
+    cas = mcscf.CASSCF(mean_field(WATER, symmetry=True), 2, 2)
+    cas.run(cas.sort_mo_by_irrep({"A1": 2}, {"A1": 2, "B1": 1, "B2": 1}), conv_tol=1e-11)
+    assert found.energy == pytest.approx(cas.e_tot, abs=1e-5, rel=0)
+    assert_allclose(found.dipole_au[:2], 0, atol=1e-8)
 
 
 def test_an_unasked_point_group_does_not_hold_nine_orbitals_at_a_saddle(tmp_path, cluster):
@@ -168,7 +170,6 @@ def test_an_unasked_point_group_does_not_hold_nine_orbitals_at_a_saddle(tmp_path
     assert found.energy < casscf(mean_field(atoms, symmetry="C2v"), (10, 9)).e_tot - 0.005
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only small spaces are tested")
 def test_an_unasked_point_group_does_not_hold_a_large_space_either(tmp_path, cluster, monkeypatch):
     monkeypatch.setattr(active_irreps, "is_exact_quick", lambda _: False)
     found = solve(mean_field(WATER), (4, 4), tmp_path, cluster)

@@ -16,6 +16,9 @@ from qshard.model.problem import Problem
 _KEY = "orbital_basis"
 ALL_ORBITALS = "all_orbitals"
 """The note with all the orbitals that a run began with, if it optimises them."""
+ORBITAL_ORDER = "orbital_order"
+"""The note on how such a run's orbitals changed places. It is null if labelled ones stayed, and
+absent in runs of 0.4.0, which lack the next note too."""
 OWN_TERMS = "own_terms"
 """The note that such a run has if its mean field added terms to those of the bare molecule."""
 

@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, with_orbitals
+from qshard.api.orbitals import ALL_ORBITALS, ORBITAL_ORDER, OWN_TERMS, with_orbitals
 from qshard.api.sameness import in_orbitals_of
 from qshard.api.targets import Aim
 from qshard.api.wanted import Question
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.active_irreps import stable_order
 from qshard.chemistry.active_space import surroundings_in
+from qshard.chemistry.axial import wanted_momentum
 from qshard.chemistry.relaxing import in_order, kept_irreps, mixes_irreps, require_own_integrals
 from qshard.chemistry.states.momenta import first_intruder
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
@@ -29,8 +30,6 @@ MOST_INTEGRAL_BYTES = 200 << 20
 RELAXING_TOLERANCES = 1e-4, 1e-7
 """Of the gradient and the energy, near those of PySCF. Rotations among the active orbitals nearly
 repeat a circuit's singles, so the last microhartrees lie in a long, flat valley."""
-_ORDER = "orbital_order"
-"""The note on how the source's orbitals changed places. It is null if the source has symmetry."""
 
 
 def all_orbitals_of(system: Molecule | SpinLattice) -> AllOrbitals:
@@ -56,17 +55,25 @@ def first_orbitals(
     molecule, found = question.system, all_orbitals_of(question.system)
     assert isinstance(molecule, Molecule)
     group, target, given = molecule.point_group, molecule.target, [*range(len(found.irreps))]
-    is_asked = target.keeps_reference or target.irrep is not None
-    if is_asked or any(found.irreps) or (group and any(group.orbitals)):
-        return question, found, {_ORDER: "null"}
-    stored = earlier and json.loads(earlier.notes.get(_ORDER, str(given)))
+    has_labels = any(found.irreps) or bool(group and any(group.orbitals))
+    stored = earlier and json.loads(earlier.notes.get(ORBITAL_ORDER, str(given)))
+    if has_labels or target.irrep is not None:  # Only a geometry's orbitals are qshard's choice.
+        is_free = molecule.is_from_geometry and any(found.irreps) and bool(stored or not earlier)
+    else:
+        is_free = True
+    if target.keeps_reference or not is_free:
+        return question, found, {ORBITAL_ORDER: "null"}
     order = stored or stable_order(molecule, found, question.states)
     if order != given == sorted(order):
-        moved = [k for k in given if order[k] != k]
-        log.info("Orbitals %s change places, since symmetry would hold them at a saddle.", moved)
-        molecule, found = in_order(molecule, found, order)
-        molecule = in_orbitals_of(earlier, molecule)
-    return question._replace(system=molecule), found, {_ORDER: json.dumps(order)}
+        moved, reordered = in_order(molecule, found, order)
+        if wanted_momentum(moved) is None or first_intruder(moved, question.states) is None:
+            places = [k for k in given if order[k] != k]
+            log.info(
+                "Orbitals %s change places, since symmetry would hold them at a saddle.", places
+            )
+            question = question._replace(system=in_orbitals_of(earlier, moved))
+            return question, reordered, {ORBITAL_ORDER: json.dumps(order)}
+    return question, found, {ORBITAL_ORDER: json.dumps(None if has_labels else given)}
 
 
 def with_common_symmetry(

@@ -1,7 +1,7 @@
 """Lets an active space change its irreps, where a symmetry that nobody asked for would hold them.
 
-Symmetric orbitals relax only within their irreps, and so can end at a saddle. The Hessian of a
-classical CASSCF shows that. Each trial then keeps the symmetry, so that rounding has no say.
+Symmetric orbitals relax only within their irreps, and so can end at a saddle. In a small space the
+Hessian of a classical CASSCF shows that. Each trial keeps the symmetry, so rounding has no say.
 """
 
 from collections.abc import Iterator
@@ -11,6 +11,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import Molecule, log
+from qshard.chemistry.natural_irreps import natural_order
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.relaxing import kept_irreps
@@ -23,37 +24,53 @@ _MOST_EXCHANGES = 3
 
 
 def stable_order(molecule: Molecule, found: AllOrbitals, count: int) -> list[int]:
-    """Order all orbitals so that those of `count` states relax to a minimum, and not to a saddle.
+    """Order all orbitals so that those of `count` states do not relax to a saddle.
 
-    They stay as they are if they have relaxed already, or if no symmetric minimum is found. One of
-    broken symmetry has a mirror image, so its dipole and forces would be arbitrary.
+    They stay as they are if they have relaxed already. A minimum of broken symmetry is not sought:
+    it has a mirror image, so its dipole and forces would be arbitrary.
     """
     given = [*range(len(found.irreps))]
-    is_cheap = is_exact_quick(molecule) and has_pyscf()
-    if not is_cheap or molecule.energy_unit != 1 or len(given) == molecule.orbitals:
+    if not has_pyscf() or molecule.energy_unit != 1 or len(given) == molecule.orbitals:
         return given
-    if not any(irreps := kept_irreps(found, 1.0)):
+    if not (irreps := np.array(kept_irreps(found, 1.0))).any():
         return given
-    log.info("A classical CASSCF tests whether symmetry would hold the orbitals at a saddle.")
-    up, down = (np.isin(np.subtract(given, found.core), x) for x in reference_occupation(molecule))
-    filling = 2 * np.less(given, found.core) + up + down
+    places = np.subtract(given, found.core)
+    filled = np.array(
+        [(places < 0) | np.isin(places, x) for x in reference_occupation(molecule)], int
+    )
+    filled = filled[::-1] if molecule.electrons[0] < molecule.electrons[1] else filled
+    log.info("A classical calculation tests whether symmetry would hold the orbitals at a saddle.")
     with single_threaded_pyscf("optimised orbitals") as pyscf:
-        start = _casscf(pyscf, molecule, found, count)
+        field = _mean_field(pyscf, molecule, found)
+        search = _relaxed_order if is_exact_quick(molecule) else natural_order
+        return search(pyscf, field, molecule, count, irreps, filled)
 
-        def relaxed(order: list[int]) -> tuple[Any, list[int]]:
-            cas = start.copy().set(extrasym=np.take(irreps, order))
-            return cas.run(np.eye(len(order))[:, order]).set(extrasym=None), order
 
-        before, orders = start.casci(start.mo_coeff)[0], [given]
-        for _ in range(_MOST_EXCHANGES + 1):
-            cas, order = min(map(relaxed, orders), key=lambda end: round(end[0].e_tot - before, 5))
-            if cas.e_tot > before - _LEAST_GAIN:
-                break
-            if _least_curvature(cas) > -_FLAT:
-                return order
-            others = _exchanges(cas, np.take(irreps, order), filling)
-            before, orders = cas.e_tot, [np.take(order, x).tolist() for x in others] or [order]
-    return given
+def _relaxed_order(
+    pyscf: Any, field: Any, molecule: Molecule, count: int, irreps: Ints, filled: Ints
+) -> list[int]:
+    """Exchange orbitals for as long as the symmetric CASSCF is at a saddle, and gains by that."""
+    best, filling = [*range(len(irreps))], filled.sum(axis=0)
+    wanted = None if molecule.target.irrep is None else np.bitwise_xor.reduce(irreps[filling == 1])
+
+    def symmetric(order: list[int]) -> Any:
+        cas = _casscf(pyscf, field, molecule, count, irreps[order], wanted)
+        return cas.set(extrasym=irreps[order], mo_coeff=np.eye(len(order))[:, order])
+
+    before, orders = symmetric(best).casci(field.mo_coeff)[0], [best]
+    for _ in range(_MOST_EXCHANGES + 1):
+        ends = [(symmetric(order).run(), order) for order in orders]
+        cas, order = min(ends, key=lambda end: round(end[0].e_tot - before, 5))
+        if cas.e_tot > before - _LEAST_GAIN:
+            break
+        before, best = cas.e_tot, order
+        free = _casscf(pyscf, field, molecule, count, irreps, None)
+        if _least_curvature(free.set(mo_coeff=cas.mo_coeff, ci=cas.ci)) > -_FLAT:
+            break
+        orders = [np.take(best, x).tolist() for x in _exchanges(cas, irreps[best], filling)]
+        if not orders:
+            break
+    return best
 
 
 def _exchanges(cas: Any, irreps: Ints, filling: Ints) -> Iterator[Ints]:
@@ -85,7 +102,8 @@ def _least_curvature(cas: Any) -> float:
     return softest_direction(lambda x: outwards(times(outwards(x))), abs(diagonal))[0]
 
 
-def _casscf(pyscf: Any, molecule: Molecule, found: AllOrbitals, count: int) -> Any:
+def _mean_field(pyscf: Any, molecule: Molecule, found: AllOrbitals) -> Any:
+    """Give PySCF the Hamiltonian over all orbitals, which are its basis functions."""
     (fewer, more), size = sorted(molecule.electrons), len(found.irreps)
     system = pyscf.M(verbose=0)
     system.nelectron, system.spin = 2 * found.core + fewer + more, more - fewer
@@ -93,6 +111,16 @@ def _casscf(pyscf: Any, molecule: Molecule, found: AllOrbitals, count: int) -> A
     field = pyscf.scf.hf.RHF(system)
     field.get_hcore, field.get_ovlp = lambda *_: found.one_body, lambda *_: np.eye(size)
     field._eri, field.mo_coeff = pyscf.ao2mo.restore(8, found.pair_integrals(), size), np.eye(size)
-    cas = pyscf.mcscf.CASSCF(field, molecule.orbitals, (more, fewer)).fix_spin_(shift=1.0)
-    cas.set(chkfile=None, canonicalization=False, max_cycle_macro=20)
+    return field
+
+
+def _casscf(
+    pyscf: Any, field: Any, molecule: Molecule, count: int, irreps: Ints, wanted: int | None
+) -> Any:
+    """Set up the CASSCF of `count` states of the molecule's spin, and of a `wanted` irrep."""
+    cas = pyscf.mcscf.CASSCF(field, molecule.orbitals, sorted(molecule.electrons, reverse=True))
+    if wanted is not None:
+        cas.fcisolver = pyscf.fci.direct_spin1_symm.FCI(field.mol.copy().set(groupname="D2h"))
+        cas.fcisolver.set(orbsym=irreps[cas.ncore :][: cas.ncas], wfnsym=int(wanted))
+    cas.fix_spin_(shift=1.0).set(chkfile=None, canonicalization=False, max_cycle_macro=20)
     return cas.state_average_([1 / count] * count) if count > 1 else cas

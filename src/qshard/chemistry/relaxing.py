@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Floats
+from qshard.chemistry.axial import wanted_momentum
 from qshard.chemistry.molecule import (
     LARGEST_ROUNDING,
     SYMMETRY_TOLERANCE,
@@ -13,7 +14,11 @@ from qshard.chemistry.molecule import (
     qubit_map,
 )
 from qshard.chemistry.occupation import reference_occupation
+from qshard.chemistry.orbital_basis import OrbitalBasis
+from qshard.chemistry.point_groups import PointGroup
+from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.chemistry.pyscf_integrals import without_noise
+from qshard.chemistry.states.pyscf_labels import nearest_irreps
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError, Surroundings
 from qshard.chemistry.symmetry import irreps_in
 from qshard.model.adaptation import EXCITATIONS
@@ -25,7 +30,7 @@ _INTEGRAL_NOISE = 1e-7
 def in_order(
     molecule: Molecule, found: AllOrbitals, order: list[int]
 ) -> tuple[Molecule, AllOrbitals]:
-    """Put all orbitals, which have no labels, in this order, and take the active ones again."""
+    """Put all orbitals in this order, and take the active ones again."""
     require_own_integrals(molecule, found)
     found, places = found.permuted(order), np.tile(range(found.core + molecule.orbitals), (2, 1))
     constant, one, two = _active_integrals(found, molecule.orbitals)
@@ -38,10 +43,24 @@ def in_order(
         two_body=terms.two_body,
         occupied=reference_occupation(molecule),
         mean_field_filling=None,
-        point_group=None,
+        point_group=_group_of(molecule, basis, found),
         orbital_basis=molecule.orbital_basis and basis,
         surroundings=Surroundings(lambda: found),
     ), found
+
+
+def _group_of(molecule: Molecule, basis: OrbitalBasis, found: AllOrbitals) -> PointGroup | None:
+    """Label the new active orbitals in the molecule's group, if all its orbitals have labels."""
+    if not ((group := molecule.point_group) and any(found.irreps)):
+        return None
+    if not (group.is_linear or group.linear):
+        return PointGroup(group.name, found.irreps[found.core :][: molecule.orbitals])
+    assert basis.mole
+    with single_threaded_pyscf("optimised orbitals") as pyscf:
+        linear = nearest_irreps(
+            pyscf, pyscf.M(**basis.mole, symmetry=True, verbose=0), basis.active
+        )
+    return linear if wanted_momentum(molecule) is not None else linear.abelian
 
 
 def require_own_integrals(molecule: Molecule, found: AllOrbitals) -> None:

@@ -40,6 +40,13 @@ def labelled(pyscf: Any, molecule: Molecule, mean_field: Any, active: Numbers) -
     return with_point_group(molecule, PointGroup.of(group, irreps))
 
 
+def nearest_irreps(pyscf: Any, system: Any, orbitals: Numbers) -> PointGroup:
+    """Label each orbital with the irrep of the `Mole`'s group that has its largest part."""
+    bases = system.irrep_id, system.symm_orb
+    irreps = pyscf.symm.label_orb_symm(system, *bases, orbitals, check=False)
+    return PointGroup.of(system.groupname, irreps)
+
+
 def _suggest_symmetry(pyscf: Any, molecule: Molecule, system: Any, active: Numbers) -> None:
     """The orbitals are the user's, so they stay as they are."""
     is_plain = system.natm and system.nao == active.shape[1] and not np.iscomplexobj(active)
