@@ -9,7 +9,7 @@ from qshard.api.analysis import analyze
 from qshard.api.ci_matrix import ci_matrix
 from qshard.api.connection import Connection, Resources, RunLike, run_ref, started
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, noted_orbitals, orbitals_of
+from qshard.api.orbitals import ALL_ORBITALS, ORBITAL_ORDER, OWN_TERMS, noted_orbitals, orbitals_of
 from qshard.arrays import Floats
 from qshard.chemistry.pyscf_gradient import (
     GIVE_MEAN_FIELD,
@@ -38,10 +38,17 @@ def nuclear_gradient(
     process. If it began from a `mean_field` with density fitting, X2C or point charges, give that.
     For several states it is the gradient of their mean energy, as in PySCF.
     """
+    return gradient_of_run(run, mean_field, resources, is_compared=False)
+
+
+def gradient_of_run(
+    run: RunLike, mean_field: Any, resources: Resources, is_compared: bool
+) -> Floats:
+    """Do the work of `nuclear_gradient`. A run `is_compared` with its source if `solve` asks."""
     with started(resources) as (connection, _):
         resources["cluster"] = connection
         snapshot = connection.client.snapshot(run_ref(run))
-        cas, count = _without_vector(connection, snapshot, mean_field)
+        cas, count = _without_vector(connection, snapshot, mean_field, is_compared)
         if not cas.converged:
             raise InputError("a nuclear gradient needs angles and orbitals that have converged")
         analyses = [
@@ -102,7 +109,9 @@ def to_casscf(
     return cas
 
 
-def _without_vector(connection: Connection, run: RunSnapshot, mean_field: Any) -> tuple[Any, int]:
+def _without_vector(
+    connection: Connection, run: RunSnapshot, mean_field: Any, is_compared: bool = False
+) -> tuple[Any, int]:
     """Build the run's CASSCF object, and count its states."""
     problem, _ = connection.client.result(run)
     basis, electrons = orbitals_of(problem), ChemistryNotes.of(problem).electrons
@@ -116,6 +125,21 @@ def _without_vector(connection: Connection, run: RunSnapshot, mean_field: Any) -
             "the run began with point charges, a field or another term that the bare molecule "
             f"lacks. {GIVE_MEAN_FIELD}"
         )
+    is_noted = is_compared or mean_field is not None or ORBITAL_ORDER in problem.notes
+    if not is_noted and _may_hide_charges(cas.mol):
+        raise InputError(
+            "release 0.4.0 began this run, and did not note point charges or a field, which its "
+            "integrals may not show. Give the mean field that it began from as mean_field=, also "
+            "if that has none"
+        )
     is_stationary = problem.orbitals.gradient_norm < STATIONARY_ORBITALS
     cas.converged = is_stationary and connection.client.status(run).converged
     return cas, len(problem.starts) or 1
+
+
+def _may_hide_charges(system: Any) -> bool:
+    """Tell whether a term could leave every integral as it is, and still push the atoms.
+
+    That needs a basis with only s functions, which cannot follow a field at their own centre.
+    """
+    return not any(system.bas_angular(shell) for shell in range(system.nbas))

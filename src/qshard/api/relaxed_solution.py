@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from qshard.api.casscf import STATIONARY_ORBITALS, nuclear_gradient
+from qshard.api.casscf import STATIONARY_ORBITALS, gradient_of_run
 from qshard.api.connection import Resources, log
 from qshard.api.orbitals import orbitals_of
 from qshard.api.solution import Solution
@@ -47,7 +47,7 @@ def with_nuclear_gradient(solution: Solution, run: RunSnapshot, resources: Resou
     if not (basis and basis.mole):
         return solution
     try:
-        return replace(solution, nuclear_gradient=nuclear_gradient(run, **resources))
+        return replace(solution, nuclear_gradient=gradient_of_run(run, None, resources, True))
     except (InputError, RefusedError) as error:
         log.warning("warning: the nuclear gradient is left out: %s.", error)
         return solution
