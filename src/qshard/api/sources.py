@@ -11,6 +11,7 @@ from qshard import chemistry, formats
 from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
 from qshard.chemistry.axial import wanted_momentum
+from qshard.chemistry.basis_sets import Basis
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
 from qshard.chemistry.molecule import Averaging, log
 from qshard.chemistry.states.momenta import needs_averaged_orbitals
@@ -30,7 +31,7 @@ _ALREADY_CHOSEN = (
 def load_molecule(
     source: Any,
     *,
-    basis: str | None = None,
+    basis: Basis | None = None,
     charge: int | None = None,
     spin: int | None = None,
     unit: str | None = None,
@@ -55,6 +56,7 @@ def load_molecule(
     the Fermi level, `orbitals` lists them from 0, and `avas` names atomic ones, such as "N 2p".
     Beside `orbitals`, `frozen` lists the filled others, for a source that has only integrals.
     `occupied` gives the active orbitals that the reference fills, with up and with down spins.
+    `basis` is one of PySCF's names, or a dictionary with one for each element.
     `spin` counts unpaired electrons. It and `charge` are 0 unless an XYZ file states them.
     Any other source has its own, which these must not contradict. `unit` is that of a geometry's
     positions: "angstrom" (the default), "bohr", "nm" or "pm".

@@ -6,13 +6,18 @@ functions, and the energy has no meaning.
 
 import math
 import re
+from collections.abc import Mapping
 from contextlib import suppress
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 
 from qshard.errors import InputError
 
+Basis: TypeAlias = str | Mapping[str, Any]
+"""One of PySCF's names, or for each element a name or shells."""
+
+_ENTRY = re.compile(r"(?:^|[,;\s])\s*([\w-]+)\s*[:=]")
 _POTENTIAL_OF_FAMILY = {
     r"(ccecp(?:he|reg|28|36)?)(?:aug)?ccpv.z": r"\1",
     r"bfdv.z": "bfd",
@@ -28,26 +33,72 @@ _LEAST_CORE_BINDING = 0.8
 """Of a bare nucleus's 1s energy. All-electron sets give over 0.9, even STO-2G."""
 
 
-def core_potentials(pyscf: Any, basis: str, symbols: list[str]) -> dict[str, Any]:
-    """By element, for those that `basis` describes without their core."""
+def basis_by_atom(pyscf: Any, basis: Basis, symbols: list[str]) -> Basis:
+    """Give each of these atoms its entry, if the basis has several, as "Li: sto-3g, H: 6-31g" does.
+
+    An atom's own label comes first, then its element, and then "default". PySCF would leave an atom
+    that has no entry without functions.
+    """
+    if isinstance(basis, str) and _ENTRY.match(basis):
+        _, *parts = _ENTRY.split(basis)
+        pairs = [*zip(parts[::2], map(str.strip, parts[1::2]), strict=True)]
+    elif isinstance(basis, Mapping):
+        pairs = [*basis.items()]
+    else:
+        return basis
+    entries = {_label(pyscf, str(key)): value for key, value in pairs}
+    if len(entries) < len(pairs):
+        raise InputError(f"the basis {basis!r} has two entries for one atom")
+    found = {}
+    for symbol in symbols:
+        label = _label(pyscf, symbol)
+        element = re.sub(r"^(ghost|x)\W|[^a-z]+$", "", label)
+        keys = (
+            key for key in (label, label.rstrip("0123456789"), element, "default") if key in entries
+        )
+        if not (entry := entries.get(next(keys, ""))):
+            raise InputError(f"the basis has no entry for {symbol}; add one, or one for 'default'")
+        found[symbol] = entry
+    return found
+
+
+def _label(pyscf: Any, symbol: str) -> str:
+    return (_element(pyscf, symbol) if symbol.isdigit() else symbol).lower()
+
+
+def core_potentials(pyscf: Any, basis: Basis, symbols: list[str]) -> dict[str, Any]:
+    """Find the potentials of the atoms that a basis from `basis_by_atom` leaves without a core."""
+    elements = {symbol: _element(pyscf, symbol) for symbol in symbols}
+    if isinstance(basis, Mapping):
+        found = {name: _potential(pyscf, basis[name], each) for name, each in elements.items()}
+        for name, each in elements.items():
+            if found.get(each) and not found[name]:  # PySCF would lend it that potential.
+                raise InputError(f"only some atoms of {each} have a core potential, so label all")
+    else:
+        found = {each: _potential(pyscf, basis, each) for each in elements.values()}
+    return {name: potential for name, potential in found.items() if potential}
+
+
+def _potential(pyscf: Any, basis: object, element: str) -> Any:
+    if not isinstance(basis, str):  # Shells, or a list of names whose functions are joined.
+        names = [x for x in basis if isinstance(x, str)] if isinstance(basis, list | tuple) else []
+        return next(filter(None, (_potential(pyscf, each, element) for each in names)), None)
     name = re.sub(r"^unc|@.*", "", re.sub(r"[-_ ]", "", basis.lower()))
     if "gth" in name:
         raise InputError(
             f"the basis {basis!r} needs a GTH pseudopotential, and does not say which; "
             "give load_molecule a PySCF molecule with its `pseudo`"
         )
-    names = [basis, name]
+    names = [name, basis]
     for family, potential in _POTENTIAL_OF_FAMILY.items():
         if match := re.fullmatch(family, name):
             names = [match.expand(potential)]
-    found = {}
-    for element in {_element(pyscf, symbol) for symbol in symbols}:
-        for candidate in names:
-            # What PySCF raises depends on how it stores the basis.
-            with suppress(RuntimeError, OSError, TypeError):
-                if potential := pyscf.gto.basis.load_ecp(candidate, element):
-                    found[element] = potential
-    return found
+    for candidate in names:
+        # What PySCF raises depends on how it stores the basis.
+        with suppress(RuntimeError, OSError, TypeError):
+            if found := pyscf.gto.basis.load_ecp(candidate, element):
+                return found
+    return None
 
 
 def _element(pyscf: Any, symbol: str) -> str:

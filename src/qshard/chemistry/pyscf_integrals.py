@@ -34,8 +34,7 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
     """For Hartree-Fock, the result is checked against the mean field's own energy."""
     mean_field = with_one_set_of_integrals(mean_field)
     check_orthonormal(mean_field, np.concatenate([space.core, space.active], axis=2))
-    constant, one_body = _frozen_core_terms(mean_field, space)
-    two_body = _two_electron_integrals(pyscf, mean_field, space.active)
+    constant, one_body, two_body = active_terms(pyscf, mean_field, space)
     if solvent := getattr(mean_field, "with_solvent", None):
         energy, field = _solvent_terms(solvent, mean_field.make_rdm1(), space.core, space.active)
         constant, one_body = constant + energy, one_body + field
@@ -54,6 +53,12 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
     if is_hartree_fock:
         _check_energy(mean_field, space, molecule)
     return labelled(pyscf, molecule, mean_field, space.active)
+
+
+def active_terms(pyscf: Any, mean_field: Any, space: ActiveSpace) -> tuple[float, Numbers, Numbers]:
+    """Compute the constant and the integrals of an active space, without a solvent's part."""
+    two_body = _two_electron_integrals(pyscf, mean_field, space.active)
+    return *_frozen_core_terms(mean_field, space), two_body
 
 
 def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:

@@ -14,14 +14,16 @@ from qshard.chemistry.active_space import (
     frozen_and_active_counts,
     selected_space,
 )
-from qshard.chemistry.basis_sets import atoms_without_core, core_potentials
+from qshard.chemistry.basis_sets import Basis, atoms_without_core, basis_by_atom, core_potentials
+from qshard.chemistry.degenerate_shells import check_whole_shells
 from qshard.chemistry.geometry import parse_geometry
 from qshard.chemistry.molecule import MAX_ORBITALS, Molecule, log
-from qshard.chemistry.point_groups import PointGroup, Target
+from qshard.chemistry.point_groups import Target
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.chemistry.pyscf_integrals import molecule_from_cas, molecule_from_mean_field
 from qshard.chemistry.pyscf_periodic import molecule_from_k_points
 from qshard.chemistry.pyscf_spinors import molecule_from_two_components
+from qshard.chemistry.states.pyscf_labels import nearest_irreps
 from qshard.errors import InputError
 
 _OTHER_SPIN = 0.1
@@ -30,7 +32,7 @@ _OTHER_SPIN = 0.1
 
 def molecule_from_geometry(
     atoms: str,
-    basis: str = "sto-3g",
+    basis: Basis = "sto-3g",
     charge: int | None = None,
     spin: int | None = None,
     active_space: OrbitalChoice = None,
@@ -52,10 +54,11 @@ def molecule_from_geometry(
     with single_threaded_pyscf("a molecule from its geometry") as pyscf, warnings.catch_warnings():
         warnings.simplefilter("ignore")
         try:
-            potentials = core_potentials(pyscf, basis, [symbol for symbol, _ in geometry.atoms])
+            chosen = basis_by_atom(pyscf, basis, symbols := [name for name, _ in geometry.atoms])
+            potentials = core_potentials(pyscf, chosen, symbols)
             system = pyscf.M(
                 atom=geometry.atoms,
-                basis=basis,
+                basis=chosen,
                 ecp=potentials,
                 charge=charge,
                 spin=spin,
@@ -63,7 +66,7 @@ def molecule_from_geometry(
             )
         except InputError:
             raise
-        except (RuntimeError, LookupError, ValueError, AssertionError) as error:
+        except (RuntimeError, LookupError, ValueError, TypeError, AssertionError) as error:
             cause = (
                 " ".join(str(error).split())
                 or f"is a charge of {charge} or a spin of {spin} possible?"
@@ -85,6 +88,7 @@ def molecule_from_geometry(
             mean_field = hartree_fock.solve_with_free_symmetry(
                 pyscf, system, _is_truncated(system, active_space)
             )
+        check_whole_shells(pyscf, mean_field, active_space, is_own=True)
         molecule = _in_full_group(pyscf, mean_field, active_space, cylindrical)
         return replace(molecule, target=Target())
 
@@ -119,6 +123,7 @@ def molecule_from_pyscf(
                 "Cell, a mean field, CASCI or CASSCF"
             )
         _check_mean_field(pyscf, system)
+        is_own = is_mole or system.mo_coeff is None
         if system.mo_coeff is None:
             system = hartree_fock.solve_as_given(system)
         elif system.mo_occ is None:
@@ -129,6 +134,7 @@ def molecule_from_pyscf(
             return molecule_from_k_points(pyscf, system, active_space)
         if _has_two_components(pyscf, system):
             return molecule_from_two_components(pyscf, system, active_space)
+        check_whole_shells(pyscf, system, active_space, is_own)
         if may_be_linear:
             molecule = _in_full_group(pyscf, system, active_space, cylindrical)
         else:
@@ -148,11 +154,8 @@ def _in_full_group(
     molecule = molecule_from_mean_field(pyscf, mean_field, space)
     if not (linear and (group := molecule.point_group)) or group.is_linear:
         return molecule
-    bases = linear.irrep_id, linear.symm_orb
-    irreps = pyscf.symm.label_orb_symm(linear, *bases, space.active[0], check=False)
-    return replace(
-        molecule, point_group=replace(group, linear=PointGroup.of(linear.groupname, irreps))
-    )
+    group = replace(group, linear=nearest_irreps(pyscf, linear, space.active[0]))
+    return replace(molecule, point_group=group)
 
 
 def _is_truncated(system: Any, active_space: OrbitalChoice) -> bool:
