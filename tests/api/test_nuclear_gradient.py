@@ -67,7 +67,9 @@ def test_a_state_that_a_penalty_holds_off_its_minimum_has_no_gradient(tmp_path, 
 
 def test_a_slight_penalty_bars_the_gradient_too(tmp_path, cluster):
     atoms = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
-    molecule = qshard.load_molecule(atoms, basis="6-31g", active_space=(4, 4), irrep="B1")
+    molecule = qshard.load_molecule(
+        mean_field(atoms, symmetry=True), active_space=(4, 4), irrep="B1"
+    )
     found = qshard.solve(molecule, optimize_orbitals=True, run=tmp_path, cluster=cluster)
     assert found.converged and 1e-5 < found.status.energy - found.energy < 5e-5
     assert found.nuclear_gradient is None

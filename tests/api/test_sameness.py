@@ -400,7 +400,7 @@ def with_functions_exchanged(molecule, order):
 
 @pytest.mark.parametrize("multiplicity", [2, 4])
 def test_a_cation_goes_on_where_its_hole_points_along_another_axis(multiplicity, cluster, tmp_path):
-    choices = {"charge": 1, "spin": 1, "active_space": (5, 5), "multiplicity": multiplicity}
+    choices = {"charge": 1, "spin": 1, "active_space": (7, 5), "multiplicity": multiplicity}
     molecule = qshard.load_molecule(METHANE, **choices)
     image = with_functions_exchanged(molecule, [0, 1, 3, 4, 2, 5, 8, 6, 7])
     same = {"run": tmp_path / "run", "cluster": cluster}
@@ -478,7 +478,7 @@ def test_a_square_goes_on_where_hartree_fock_ends_in_another_solution(cluster, t
     ("atoms", "choices"),
     [
         (HYDROXYL, {"spin": 1, "active_space": (5, 6), "occupied": ((0, 1, 2), (0, 1))}),
-        (HYDROXYL, {"spin": 1, "active_space": (5, 6), "multiplicity": 4}),
+        (HYDROXYL, {"spin": 1, "active_space": (7, 5), "multiplicity": 4}),
         ("C 0 0 0", {"spin": 2, "active_space": (4, 4), "multiplicity": 1}),
     ],
 )
@@ -572,7 +572,7 @@ def test_orbitals_that_may_change_their_irreps_make_another_problem(cluster, tmp
     systems = (
         gto.M(atom=WATER, basis="6-31g", symmetry=x, verbose=0) for x in (symmetry, not symmetry)
     )
-    first, second = (qshard.load_molecule(system, active_space=(4, 4)) for system in systems)
+    first, second = (qshard.load_molecule(x.RHF().run(), active_space=(4, 4)) for x in systems)
     same = {"run": tmp_path / "run", "steps": 1, "optimize_orbitals": True, "cluster": cluster}
     assert qshard.solve(first, **same).energy == qshard.solve(first, **same).energy
     with pytest.raises(qshard.InputError, match="another Hamiltonian"):
