@@ -44,6 +44,8 @@ class NodeHealth:
         """While that job lasts, only its successes forgive the machine."""
         self._accused: dict[str, set[str]] = {}
         """By job, the machines that its failures have put in quarantine."""
+        self._other_end: dict[str, tuple[str, bool]] = {}
+        """By one end of a bad link: the other, which is set aside, and whether the link broke."""
         self._corruptions: dict[str, list[float]] = {}
         self._quarantined: dict[str, tuple[float, str]] = {}
         self._times_quarantined: Counter[str] = Counter()
@@ -157,7 +159,12 @@ class NodeHealth:
         reason = f"it keeps failing, last with: {failure}"
         out = [name for name in out if name not in self.quarantined(now)]
         self._accused.setdefault(job, set()).update(out)
-        return [self._quarantine(name, reason, now) for name in out]
+        news = [self._quarantine(name, reason, now) for name in out]
+        news += self._clear_other_ends(culprits if failure.cause == "crash" else out, failure, now)
+        if out and len(culprits) == 2 and failure.cause in ("link", "stall", "corruption"):
+            (stays,) = set(culprits) - set(out)
+            self._other_end[stays] = out[0], failure.cause != "corruption"
+        return news
 
     def succeeded(self, group: Set[str], now: float, job: str = "") -> list[str] | None:
         """None if the rank group may stay. Otherwise what is to be announced."""
@@ -165,6 +172,10 @@ class NodeHealth:
         self._just_blamed = tuple(
             n for n in self._just_blamed if self._struck_by.get(n, job) != job
         )
+        for name, (_, has_broken) in [*self._other_end.items()]:
+            if has_broken and name in group and self._struck_by.get(name, job) == job:
+                del self._other_end[name]  # The fault has left with the other end.
+                self._strikes.pop(name, None)
         for name in [name for name in self._strikes if self._struck_by.get(name, job) == job]:
             self._strikes[name] -= _FORGIVEN_PER_SUCCESS
             if self._strikes[name] <= 0:
@@ -188,11 +199,13 @@ class NodeHealth:
 
     def blame_job(self, job: str) -> bool:
         """It has failed for good. If it did so on several machines, the fault is not theirs."""
-        if len(accused := self._accused.pop(job, set())) < 2:
-            return False
-        for name in accused:
+        return len(self._accused.get(job, ())) > 1 and self.acquit(job)
+
+    def acquit(self, job: str) -> bool:
+        """End the quarantines that a job's failures have brought, and tell whether it had any."""
+        for name in (accused := self._accused.pop(job, set())):
             self.lift(name)
-        return True
+        return bool(accused)
 
     def lift(self, name: str) -> None:
         """On an operator's word that the machine is sound, its whole record is cleared."""
@@ -210,7 +223,21 @@ class NodeHealth:
     def _clear_record(self, name: str) -> None:
         for record in self._quarantined, self._times_quarantined, self._strikes, self._corruptions:
             record.pop(name, None)
+        self._other_end.pop(name, None)
         self.speeds.forget(name)
+
+    def _clear_other_ends(self, faulty: Iterable[str], failure: Failure, now: float) -> list[str]:
+        """End the quarantines for links whose fault has now shown itself at their other end."""
+        news = []
+        for name in faulty:
+            other, has_broken = self._other_end.get(name, ("", False))
+            is_explained = has_broken != (failure.cause == "corruption")
+            if is_explained and other in self.quarantined(now) and other not in failure.culprits:
+                del self._other_end[name]
+                self._times_quarantined[other] -= 1
+                self._quarantined[other] = now, ""
+                news.append(f"{other} is used again, since the fault was at {name}")
+        return news
 
     def _strike(self, name: str, failure: Failure, now: float) -> bool:
         self._last_failed[name] = now
@@ -260,4 +287,5 @@ class NodeHealth:
         self._quarantined[name] = now + seconds, reason
         self._strikes.pop(name, None)
         self._corruptions.pop(name, None)
+        self._other_end = {end: each for end, each in self._other_end.items() if each[0] != name}
         return f"{name} is set aside for {seconds:g} s, unless the job needs it: {reason}"
