@@ -72,6 +72,17 @@ Qiskit's simulator takes the exact exponential, and its hardware path a product 
 | A high-order formula run to rounding | Tens of thousands of gates by our estimate, and the count depends on the time, which is a parameter |
 | **Exact, or refused with the way round** | Chosen for the primitives. `decompose()` means the same to both simulators |
 
+`TrotterQRTE` builds its gate itself, so its users could not take that way round, and a chain of 9 spins was refused although Qiskit's simulator evolves it. Two things changed.
+The primitives take `product_formulas=True`. And from 9 to 14 qubits, where that simulator ends, they use the high-order formula after all: the time is bound first, and
+Suzuki's orders 4, 6 and 8 are tried on a random vector for an error of 1e-13. Eigenvectors would take about 260,000 gates on 9 qubits. For an Ising chain:
+
+| Spins | Time | Gates | Error of the total Z |
+| --- | --- | --- | --- |
+| 9 | 0.05 | 866 | 2e-14 |
+| 9 | 0.5 | 10,665 | 2e-13 |
+| 12 | 2 | 72,150 | 6e-13 |
+| 14 | 0.5 | 20,328 | 1e-13 |
+
 `to_circuit` keeps the product formula, with a warning: it stands in for no simulator, and stored runs were made by it.
 
 ## Cost

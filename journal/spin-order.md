@@ -30,4 +30,5 @@ The strongest sign is the operator's commutator with each spin's count, which va
 The largest term is taken, not the sum: a Heisenberg chain of 2n sites breaks the blocked counts at one bond and the interleaved ones at all, so by the sum a long chain
 looks blocked. The terms are followed if they also make the two spins of an orbital interact, or if the gates agree. Gates alone only lead to a refusal,
 since rotations of the spin on each site keep the blocked counts too. A first determinant is heeded only beside an operator that may be one of electrons,
-which lets the Néel state of four spins pass.
+which lets the Néel state of four spins pass. Our first version also refused a singlet on qubits 0 and 1: products of dimers keep the blocked counts by chance.
+So a circuit without parameters must join its two halves for that sign to count.

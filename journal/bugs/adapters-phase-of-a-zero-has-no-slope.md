@@ -1,6 +1,6 @@
-# The phase of an amplitude that leaves zero in second order has no slope
+# The phase of an amplitude that leaves zero in second order had no slope
 
-State: cannot be fixed here
+State: fixed
 
 **Found by** independent testing of the connectors, by a model.
 
@@ -8,9 +8,9 @@ State: cannot be fixed here
 the same wrong value beside another trained parameter.
 
 **Cause.** On used wires or inverted, PennyLane's preparation is a unitary that applies each amplitude's phase, however small the amplitude is.
+The amplitudes x² and x² exp(ix) have one value and one slope at 0, which is all that autodiff gives the device, and their results have different slopes.
 
-**Fix.** None. The amplitudes x² and x² exp(ix) have one value and one slope at 0, which is all that autodiff gives the device, and their results have different
-slopes. A constant zero looks the same too, so a refusal would take away the right gradient of every state that has one.
+**Fix.** The slope cannot be known, so the derivative is refused. We first thought that this would hit every state with a constant zero, which looks the same. But the backward
+pass shows whether the result depends on that phase, and a fidelity does not. Real states have no such phase. JAX's forward mode has no backward pass, so it refuses any exact zero of a complex state.
 
-**Test.** `test_the_phase_of_an_amplitude_that_leaves_zero_in_second_order_has_a_slope` in `tests/adapters/test_states_that_leave_zero.py` is an expected
-failure.
+**Test.** `test_a_derivative_that_needs_the_phase_of_a_zero_is_refused` and the two after it, in `tests/adapters/test_states_that_leave_zero.py`

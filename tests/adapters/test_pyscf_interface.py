@@ -1,6 +1,8 @@
 """`FciSolver` is called as PySCF's own solver is, and keeps to `max_memory`."""
 
+import copy
 import inspect
+import pickle
 
 import numpy as np
 import pytest
@@ -90,3 +92,22 @@ def test_the_tuning_attributes_may_be_given_as_keywords(cas):
     tuning = {"conv_tol": 1e-9, "conv_tol_residual": 1e-5, "threads": 1}
     expected = OWN().kernel(*integrals, **tuning)[0]
     assert cas.fcisolver.kernel(*integrals, **tuning)[0] == pytest.approx(expected, abs=1e-6)
+
+
+def test_the_first_argument_may_be_the_molecule(cas):
+    wanted = mcscf.CASCI(cas._scf, 2, 2).kernel()[0]
+    with FciSolver(cas.mol) as cas.fcisolver:
+        assert cas.fcisolver.mol is cas.mol
+        assert cas.kernel()[0] == pytest.approx(wanted, abs=1e-7)
+    with pytest.raises(qshard.InputError, match="expected a name"):
+        FciSolver(cas._scf)
+
+
+@pytest.mark.parametrize("ranks", [None, 2])
+@pytest.mark.parametrize("copied", [copy.deepcopy, lambda x: pickle.loads(pickle.dumps(x))])
+def test_a_copy_of_a_cas_object_solves_by_itself(cas, copied, ranks):
+    with FciSolver(ranks=ranks) as cas.fcisolver:
+        energy, other = cas.kernel()[0], copied(cas)
+    with other.fcisolver:
+        np.testing.assert_allclose(other.make_rdm1(), cas.make_rdm1(), rtol=0, atol=1e-10)
+        assert other.kernel()[0] == pytest.approx(energy, abs=1e-7)

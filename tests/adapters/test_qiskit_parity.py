@@ -115,14 +115,33 @@ def test_the_gradient_by_a_gate_that_needs_numbers_is_refused():
         EstimatorGradient().run(*job).result()
 
 
-def test_a_wide_evolution_is_exact_or_refused():
-    terms = [("ZZ", [k, k + 1], 1.0) for k in range(9)]
-    commuting = SparsePauliOp.from_sparse_list(terms, 10)
+def ising_chain(spins):
+    terms = [("ZZ", [k, k + 1], 1.0) for k in range(spins - 1)] + [("Y", [0], 0.2)]
+    return SparsePauliOp.from_sparse_list(terms + [("X", [k], 0.7) for k in range(spins)], spins)
+
+
+def test_a_wide_evolution_may_have_a_parameter_for_its_time():
+    circuit = QuantumCircuit(10)
+    circuit.ry(0.4, range(10))
+    circuit.append(library.PauliEvolutionGate(ising_chain(9), Parameter("t")), range(9, 0, -1))
+    assert_same_estimates(circuit, ising_chain(10), [[-0.05]])
+
+
+def test_an_evolution_beyond_qiskit_s_simulator_is_its_formula_only_if_asked():
+    circuit = after_a_layer(library.PauliEvolutionGate(chain := ising_chain(15), 0.3))
+    with pytest.raises(InputError, match=r"15 qubits.*product_formulas=True"):
+        Estimator().run([(circuit, chain)])
+    found = Estimator(product_formulas=True).run([(circuit, chain)]).result()[0].data.evs
+    close(found, Statevector(circuit.decompose()).expectation_value(chain).real)
+
+
+def test_a_wide_evolution_is_exact():
+    terms = [("ZZ", [k, k + 1], 1.0) for k in range(8)]
+    commuting = SparsePauliOp.from_sparse_list(terms, 9)
     assert_same_estimates(after_a_layer(library.PauliEvolutionGate(commuting, 0.3)))
-    field = SparsePauliOp.from_sparse_list([("X", [k], 1.0) for k in range(10)], 10)
+    field = SparsePauliOp.from_sparse_list([("X", [k], 1.0) for k in range(9)], 9)
     circuit = after_a_layer(library.PauliEvolutionGate(commuting + field, 0.3))
-    with pytest.raises(InputError, match=r"10 qubits.*decompose"):
-        Estimator().run([(circuit, field)]).result()
+    assert_same_estimates(circuit)
     assert_same_estimates(circuit.decompose())
     with pytest.raises(InputError, match=r"do not commute.*decompose"):
         to_circuit(circuit)

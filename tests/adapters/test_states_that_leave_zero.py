@@ -67,8 +67,9 @@ def test_nearly_zero_amplitudes_that_keep_their_ratio_have_a_slope(interface):
     close(derivative(ours, 0.0, interface), theirs(np.pi / 4) - theirs(-np.pi / 4))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state's slope does not show it")
-def test_the_phase_of_an_amplitude_that_leaves_zero_in_second_order_has_a_slope():
+def second_order_state(observable):
+    """Return a QNode in which an amplitude leaves zero as x² exp(ix)."""
+
     @qml.qnode(qml.device("qshard.qubit", wires=1))
     def mean(x):
         state = qml.math.stack(
@@ -76,7 +77,36 @@ def test_the_phase_of_an_amplitude_that_leaves_zero_in_second_order_has_a_slope(
         )
         qml.Hadamard(0)
         qml.adjoint(qml.StatePrep(state, 0))
-        return qml.expval(qml.Y(0))
+        return qml.expval(observable)
 
-    slope = (mean(1e-4) - mean(-1e-4)) / 2e-4
-    assert qml.grad(mean)(qml.numpy.array(0.0)) == pytest.approx(slope, abs=1e-3)
+    return mean
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_a_derivative_that_needs_the_phase_of_a_zero_is_refused(interface):
+    mean = second_order_state(qml.Y(0))
+    with pytest.raises((DeviceError, RuntimeError), match="no known derivative"):
+        derivative(mean, 0.0, interface)
+    slope = (mean(0.01 + 1e-5) - mean(0.01 - 1e-5)) / 2e-5
+    close(derivative(mean, 0.01, interface), slope, atol=1e-8)
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_a_fidelity_does_not_need_it(interface):
+    ours, theirs = overlap_with([0.6, 0.8j, 0, 0], [0.8, -0.6j, 0, 0])
+    close(derivative(ours, 0.1, interface), theirs(0.1 + np.pi / 4) - theirs(0.1 - np.pi / 4))
+
+
+@pytest.mark.parametrize("how", ["jit inside", "jit outside", "forward"])
+def test_it_is_refused_in_each_of_jax_s_modes(how):
+    jax = pytest.importorskip("jax")
+    jax.config.update("jax_enable_x64", True)
+    mean = second_order_state(qml.Y(0))
+    slope = {
+        "jit inside": jax.grad(jax.jit(mean)),
+        "jit outside": jax.jit(jax.grad(mean)),
+        "forward": jax.jacfwd(mean),
+    }[how]
+    with pytest.raises(Exception, match="no known derivative"):
+        slope(0.0).block_until_ready()
+    close(slope(0.01), derivative(mean, 0.01, "autograd"))

@@ -103,6 +103,16 @@ def test_a_circuit_that_only_seems_blocked_is_refused(name, molecule, cluster):
             call()
 
 
+def test_a_bound_circuit_seems_blocked_unless_it_is_a_product_of_dimers(cluster):
+    circuit, values = foreign("uccsd", H4.with_occupation([0, 2], [1, 2]), "blocked")
+    with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
+        qshard.analyze(circuit.bind(values + 0.1), cluster=cluster)
+    builder = qshard.CircuitBuilder(8)
+    for qubit in range(0, 8, 2):
+        builder.h(qubit).x(qubit + 1).cx(qubit, qubit + 1).z(qubit)
+    assert qshard.analyze(builder.build(), cluster=cluster).sector.spin_order == "interleaved"
+
+
 def test_gates_and_terms_of_two_orders_are_refused(cluster):
     circuit, values = foreign("uccsd", H4, "interleaved")
     with pytest.raises(qshard.InputError, match="operator seems to be in blocked spin order"):

@@ -6,7 +6,7 @@ from typing import Any, Self, Unpack, cast
 
 import numpy as np
 from msgspec.structs import replace
-from pyscf import ao2mo, fci
+from pyscf import ao2mo, fci, gto
 from scipy.sparse.csgraph import connected_components
 
 from qshard.adapters.pyscf_target import Wishes, memory_limit, with_target_of
@@ -50,6 +50,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
     of its runs may take `steps` steps. `spin_penalty` holds the lowest total spin, with at least
     that weight. Small active spaces are simulated in this process, unless a `cluster`, ranks or a
     storage is given. All others use one cluster, which ends with `close`, `with` or the process.
+    As for PySCF's solvers, the first argument may be the `Mole` instead.
     """
 
     _keys = frozenset({"ansatz", "steps", "spin_penalty"})
@@ -63,6 +64,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         mol: Any = None,
         **resources: Unpack[Resources],
     ) -> None:
+        if isinstance(ansatz, gto.MoleBase):
+            ansatz, mol = None, ansatz
         super().__init__(mol)
         self._usual_memory = self.max_memory
         self._call_memory: float | None = None

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Self, TypeAlias, TypedDict, cast
 
@@ -43,6 +44,12 @@ class Connection:
         self.cluster_file = None if cluster_file is None else Path(local_path(cluster_file))
         self.client = Client(self.cluster_file, offline=offline)
         self._sessions: dict[tuple[str, bytes], Session] = {}
+        self._offline = offline
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """Make a copy connect anew, to the same cluster file or to a private cluster of its own."""
+        file = self.cluster_file and self.cluster_file.absolute()
+        return partial(Connection, file, offline=self._offline), ()
 
     def __enter__(self) -> Self:
         return self

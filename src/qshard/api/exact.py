@@ -111,7 +111,8 @@ def exact(  # type: ignore[misc]
         run: A directory, or with `cluster` a name.
         states: How many are wanted. By default, one.
         warm_start: A trained run whose state is refined first, for an early estimate.
-        electrons: For an operator, the numbers of up and down spins to search among.
+        electrons: For an operator, the numbers of up and down spins to search among, in states
+            of any total spin. ffsim's Hamiltonians need them.
         spin_order: Of the qubits. By default it is the warm start's, or the only one in which an
             operator keeps its `electrons`, or interleaved.
         tolerance: The residual to reach. By default 1e-10, which makes the energies right to 1e-8.
@@ -133,7 +134,7 @@ def exact(  # type: ignore[misc]
         client, loaded, question = connection.client, load_searched(system, electrons), None
         if electrons and not isinstance(loaded, PauliSum) and not is_foreign_molecule(system):
             raise InputError("--electrons is for an operator. A molecule or lattice has its own")
-        electrons = electrons if isinstance(loaded, PauliSum) else None
+        any_spin, electrons = bool(electrons), electrons if isinstance(loaded, PauliSum) else None
         ref, entry = client.look_up(run_name(run))
         if entry and entry.spec.kind != KIND:
             raise InputError(
@@ -144,7 +145,9 @@ def exact(  # type: ignore[misc]
         if not isinstance(loaded, PauliSum):
             count = earlier.search.count if earlier and earlier.search else states or 1
             loaded = in_orbitals_of(earlier, loaded)
-            question = resolve(loaded, count, is_search=True, has_run=bool(entry))
+            question = resolve(
+                loaded, count, is_search=True, has_run=bool(entry), any_spin=any_spin
+            )
             loaded = question.system
         if warm_start is not None and not isinstance(warm_start, RunState):
             warm_start = RunState(warm_start)

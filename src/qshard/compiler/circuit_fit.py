@@ -103,15 +103,21 @@ def order_of_gates(
     """Find the order that a circuit suggests without a molecule.
 
     That is the only one in which its gates keep the spins, or else the one that its first
-    determinant suits better.
+    determinant suits better. A fixed product of two halves, such as singlets on pairs of qubits,
+    keeps the blocked spins by chance.
     """
     lowered = lower(circuit)
     kept = [order for order in SPIN_ORDERS if _keeps_spins(lowered, order)]
-    if len(kept) == 1:
+    sides = (
+        {2 * qubit // circuit.qubits for qubit in (*gate.qubits, *dict(gate.controls))}
+        for gate in circuit.gates
+    )
+    is_chance = kept == ["blocked"] and not (circuit.parameters or {0, 1} in sides)
+    if len(kept) == 1 and not is_chance:
         return kept[0]
     if not heeds_start:
         return None
-    start = lowered.initial if kept else _first_determinant(circuit) or lowered.initial
+    start = _first_determinant(circuit) or (0 if is_chance else lowered.initial)
     misfits = {order: _misfit(start, circuit.qubits, order, electrons) for order in SPIN_ORDERS}
     best, worst = sorted(SPIN_ORDERS, key=misfits.__getitem__)
     return best if misfits[best] < misfits[worst] else None

@@ -19,6 +19,7 @@ from scipy.stats import unitary_group
 
 from qshard.adapters.pennylane.autodiff import is_differentiated, is_known
 from qshard.adapters.pennylane.constants import with_constants_on_wires
+from qshard.adapters.pennylane.idle_phases import if_zeros_are_idle
 from qshard.adapters.pennylane.unitarity import if_constant, if_stays_unitary, if_unitary
 from qshard.adapters.synthesis import ROUNDING_TOLERANCE
 
@@ -77,6 +78,7 @@ def trained_preparation(state: Any, wires: Sequence[Any]) -> list[Any]:
         ]
     if may_jump:
         phases = if_constant(phases, state, qml.math.concatenate(jumps), _JUMP)
+        phases = if_zeros_are_idle(phases, state)
     return [*rotations[::-1], *phase_gates(phases, wires)]
 
 

@@ -17,7 +17,6 @@ from qshard.adapters.pennylane.slopes import steepest_slope
 from qshard.adapters.synthesis import ROUNDING_TOLERANCE, check_unitary
 
 _DOUBLE_DRIFT, _SINGLE_DRIFT = (1e-10, ROUNDING_TOLERANCE), (1e-6, 1e-3)
-"""What rounding may explain: a slope, and a share of the entries' slope."""
 _ADVICE = (
     "the numbers that are differentiated change; build it from trained angles, or use "
     "qml.SpecialUnitary"
@@ -65,8 +64,7 @@ def if_constant(
     result: Any, entries: Any, constant: Any, refusal: str, refusal_when_compiled: str = ""
 ) -> Any:
     """Return `result`, and refuse each derivative in which `constant` changes with `entries`."""
-    is_single = qml.math.get_dtype_name(entries) in ("float32", "complex64")
-    limit = _DriftLimit(refusal, *(_SINGLE_DRIFT if is_single else _DOUBLE_DRIFT))
+    limit = _DriftLimit(refusal, *drift_limits(entries))
     if qml.math.get_interface(constant) == "jax":
         from qshard.adapters.pennylane.jax_slopes import check_later_derivatives
 
@@ -79,6 +77,12 @@ def if_constant(
         return _under_torch(result, entries, constant, limit, 1)
     limit.check_order(entries, constant, 1)
     return result
+
+
+def drift_limits(entries: Any) -> tuple[float, float]:
+    """Return what rounding may explain in their precision: a slope, and a share of their slope."""
+    is_single = qml.math.get_dtype_name(entries) in ("float32", "complex64")
+    return _SINGLE_DRIFT if is_single else _DOUBLE_DRIFT
 
 
 class _DriftLimit(NamedTuple):

@@ -63,11 +63,14 @@ class CircuitConversion:
 
     With `as_statevector`, two instructions mean what they do to Qiskit's `Statevector`: a Pauli
     evolution is the exact exponential, and a used qubit may be reset, which takes a further qubit.
+    With `product_formulas`, a Pauli evolution is its synthesis instead, as on hardware.
     """
 
-    def __init__(self, source: Any, as_statevector: bool = False) -> None:
+    def __init__(
+        self, source: Any, as_statevector: bool = False, product_formulas: bool = False
+    ) -> None:
         self._angles = AngleConversion(source.parameters)
-        self._as_statevector = as_statevector
+        self._as_statevector, self._product_formulas = as_statevector, product_formulas
         self._width = source.num_qubits
         self._measured_qubits: set[int] = set()
         self._modifier_depth = 0
@@ -165,6 +168,8 @@ class CircuitConversion:
         return unitary_gates(Operator(op).data, qubits, repr(op.name))
 
     def _pauli_evolution(self, op: Any, qubits: tuple[int, ...]) -> list[Gate]:
+        if self._product_formulas:
+            return self._body(op.definition, qubits, [])
         if not self._as_statevector:
             is_random = isinstance(op.synthesis, QDrift)
             if is_random or not terms_commute(op.operator):

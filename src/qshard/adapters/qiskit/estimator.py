@@ -8,10 +8,9 @@ from qiskit import QuantumCircuit
 from qiskit.primitives import BaseEstimatorV2, DataBin, PrimitiveResult, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
-from qshard.adapters.backend import AdapterBackend
 from qshard.adapters.qiskit.jobs import started_job
 from qshard.adapters.qiskit.observables import as_terms, flattened, restricted
-from qshard.adapters.qiskit.simulation import ConvertedPub
+from qshard.adapters.qiskit.simulation import ConvertedPub, PrimitiveBackend
 from qshard.api.connection import Resources
 from qshard.model.pauli import PauliSum
 
@@ -29,13 +28,19 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     """An `EstimatorV2` that takes the resource keywords of `qshard.evaluate`.
 
     Results are exact at any precision, so `seed` is there only to match `StatevectorEstimator`.
+    With `product_formulas`, a `PauliEvolutionGate` is its synthesis, and not the exact exponential.
     """
 
     def __init__(
-        self, *, default_precision: float = 0.0, seed: Any = None, **resources: Unpack[Resources]
+        self,
+        *,
+        default_precision: float = 0.0,
+        seed: Any = None,
+        product_formulas: bool = False,
+        **resources: Unpack[Resources],
     ) -> None:
         self.default_precision, self.seed = default_precision, seed
-        self.backend = AdapterBackend(resources)
+        self.backend = PrimitiveBackend(resources, product_formulas)
 
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> Any:
         """Compute each pub's expectation values, as `BaseEstimatorV2.run` does."""
@@ -73,7 +78,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         return PubResult(data, metadata=metadata)
 
 
-def _checked(pub: Any, precision: float, backend: AdapterBackend) -> _CheckedPub:
+def _checked(pub: Any, precision: float, backend: PrimitiveBackend) -> _CheckedPub:
     """Qiskit checks the pub with identities in place of the observables."""
     if isinstance(pub, EstimatorPub | QuantumCircuit) or len(pub) < 2:
         pub = EstimatorPub.coerce(pub, precision)

@@ -14,9 +14,8 @@ from qiskit.primitives import (
 )
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 
-from qshard.adapters.backend import AdapterBackend
 from qshard.adapters.qiskit.jobs import started_job
-from qshard.adapters.qiskit.simulation import ConvertedPub
+from qshard.adapters.qiskit.simulation import ConvertedPub, PrimitiveBackend
 from qshard.api.connection import Resources
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import extract_bits
@@ -26,14 +25,19 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
     """A `SamplerV2` that takes the resource keywords of `qshard.evaluate`.
 
     As in `StatevectorSampler`, a whole number as the `seed` gives a circuit the same samples each
-    time, and a NumPy `Generator` gives new ones.
+    time, and a NumPy `Generator` gives new ones. `product_formulas` is as for `Estimator`.
     """
 
     def __init__(
-        self, *, default_shots: int = 1024, seed: Any = None, **resources: Unpack[Resources]
+        self,
+        *,
+        default_shots: int = 1024,
+        seed: Any = None,
+        product_formulas: bool = False,
+        **resources: Unpack[Resources],
     ) -> None:
         self.default_shots, self.seed = default_shots, seed
-        self._backend = AdapterBackend(resources)
+        self._backend = PrimitiveBackend(resources, product_formulas)
 
     def run(self, pubs: Iterable[Any], *, shots: int | None = None) -> Any:
         """Sample each pub's final measurements, as `BaseSamplerV2.run` does."""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from qshard.adapters.backend import AdapterBackend
 from qshard.adapters.qiskit.angles import UnboundParameterError
 from qshard.adapters.qiskit.circuits import CircuitConversion
+from qshard.api.connection import Resources
 from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -18,6 +19,14 @@ _NARROWEST_COMPACTED = 17
 """Idle qubits cost a narrower circuit less than renumbering its gates would."""
 
 
+class PrimitiveBackend(AdapterBackend):
+    """A primitive's cluster, and whether it applies Pauli evolutions as their product formulas."""
+
+    def __init__(self, resources: Resources, product_formulas: bool) -> None:
+        super().__init__(resources)
+        self.product_formulas = product_formulas
+
+
 class CompactCircuit:
     """A converted circuit without its idle qubits, of which one transpiled for a device has many.
 
@@ -25,8 +34,10 @@ class CompactCircuit:
     bit that can be 1, the qubit of `circuit` that it reads.
     """
 
-    def __init__(self, source: Any, backend: AdapterBackend) -> None:
-        converted = CircuitConversion(source, as_statevector=True)
+    def __init__(self, source: Any, backend: PrimitiveBackend) -> None:
+        converted = CircuitConversion(
+            source, as_statevector=True, product_formulas=backend.product_formulas
+        )
         whole = converted.circuit
         keeps_all = whole.qubits < _NARROWEST_COMPACTED or backend.has_layout
         self.qubits = sorted(range(whole.qubits) if keeps_all else converted.used_qubits)
@@ -57,7 +68,7 @@ class ConvertedPub:
     circuit serves them all, unless it can be converted only with its parameters bound.
     """
 
-    def __init__(self, pub: Any, backend: AdapterBackend) -> None:
+    def __init__(self, pub: Any, backend: PrimitiveBackend) -> None:
         source, bindings = pub.circuit, pub.parameter_values
         self.shape: tuple[int, ...] = bindings.shape
         self.size: int = bindings.size
