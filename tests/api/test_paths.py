@@ -103,3 +103,9 @@ def test_a_run_that_an_earlier_release_put_under_a_tilde_is_not_begun_again():
 def test_the_home_of_an_unknown_user_is_refused():
     with pytest.raises(qshard.InputError, match="home folder is not known"):
         qshard.status("~no-such-user/run")
+
+
+def test_an_included_file_is_a_path_too(home):
+    (home / "own.inc").write_text("x q;")
+    Path("c.qasm").write_text('qubit q; include "~/own.inc";')
+    assert [gate.name for gate in qshard.read_circuit("c.qasm").gates] == ["x"]

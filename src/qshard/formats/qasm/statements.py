@@ -290,7 +290,7 @@ class ProgramReader:
             return
         if self._folder is None:
             raise InputError(f"cannot include {name[:80]!r} in text that was not read from a file")
-        path, outer_folder = self._folder / name, self._folder
+        path, outer_folder = self._folder / local_path(name), self._folder
         if str(path) in self._included:
             raise InputError(f"{name[:80]!r} is included twice")
         self._included.add(str(path))
