@@ -1,15 +1,13 @@
-# `train` from an excited eigenstate is converged at once
+# `train` stayed at a stationary start
 
-State: cannot be fixed here
+State: fixed
 
 **Found by** independent testing of training, by a model.
 
-**How it showed.** ADAPT-VQE of H2 from its highest state stopped there, 0.69 hartree above full CI.
+**How it showed.** ADAPT-VQE of H2 from its highest state stopped there, 0.69 hartree above full CI. With the default parameters, `ry` and `cz` left H2 at 2.5 Å at Hartree-Fock, 233 mHa too high.
 
-**Cause.** Every first derivative vanishes in an eigenstate.
+**Cause.** Every first derivative vanishes there.
 
-**Fix.** None. For `train`, `converged` means that the optimizer has reached a stationary point, and a general operator has nothing to
-compare with. Second derivatives would cost a gradient for each parameter, and still pass a local minimum. `solve` and `sweep` of a molecule claim more, and test it. The find's script demands that of `train`, so the test here demands
-it of `solve`.
+**Fix.** We first held that only second derivatives could help. But it is enough to [begin beside such a start](../stationary-starts.md).
 
-**Test.** `tests/chemistry/test_wanted_state.py::test_solve_does_not_call_an_excited_stationary_start_converged`, and the expected failure `tests/api/test_asked_states.py::test_a_training_from_a_maximum_does_not_stop_there`
+**Test.** `tests/api/test_stationary_starts.py`, `tests/chemistry/test_wanted_state.py::test_solve_does_not_call_an_excited_stationary_start_converged`

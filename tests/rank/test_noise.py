@@ -94,7 +94,7 @@ def test_a_small_true_derivative_moves_its_angle(large, small):
     builder = qshard.CircuitBuilder(2)
     operator = qshard.PauliSum.from_terms([(large, "Z0"), (small, "X1")])
     circuit = builder.ry(builder.parameter(), 0).ry(builder.parameter(), 1).build()
-    descent = steps(OptimizerSettings("sgd", 1.0), np.zeros(2), 1)
+    descent = steps(OptimizerSettings("sgd", 1.0), np.array([1e-3, 0.0]), 1)  # Not stationary.
     point = point_after(make_plan(Problem(circuit, operator), 1), 1, descent)
     assert point[1] / small == pytest.approx(-1, abs=1e-9, rel=0)
 

@@ -10,6 +10,7 @@ from qshard.optimizers.lbfgs import grow_lbfgs
 from qshard.optimizers.reduced_bfgs import grow_reduced
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
 from qshard.optimizers.state import OptimizerState
+from qshard.optimizers.update import begun_at
 
 _LEAST_CURVATURE = 1e-6
 _LONGEST_MOVE = 0.5
@@ -42,6 +43,8 @@ def grown(settings: OptimizerSettings, state: OptimizerState, new: NewParameters
         scalars=state.scalars[2:],
         basis=None if state.basis is None else np.insert(state.basis, before, 0, 1),
     )
+    if state.start == "left":  # It has learnt nothing yet.
+        return begun_at(settings, wider.point)
     factor = state.energy_factor or 1.0
     gradient = factor * new.gradient
     curvatures = np.ones(len(before)) if new.curvatures is None else factor * new.curvatures
@@ -52,4 +55,4 @@ def grown(settings: OptimizerSettings, state: OptimizerState, new: NewParameters
     scalars = state.scalars[0], 0.0, *wider.scalars
     if new.is_estimated and settings.name == "lbfgs":
         wider = replace(wider, trials_on_estimates=_TRIALS_ON_ESTIMATES)
-    return replace(wider, scalars=scalars, stalled=False).with_rules_of(state)
+    return replace(wider, scalars=scalars, stalled=False, start=None).with_rules_of(state)

@@ -27,7 +27,8 @@ def move_spsa(settings: OptimizerSettings, state: OptimizerState, seen: Observat
     phase, centre, plus = state.scalars
     width = settings.perturbation
     if phase == _AT_ITERATE:
-        signs = _random_signs(settings.seed, seen.step, seen.first_parameter, len(state.point))
+        drawn = random_fractions(seen.first_parameter, len(state.point), settings.seed, seen.step)
+        signs = np.where(drawn < 0.5, 1.0, -1.0)
         vectors = np.stack([state.point, signs])
         return Move(
             OptimizerState(state.point + width * signs, vectors, (_AT_PLUS, seen.energy, 0.0))
@@ -54,11 +55,16 @@ def with_nearer_probes(
     return OptimizerState(point, np.stack([iterate, signs / 2]), (_AT_PLUS, centre, 0.0))
 
 
-def _random_signs(seed: int, step: int, first: int, count: int) -> Floats:
-    """A function of seed, step and parameter number, so any rank can draw any parameter's."""
+def is_at_last_probe(state: OptimizerState) -> bool:
+    """Tell whether the step that evaluates `state.point` completes an iteration."""
+    return state.scalars[0] == _AT_MINUS
+
+
+def random_fractions(first: int, count: int, seed: int = 0, step: int = 0) -> Floats:
+    """Draw from [0, 1) by seed, step and parameter number, so any rank can draw any parameter's."""
     key = _mix(_mix(np.array([seed], np.uint64)) + np.uint64(step))
     bits = _mix(key + _mix(np.arange(first, first + count, dtype=np.uint64)))
-    return np.where(bits >> np.uint64(63), -1.0, 1.0)
+    return np.asarray((bits >> np.uint64(11)) * 2.0**-53)
 
 
 def _mix(words: NDArray[np.uint64]) -> NDArray[np.uint64]:

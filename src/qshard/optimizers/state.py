@@ -1,7 +1,7 @@
 """What an optimizer carries from one step to the next."""
 
 from collections.abc import Sequence
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 import numpy as np
 from msgspec import Struct, field
@@ -12,6 +12,9 @@ from qshard.arrays import Floats
 
 QuantizedBasis: TypeAlias = NDArray[np.int8]
 Directions: TypeAlias = NDArray[np.float32]
+StartVerdict: TypeAlias = Literal["doubted", "left"] | None
+"""A start is "doubted" until SPSA's probes or a pool show whether it is stationary. If it is, it is
+"left" for one step: the optimizer then begins at a point beside it."""
 
 
 class ReducedHessian(Struct, frozen=True, eq=False):
@@ -47,6 +50,7 @@ class OptimizerState(Struct, frozen=True, eq=False, omit_defaults=True):
     evaluates the iterate itself."""
     drops_noise: bool = field(name="drops_noise", default=False)
     """Whether a derivative within its rounding counts as 0. Not in runs of 0.4.0 or earlier."""
+    start: StartVerdict = field(name="start", default=None)
 
     def with_rules_of(self, earlier: "OptimizerState") -> "OptimizerState":
         """Take over what a run's first step has fixed for all later ones."""

@@ -17,8 +17,9 @@ from qshard.optimizers.reduced_bfgs import (
 )
 from qshard.optimizers.scale import energy_factor
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
-from qshard.optimizers.spsa import move_spsa, start_spsa, with_nearer_probes
-from qshard.optimizers.state import OptimizerState
+from qshard.optimizers.spsa import is_at_last_probe, move_spsa, start_spsa, with_nearer_probes
+from qshard.optimizers.state import OptimizerState, StartVerdict
+from qshard.optimizers.stationary import has_level_probes, is_stationary, nudge
 
 _START = {"adam": start_adam, "sgd": start_sgd, "lbfgs": start_lbfgs, "spsa": start_spsa}
 _MOVE = {"adam": move_adam, "sgd": move_sgd, "lbfgs": move_lbfgs, "spsa": move_spsa}
@@ -64,7 +65,13 @@ def update(
         state = replace(state, drops_noise=True)
     if state.drops_noise:
         gradient = without_noise(gradient, weight, slopes, settings.gradient_tolerance)
-    if step == 1 and settings.name == "lbfgs":
+    start = _verdict_on_start(settings, state, step, energy, gradient, weight, slopes, total)
+    if start == "left":
+        move_off = nudge(len(state.point), first_parameter, slopes, total)
+        if settings.name == "spsa":
+            return Move(begun_at(settings, state.vectors[0] + move_off), accepted=False)
+        return Move(replace(state, point=state.point + move_off, start=start))
+    if (step == 1 or state.start == "left") and settings.name == "lbfgs":
         state = _scaled_start(state, gradient, energy_factor(weight))
     factor = state.energy_factor or 1.0
     steepest = steepest_for(state)
@@ -94,8 +101,37 @@ def update(
     if state.trials_on_estimates and not accepted:
         moved = _after_failed_estimate(settings, moved, state.trials_on_estimates - 1)
     scalars = last_energy, streak, *moved.scalars
-    moved = replace(moved, scalars=scalars, stalled=stalled).with_rules_of(state)
+    moved = replace(moved, scalars=scalars, stalled=stalled, start=start).with_rules_of(state)
     return Move(moved, accepted, converged, stalled)
+
+
+def begun_at(settings: OptimizerSettings, point: Floats) -> OptimizerState:
+    """Return the state of an optimizer that has left a stationary start for this point."""
+    return replace(initial_state(settings, point), drops_noise=True, start="left")
+
+
+def _verdict_on_start(
+    settings: OptimizerSettings,
+    state: OptimizerState,
+    step: int,
+    energy: float,
+    gradient: Floats,
+    weight: float,
+    slopes: Floats | float,
+    total: Total,
+) -> StartVerdict:
+    """Judge the start by the first step's gradient, or by SPSA's first iteration."""
+    if step == 1 and weight:
+        if settings.name == "spsa" or not length_of(np.ones(len(state.point)), total):
+            return "doubted"
+        is_level = is_stationary(settings, state.point, gradient, weight, slopes, total)
+    elif state.start == "doubted" and settings.name == "spsa":
+        if not is_at_last_probe(own := replace(state, scalars=state.scalars[2:])):
+            return "doubted"
+        is_level = has_level_probes(own, energy, weight, total)
+    else:
+        return None
+    return "left" if is_level else None
 
 
 def steepest_for(state: OptimizerState) -> float:
@@ -118,7 +154,7 @@ def retreated(
     if nearer is None:
         return None
     scalars = *state.scalars[:2], *nearer.scalars
-    nearer = replace(nearer, trials_on_estimates=state.trials_on_estimates)
+    nearer = replace(nearer, trials_on_estimates=state.trials_on_estimates, start=state.start)
     return replace(nearer, scalars=scalars).with_rules_of(state)
 
 

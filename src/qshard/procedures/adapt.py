@@ -121,6 +121,8 @@ class Adapt(Training):
         )
         what = "estimated gradient" if grown.is_estimated else "gradient"
         found = f"The pool has the {what} {gradient:.2e}, and promises {grown.pool_gain:.2e}"
+        if _leaves_start(grown):
+            found += ". That may be a saddle or a maximum, so the new angles start beside 0"
         if stalled:
             found = f"The optimizer stalled in round {before.round}. {found}"
         if will_grow:
@@ -182,8 +184,13 @@ class Adapt(Training):
             vectors={name: padded(saved) for name, saved in self.entry.vectors.items()},
             plan=grown.plan,
             obsolete_plan=growth.previous_plan,
-            events=(StoredEvent("grown", message),),
+            events=(StoredEvent("stationary" if _leaves_start(grown) else "grown", message),),
         )
+
+
+def _leaves_start(grown: Grown) -> bool:
+    """Tell whether the round's angles start beside 0, since the pool had no slope."""
+    return bool(grown.optimizer and grown.optimizer.point[-1] and grown.optimizer.start == "left")
 
 
 def after_step(growth: Growth, last_energy: float, outcome: Outcome) -> Growth:

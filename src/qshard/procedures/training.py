@@ -20,6 +20,11 @@ from qshard.storage.history import StoredEvent
 from qshard.storage.manifest import PSI, Manifest, Point, SavedState
 from qshard.storage.view import RunView
 
+_LEFT_START = (
+    "The start is stationary, and may be a saddle or a maximum. So training goes on from a fixed "
+    "point beside it, where no angle differs by more than 0.1"
+)
+
 
 class SplitProblem(NamedTuple):
     """A run's encoded problem, and apart from it the integrals over all orbitals, if it has any."""
@@ -113,7 +118,8 @@ class Training(Procedure):
         )
         vectors = {PSI: SavedState(step, params, saved)} if saved.attempt else None
         following = () if has_ended else map(self._ask_step, range(step + 1, self.steps + 1))
-        return Commit(Advance(manifest=manifest, vectors=vectors), True, following)
+        events = (StoredEvent("stationary", _LEFT_START),) * (manifest.optimizer.start == "left")
+        return Commit(Advance(manifest=manifest, vectors=vectors, events=events), True, following)
 
     @property
     def _is_circuit_final(self) -> bool:

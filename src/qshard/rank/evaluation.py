@@ -109,11 +109,11 @@ def evaluate_gradient(
     factor = _variance_factor(state) if variance else 1.0
     checks, outside, of_images = state.program.checks, zero_sums(), tuple[Discrepancy, ...]()
     if variance:
-        outside, of_images = _unstored_square(state, plan.phases["hamiltonian"].leaving, factor)
+        outside, of_images = unstored_square(state, plan.phases["hamiltonian"].leaving, factor)
     state.run("basis", "hamiltonian")
     if variance and state.integrals:
         leaving, seal = turned_leaving_terms(state)
-        outside, of_images = _unstored_square(state, leaving, factor)
+        outside, of_images = unstored_square(state, leaving, factor)
         seal.check()
     by_densities = None
     if plan.last_singles and params is not None:
@@ -184,7 +184,7 @@ def _variance(state: LocalState, norm: float, outside: Ints, factor: float) -> f
     return state.keep("results", max(square / norm, 0.0))
 
 
-def _unstored_square(
+def unstored_square(
     state: LocalState, leaving: Terms | None, factor: float
 ) -> tuple[Ints, tuple[Discrepancy, ...]]:
     """Return this rank's share of the square of H psi outside the storage, and how it checked."""
@@ -210,7 +210,9 @@ def own_slopes(state: LocalState, params: Floats) -> Floats:
     tape, mesh = state.program.tape, state.mesh
     first, stop = even_bounds(len(params), mesh.ranks)[mesh.rank : mesh.rank + 2]
     sizes = np.bincount(tape.parameter_of_entry, np.abs(tape.derivatives(params)), len(params))
-    return state.keep("angles' slopes", sizes[first:stop].astype(float))
+    sizes = sizes.astype(float)
+    sizes[: state.program.starts.shape[-1]] = np.inf  # These choose a start, and never move.
+    return state.keep("angles' slopes", sizes[first:stop])
 
 
 def chain_rule_terms(

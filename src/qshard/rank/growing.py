@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.plan import Plan
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.chemistry.relaxed_problem import in_orbitals
 from qshard.compiler.planner import grown_plan
 from qshard.model.adaptation import Adaptation, AdaptLimits
@@ -26,6 +26,9 @@ from qshard.numerics.known_answers import made_up, require_answer
 from qshard.optimizers.growth import NewParameters, grown
 from qshard.optimizers.method import alone, weighted_sum
 from qshard.optimizers.noise import without_noise
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.stationary import is_stationary, nudge
+from qshard.optimizers.update import begun_at
 from qshard.rank.idle_orbitals import for_idle_orbitals
 from qshard.rank.insertion import appended, inserted
 from qshard.rank.lone_work import lone_work
@@ -34,13 +37,15 @@ from qshard.rank.queries import States
 from qshard.rank.requests import Grow, Grown
 from qshard.rank.screening import Screened
 from qshard.rank.sector_density import SpinDensities
-from qshard.rank.selection import select
+from qshard.rank.selection import likely_exits, select
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
 from qshard.state.strings import strings
 
 _LEAST_GAIN_SHARE = 0.1
 """If a round has gained less than this share of what the next promises, the next is appended."""
+_SHIFT = 1e-6
+"""Of the Hamiltonian's weight."""
 _TEST_ANSWER = 221.04122994351914
 
 
@@ -86,6 +91,9 @@ def next_round(
     if (space := problem.relaxation) and not len(answer.generators):
         added = for_idle_orbitals(adaptation, space, request.chosen, slopes)
         answer = replace(answer, generators=added)
+    if not len(answer.generators) and _has_no_way_on(request, adaptation, energy, slopes, weight):
+        shifted = model.curvatures(problem.hamiltonian, energy - _SHIFT * weight, slopes)
+        return _beside_start(request, answer, likely_exits(curvatures, shifted, limits), limits)
     if not len(added := answer.generators):
         return answer
     if request.layers is not None and limits.batch == 1:
@@ -106,6 +114,28 @@ def next_round(
         answer,
         is_last=chosen + len(added) == adaptation.limits.max_angles,
         optimizer=grown(request.optimizer, request.state, new),
+    )
+
+
+def _has_no_way_on(
+    request: Grow, adaptation: Adaptation, energy: float, slopes: Floats, weight: float
+) -> bool:
+    """Tell whether neither circuit nor pool has a slope at a start that may not be the lowest."""
+    is_low = adaptation.ceiling is not None and energy <= adaptation.ceiling
+    if is_low or len(request.chosen) or not request.state.start:
+        return False
+    return is_stationary(OptimizerSettings("lbfgs"), request.params, slopes, weight, 1.0, alone)
+
+
+def _beside_start(request: Grow, answer: Grown, added: Ints, limits: AdaptLimits) -> Grown:
+    """Make the first round of these generators, whose angles begin beside 0."""
+    point = np.append(request.state.point, nudge(len(added), len(request.params), 1.0, alone))
+    return replace(
+        answer,
+        generators=added,
+        layers=None if request.layers is None else (np.arange(len(added)),),
+        is_last=len(added) == limits.max_angles,
+        optimizer=begun_at(request.optimizer, point),
     )
 
 

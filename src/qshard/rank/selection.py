@@ -52,6 +52,17 @@ def select(
     return Selection(best[locality_order(model.flips[best])], norm, gain)
 
 
+def likely_exits(curvatures: Floats, from_below: Floats, limits: AdaptLimits) -> Ints:
+    """Choose the first generators for a state at which none has a slope.
+
+    The model's curvatures have no sign. But if they are taken `from_below`, at a slightly lower
+    energy, those of the generators that lead down shrink. Those come first, and idle ones last.
+    """
+    signed = np.where(from_below < curvatures, -curvatures, curvatures)
+    ranked = np.argsort(np.where(curvatures > 0, signed, np.inf), kind="stable")
+    return np.sort(ranked[: min(limits.batch or _SMALLEST_CAP, limits.max_angles)])
+
+
 def _batch_size(falling_scores: Floats, chosen: int) -> int:
     """The estimates hold for small moves, so a round may at most triple the circuit."""
     totals = np.cumsum(falling_scores)

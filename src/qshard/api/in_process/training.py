@@ -46,6 +46,7 @@ def trained(
     run = procedure_of(spec.kind)(first_entry(spec), steps)
     actions = run.actions(())
     answer: object = None
+    fixed = len(problem.starts[0]) if problem.starts else 0
     while action := next_action(actions, answer):
         match action:
             case Ask(Step(step)):
@@ -54,7 +55,8 @@ def trained(
                 means = [hamiltonian.constant + mean_of(*pair) for pair in pairs]
                 gradients = [sector.gradient(gates, state.point, *pair) for pair in pairs]
                 found, gradient = mean_over_starts(means), mean_over_starts(gradients)
-                move = update(settings, state, step, found, gradient, 0, alone, weight)
+                turns = np.where(np.arange(len(gradient)) < fixed, np.inf, 1.0)
+                move = update(settings, state, step, found, gradient, 0, alone, weight, turns)
                 if move.accepted or step == 1:
                     energy, energies, vectors = found, means, pairs
                 outcome = Outcome(energy=found, gradient_norm=length_of(gradient, alone))
