@@ -1,6 +1,6 @@
 # The variance of an exact state was a bound
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of `exact`, by a model.
 
@@ -12,10 +12,8 @@ State: partly fixed
 The last step of a search does the same for each rough state, saved or not, at the cost of one more application of H.
 Where H slightly breaks the irrep, the search's ranks hold no other irrep. Such states are therefore saved, also with two vectors, and measured in a space that has all irreps.
 
-With `--save-state never`, the search's own vectors store all irreps, and its last step measures the whole residual. That costs up to 8 times the memory and time, and is done if it takes at most half of the memory.
-We did not simply save the states, since whoever gives `never` may have no room for them.
+With `--save-state never`, the search's own vectors first stored all irreps, at up to 8 times the memory and time, and without that room the residual stayed a bound: 1.8e-5 for 5.0e-6.
+We thought that only the square of the breaking terms could do without them. But a training's variance already applies such terms for one irrep at a time, in the second vector. The last step of every such search now does the same.
+A search that has not converged still adds those terms' whole weight, since its state is not in a vector.
 
-What remains is a cluster too small for that space, `never` with `--storage irrep` or given only on resuming, and a search that has not converged. The breaking terms then add their whole weight, and the residual is an upper bound.
-Without the other irreps, only the mean of those terms' square could give it. For a rounded geometry that has the square of H's number of terms, so we did not build it.
-
-**Test.** `tests/api/test_asked_states.py::test_the_variances_of_rough_states_are_measured`, `tests/api/test_asked_states.py::test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty`, and `tests/api/test_asked_states.py::test_a_residual_has_the_true_part_of_a_broken_symmetry`, whose case with `irrep` storage is an expected failure, with the test after it
+**Test.** `tests/api/test_asked_states.py::test_the_variances_of_rough_states_are_measured`, `tests/api/test_asked_states.py::test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty`, and `tests/api/test_asked_states.py::test_a_residual_has_the_true_part_of_a_broken_symmetry` with the test after it

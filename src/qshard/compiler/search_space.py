@@ -81,23 +81,12 @@ def unseen_weight(problem: Problem) -> float:
     return weight if weight > problem.search.resolution else 0.0
 
 
-def with_whole_residuals(
-    problem: Problem, storage: Storage, vectors: int | None, memory_bytes: Callable[[], float]
-) -> Problem:
-    """Let a search that saves no states measure its whole residuals, if the machines have room.
-
-    It looks in the same span, but its vectors store all the symmetries that H leads to.
-    """
-    space, search, qubits = problem.space, problem.search, problem.circuit.qubits
-    assert space and search
-    if not unseen_weight(problem) or storage == "irrep":
+def with_whole_residuals(problem: Problem) -> Problem:
+    """Let a search's last step measure the residuals with the terms that lead out of its span."""
+    assert problem.search
+    if not unseen_weight(problem):
         return problem
-    if space.labels:
-        space = space_holding(problem, span_of(problem), "sector")
-        space = replace(space, vectors=vector_count(space, qubits, search, vectors, memory_bytes))
-        if space.vectors * _vector_bytes(space, qubits) > _MOST_OF_MEMORY * memory_bytes():
-            return problem
-    return replace(problem, space=space, search=replace(search, measures_leaving=True))
+    return replace(problem, search=replace(problem.search, measures_leaving=True))
 
 
 def require_conserved(operator: PauliSum, span: Span) -> None:

@@ -86,7 +86,11 @@ class SpacePlanner(Planner):
         for name, operator in operators.items():
             if operator is not None:
                 phase, removed = self._plan_operator(operator, plan.shape)
-                phases[name], cleanup = _repeating(phase), cleanup + removed
+                is_measured = name == "hamiltonian" and search.measures_leaving and phase.leaving
+                phases[name] = replace(
+                    _repeating(phase), leaving=phase.leaving if is_measured else None
+                )
+                cleanup += removed
         first = next(iter(phases["hamiltonian"].passes), ClearPass(tile=0))
         resting = ClearPass(tile=first.tile, global_axes=first.global_axes)
         if first.global_axes & plan.shape.imaginary_mask:  # Multiplying by i needs it local.
@@ -117,7 +121,7 @@ def _repeating(phase: Phase) -> Phase:
         for stored in phase.passes
         if not stored.only_clears_lam
     )
-    return replace(phase, passes=tuple(passes), leaving=None, repeats=True)
+    return replace(phase, passes=tuple(passes), repeats=True)
 
 
 def _real_part(operator: PauliSum) -> PauliSum:

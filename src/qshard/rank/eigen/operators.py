@@ -8,9 +8,10 @@ import numpy as np
 
 from qshard.errors import CorruptionError
 from qshard.numerics.exact import to_float
+from qshard.optimizers.scale import energy_factor
 from qshard.rank.eigen.grids import restore_row_order
 from qshard.rank.eigen.trips import LAM, PSI, HeldVector, VectorTrip
-from qshard.rank.evaluation import total
+from qshard.rank.evaluation import total, unstored_square
 from qshard.rank.health import expect
 from qshard.rank.padding import check_padding
 from qshard.rank.state import LocalState
@@ -81,6 +82,21 @@ class Operators:
         square = trip.dot(lam, lam)
         trip.run()
         return self.state.program.mean_of(phase, mean, 1.0), math.sqrt(square())
+
+    def unstored_length(self) -> float:
+        """Measure the part of H psi that lies in other irreps, for one at a time in lam."""
+        state = self.state
+        if not (leaving := state.program.plan.phases["hamiltonian"].leaving):
+            return 0.0
+        del self.digests[LAM]
+        factor = energy_factor(math.fsum(abs(leaving.coefficients)))  # Sums have a least size.
+        square, discrepancies = unstored_square(state, leaving, factor)
+        found = state.keep("results", to_float(total(state, square)))
+        if discrepancies:  # Rounding would give the same bits again, and damage would not.
+            square, again = unstored_square(state, leaving, factor)
+            if again != discrepancies or to_float(total(state, square)) != found:
+                discrepancies[0].report_damage()
+        return math.sqrt(max(found, 0.0)) / factor
 
     def _measure(self, phase: str, slot: int) -> float:
         """Return the mean of an operator without its constant, whose image is left in lam."""

@@ -5,6 +5,8 @@ start holds the lowest state about as much as any other. So it cannot end on one
 with a residual far below d, but by a chance of about that residual over d.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from qshard import codec
@@ -229,6 +231,8 @@ class _SearchStep:
                 root.energy, root.residual = self._operators.mean_and_spread(
                     "hamiltonian", slot, within_span=False
                 )
+                if outside := self._operators.unstored_length():
+                    root.residual = math.sqrt(root.residual * root.residual + outside * outside)
             elif self._polishes and is_bound and root.residual > self._search.resolution:
                 root.energy, root.residual = self._operators.mean_and_spread("hamiltonian", slot)
         progress.digests = {slot: progress.digests[slot] for slot in progress.slots}
