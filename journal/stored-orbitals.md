@@ -1,26 +1,19 @@
-# Storing the orbitals
+# The same command in the run's own orbitals
 
-## Problem
+**Problem.** The same command must resume its run, and another molecule must be refused. For a geometry, qshard ran Hartree-Fock again and compared the integrals. But that result follows the processor's rounding.
 
-A geometry's density matrices were in orbitals that nobody could get. With those of a new Hartree-Fock calculation, LiH at 2.4 Å had a dipole of
-5.94 D for 6.12, and an energy 58 mHa off.
-
-## Where they go
-
-| Option | Why, or why not |
+| Option | Verdict |
 | --- | --- |
-| Keep PySCF's signs | They vary between machines, as do degenerate orbitals, and qshard may find another Hartree-Fock solution |
-| A new object of the run | Every copy, import and repair of a run would have to know it |
-| A note of the problem | Chosen. It is saved, checked and copied with the Hamiltonian that it belongs to, and optimised orbitals will change both together |
+| Match the two solutions by signs, turns within a level and images of the point group | What 0.4.1 did. Each mended case showed another: loose convergence, another solution, atoms that AVAS names |
+| A wider tolerance | A weak field would pass as rounding, and another solution would still be refused |
+| Trust the command's words alone | A changed file behind the same name would get the old run's answer |
+| Note the request, and compute the integrals in the stored orbitals (chosen) | Nothing is matched, and the full comparison of the Hamiltonians still follows |
 
-The note has its own key, so that reading the other notes does not decode it. `train` stores none: its problem's hash is the run's identity, and
-must not gain bits that depend on the machine. `solve` compares recipes, which leave the orbitals out, so earlier runs resume. Dropped empty orbitals
-are not stored, since they grow with the square of the basis, and any orthogonal complement serves.
+The request is what chooses orbitals and state: charge, spin, active space, determinant, multiplicity and irrep. Atoms and basis are compared as before. The note also has what Hartree-Fock's solution had made of the request,
+which is the group, the labels and the reference. With those, an irrep, a quarter turn of a Pi state and orbitals that have changed places need no code of their own. A run that relaxes has stored its empty orbitals too.
 
-## The dipole
+**Only text.** A `Mole` can carry terms that the stored keywords lack, and the bare integrals would then match a run that they should not.
 
-It is measured as three one-body observables beside the number and the spin. The density matrices would give it too, but the engine computes the
-two-particle one along with the other.
+**A molecule in the caller's hands** may be combined with the run's density matrices. Swapping its orbitals would make that wrong in silence, so it is taken only if the integrals stay within 1e-4, as for an image or a loose convergence.
 
-A surprise: a molecule that is moved or turned can have the same Hamiltonian, so `solve` resumes its run, but an ion's dipole then differs. So `solve`
-measures in the orbitals that it was given whenever those are not the stored ones. That also gives earlier runs their dipole.
+Hartree-Fock still runs on every call. It gives the shapes and the early refusals, and the old matching serves runs that have no note.

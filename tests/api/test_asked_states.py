@@ -249,22 +249,16 @@ def test_ranks_find_the_exact_energy_in_nearly_cylindrical_orbitals(where, monke
     assert found.exact_energy == pytest.approx(target_energies(molecule, 1)[0], abs=1e-10, rel=0)
 
 
-@pytest.mark.parametrize(
-    "irrep",
-    [
-        "E2gx",
-        pytest.param(
-            "A1g",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only a penalty keeps it above Delta"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("irrep", ["E2gx", "A1g"])
 def test_no_penalty_moves_a_state_in_nearly_cylindrical_orbitals(irrep, where):
     ansatz = {"name": "adapt", "pool_gain": 1e-11, "pool_gradient": 1e-7}
     found = qshard.solve(uneven_oxygen(irrep), ansatz=ansatz, **where)
     assert found.converged and abs(found.error) < 2e-8
+    assert found.state == f"singlet of symmetry {irrep}"
+    assert qshard.analyze(**where).energy == pytest.approx(found.energy, abs=1e-10, rel=0)
+    assert qshard.solve(uneven_oxygen(irrep), **where).energy == found.energy
+    with pytest.raises(qshard.InputError, match="has 1 state"):
+        qshard.analyze(state=1, **where)
 
 
 @pytest.mark.parametrize(
@@ -348,20 +342,6 @@ def test_two_separate_chains_of_spins_make_a_singlet_and_a_triplet(where):
     assert_allclose(found.energies, [-2, -2], atol=1e-10, rtol=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every derivative is zero there")
-def test_a_training_from_a_maximum_does_not_stop_there(where):
-    circuit = qshard.formats.parse_qasm('include "stdgates.inc"; input float a; qubit q; ry(a) q;')
-    found = qshard.train(
-        circuit,
-        qshard.PauliSum.from_terms([(1.0, "Z0")]),
-        [0.0],
-        optimizer="lbfgs",
-        steps=20,
-        **where,
-    )
-    assert not found.converged or found.energy < 0
-
-
 @pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="only the client compares them")
 def test_large_states_of_one_geometry_have_a_transition(tmp_path, cluster, monkeypatch):
     monkeypatch.setattr("qshard.chemistry.nonorthogonal.MOST_STRINGS", 5)
@@ -372,7 +352,7 @@ def test_large_states_of_one_geometry_have_a_transition(tmp_path, cluster, monke
 @pytest.mark.parametrize("command", [qshard.solve, qshard.exact])
 def test_a_run_in_which_an_earlier_release_turned_only_the_labels_is_refused(command, where):
     turned, other = hydroxyl("E1y"), hydroxyl("E1x")
-    command(replace(turned, orbital_basis=other.orbital_basis), steps=1, **where)
+    command(replace(turned, orbital_basis=other.orbital_basis, request=None), steps=1, **where)
     with pytest.raises(qshard.InputError, match="the other component"):
         command(turned, **where)
 
@@ -440,12 +420,9 @@ def test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty(optio
         {"save_state": "never"},
         {"save_state": "never", "vectors": 2},
         {"save_state": "never", "states": 2, "storage": "full"},
-        pytest.param(
-            {"save_state": "never", "storage": "irrep"},
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no rank holds the other irreps"
-            ),
-        ),
+        {"save_state": "never", "storage": "irrep"},
+        {"save_state": "never", "storage": "irrep", "vectors": 2},
+        {"save_state": "never", "storage": "irrep", "states": 2},
     ],
 )
 def test_a_residual_has_the_true_part_of_a_broken_symmetry(options, where):
@@ -462,18 +439,17 @@ def true_residuals(molecule, found, where):
     return [space.moments(state)[1] for state in states]
 
 
-@pytest.mark.parametrize("has_room", [True, False])
-def test_a_search_that_saves_nothing_stores_all_irreps_if_they_fit(has_room, where, monkeypatch):
+def test_a_search_that_saves_nothing_needs_no_room_for_other_irreps(where, tmp_path):
     chain = "; ".join(f"H 0 0 {k}" for k in range(6))
     molecule = qshard.load_molecule(chain, irrep="A1g")
     molecule = replace(molecule, one_body=molecule.one_body + 1e-6)
-    monkeypatch.setattr("qshard.compiler.storage._is_small", lambda _: False)
-    monkeypatch.setattr("qshard.compiler.storage.LEAST_GAIN_OF_A_PARITY", 0)
-    monkeypatch.setattr("qshard.api.search_runs._memory_size", lambda _: 1e9 * has_room)
-    found = qshard.exact(molecule, save_state="never", ranks=2, **where)
-    assert bool(where["cluster"].client.problem(found.snapshot).space.labels) != has_room
-    (excess,) = np.subtract(found.residuals, true_residuals(molecule, found, where))
-    assert abs(excess) < 1e-10 if has_room else excess > 0
+    options = {"storage": "irrep", "ranks": 2}
+    found = qshard.exact(molecule, save_state="never", **options, **where)
+    assert where["cluster"].client.problem(found.snapshot).space.labels
+    assert_allclose(found.residuals, true_residuals(molecule, found, where), atol=1e-10, rtol=0)
+    qshard.exact(molecule, steps=3, **options, **where | {"run": tmp_path / "parts"})
+    again = {"run": tmp_path / "parts", "ranks": 1, "steps": 1000, "save_state": "never"}
+    assert qshard.exact(molecule, **where | again).residuals == found.residuals
 
 
 def test_the_saved_states_of_an_earlier_release_s_search_are_measured(where, monkeypatch):

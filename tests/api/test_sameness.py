@@ -444,7 +444,6 @@ def test_no_image_exchanges_the_atoms_that_avas_may_have_named():
     assert in_equivalent_orbitals(unnamed, other) is not unnamed
 
 
-@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="the named atoms are not known")
 def test_a_cation_goes_on_in_other_axes_if_avas_names_only_its_centre(cluster, tmp_path):
     molecule = qshard.load_molecule(METHANE, charge=1, spin=1, basis="6-31g", avas="C 2s")
     order = [0, 1, 2, 4, 5, 3, 7, 8, 6, 9, 10, 15, 16, 11, 12, 13, 14]
@@ -452,7 +451,6 @@ def test_a_cation_goes_on_in_other_axes_if_avas_names_only_its_centre(cluster, t
         qshard.solve(each, steps=1, run=tmp_path, cluster=cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="only 1e-7 counts as rounding")
 def test_a_geometry_goes_on_where_hartree_fock_converges_loosely(cluster, tmp_path, mocker):
     machines = water(), water(noise=1e-6)
     mocker.patch("qshard.chemistry.molecule_from_geometry", side_effect=machines)
@@ -460,7 +458,6 @@ def test_a_geometry_goes_on_where_hartree_fock_converges_loosely(cluster, tmp_pa
         qshard.solve(WATER, steps=steps, run=tmp_path, cluster=cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="neither is the other's image")
 def test_a_square_goes_on_where_hartree_fock_ends_in_another_solution(cluster, tmp_path, mocker):
     """Rounding decides whether it pairs the atoms along the sides or along a diagonal."""
     mole, solutions = gto.M(atom=SQUARE, verbose=0), []

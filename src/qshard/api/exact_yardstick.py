@@ -10,7 +10,7 @@ from qshard.api.wanted import Question, resolve
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.axial import with_any_momentum
 from qshard.chemistry.fci import determinant_count, target_energies
-from qshard.chemistry.states.momenta import momenta_by_energy
+from qshard.chemistry.states.momenta import count_with_intruders
 from qshard.chemistry.yardsticks import is_exact_quick, is_exact_usual
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.client.session import PLANNED_ANEW
@@ -125,8 +125,7 @@ def _with_intruders(question: Question) -> Question:
     """Ask also for the lower states of another Lz, if a search cannot keep those out."""
     system, count = question.system, question.states
     if isinstance(system, Molecule) and question.unheld_momentum:
-        own = [k for k, is_wanted in enumerate(momenta_by_energy(system, 2 * count)) if is_wanted]
-        system, count = with_any_momentum(system), max([count - 1, *own[:count]]) + 1
+        system, count = with_any_momentum(system), count_with_intruders(system, count)
     return resolve(system, count, is_search=True)
 
 

@@ -34,12 +34,18 @@ from qshard.api.relaxed_solution import in_final_orbitals, with_nuclear_gradient
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.same_target import PARITIES, has_target, with_target
 from qshard.api.sameness import in_orbitals_of, relaxation_differences, require_same
-from qshard.api.several_states import aim_at_several, state_count, with_starts
+from qshard.api.several_states import (
+    aim_above_other_momenta,
+    aim_at_several,
+    state_count,
+    with_starts,
+)
 from qshard.api.solution import Solution, analyses_of, solution_from
 from qshard.api.sources import load_system
 from qshard.api.spectrum import as_one_of_several, solution_of_several
 from qshard.api.spin_order import order_label
 from qshard.api.starts import start_of_system
+from qshard.api.stored_orbitals import with_request
 from qshard.api.targets import aim_at, aim_of_run
 from qshard.api.wanted import resolve
 from qshard.api.warm_start import (
@@ -210,9 +216,13 @@ def solve(  # type: ignore[misc]
             question, all_orbitals, places = first_orbitals(question, earlier)
         system = question.system
         others = relaxation_differences(earlier, all_orbitals) if earlier else []
+        may_add_states = grows and not (first or relaxes or penalties)
         if earlier:
             require_same_component(system, orbitals_of(earlier))
             aim = aim_of_run(system, stored.state, PARITIES in earlier.notes)
+        elif may_add_states and (above := aim_above_other_momenta(question, choice.spin_order)):
+            aim = above
+            question.report_lower_state()
         elif count > 1:
             aim = aim_at_several(question, choice.name, choice.spin_order)
             question.report_lower_state()
@@ -302,9 +312,9 @@ def solve(  # type: ignore[misc]
             if all_orbitals:  # Their integrals are large, so they are let go.
                 problem, all_orbitals = with_relaxation(problem, loaded, all_orbitals), None
             bare, problem = problem, with_target(with_orbitals(problem, basis), system)
-            problem = replace(problem, notes=problem.notes | places)
+            problem = with_request(plain := replace(problem, notes=problem.notes | places), system)
             if entry and damage:
-                candidates = [problem, *_as_releases_made_it(bare, basis, recipes)]
+                candidates = [problem, plain, *_as_releases_made_it(bare, basis, recipes)]
                 problem = _with_stored_bytes(run, entry.spec.problem, candidates, damage)
                 notes = ChemistryNotes.of(problem)
                 start, total = (
@@ -317,15 +327,15 @@ def solve(  # type: ignore[misc]
             events = client.train(ref, problem, start, optimizer, *goal, options, labels=labels)
         if detach:
             return detach_from(connection, events)
-        outcome = None
-        if relaxes or count > 1:  # The yardstick needs the final orbitals.
+        outcome, has_starts = None, bool(aim.state and aim.state.starts)
+        if relaxes or has_starts:  # The yardstick needs the final orbitals.
             outcome = follow(connection, events, on_step)
             question = in_final_orbitals(question, client.result(client.snapshot(events.run))[0])
         if relaxes or codec.encode(basis) == codec.encode(orbitals_of(earlier or problem)):
             basis = None  # The run's own orbitals serve.
         resources["cluster"] = connection
         resources["storage"] = resources["layout"] = None  # A resuming call may leave them out.
-        if count > 1:
+        if has_starts:
             end = client.snapshot(events.run)
             found = solution_of_several(connection, end, question, basis, exact, resources)
             return (with_nuclear_gradient(found, end, resources) if relaxes else found)._at(end)
@@ -412,7 +422,8 @@ def _reference_of(
     show_reference(system)
     if state:
         held = f", held by a spin penalty of {weights.spin_squared:g}" * bool(weights.spin_squared)
-        name = several_of(state.name, len(state.starts.amplitudes)) if state.starts else state.name
+        count = ChemistryNotes(state=state).state_count
+        name = several_of(state.name, count) if count > 1 else state.name
         log.info("Target: the lowest %s%s", name, held)
     return chemistry.reference_energy(system)
 

@@ -73,6 +73,8 @@ class ChosenState(Struct, frozen=True, omit_defaults=True):
     """A wish of the source that release 0.3.0 passed over. New runs are refused instead."""
     starts: StartVectors | None = field(name="starts", default=None)
     """If it is the lowest of several, which have one start each. The ceiling is their mean's."""
+    wanted: tuple[int, AxialMomentum] | None = field(name="wanted", default=None)
+    """If lower states of another Lz are trained too: how many states are wanted, and their Lz."""
 
 
 class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
@@ -126,7 +128,9 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
 
     @property
     def state_count(self) -> int:
-        """How many states `solve` trains."""
+        """How many states `solve` was asked for."""
+        if self.state and self.state.wanted:
+            return self.state.wanted[0]
         return len(self.state.starts.amplitudes) if self.state and self.state.starts else 1
 
     @property

@@ -8,7 +8,13 @@ from msgspec.structs import replace
 
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import ALL_ORBITALS, ORBITAL_ORDER, OWN_TERMS, with_orbitals
+from qshard.api.orbitals import (
+    ALL_ORBITALS,
+    ORBITAL_ORDER,
+    OWN_TERMS,
+    noted_orbitals,
+    with_orbitals,
+)
 from qshard.api.sameness import in_orbitals_of
 from qshard.api.targets import Aim
 from qshard.api.wanted import Question
@@ -57,11 +63,10 @@ def first_orbitals(
     group, target, given = molecule.point_group, molecule.target, [*range(len(found.irreps))]
     has_labels = any(found.irreps) or bool(group and any(group.orbitals))
     stored = earlier and json.loads(earlier.notes.get(ORBITAL_ORDER, str(given)))
-    if has_labels or target.irrep is not None:  # Only a geometry's orbitals are qshard's choice.
-        is_free = molecule.is_from_geometry and any(found.irreps) and bool(stored or not earlier)
-    else:
-        is_free = True
-    if target.keeps_reference or not is_free:
+    is_chosen = has_labels or target.irrep is not None
+    if molecule.is_from_geometry and any(found.irreps):  # Then qshard has chosen the labels.
+        is_chosen = bool(earlier and not stored)
+    if target.keeps_reference or is_chosen or _has_orbitals_of(earlier, found):
         return question, found, {ORBITAL_ORDER: "null"}
     order = stored or stable_order(molecule, found, question.states)
     if order != given == sorted(order):
@@ -74,6 +79,12 @@ def first_orbitals(
             question = question._replace(system=in_orbitals_of(earlier, moved))
             return question, reordered, {ORBITAL_ORDER: json.dumps(order)}
     return question, found, {ORBITAL_ORDER: json.dumps(None if has_labels else given)}
+
+
+def _has_orbitals_of(earlier: Problem | None, found: AllOrbitals) -> bool:
+    """Tell whether these are the very orbitals that a run began with, and so in their order."""
+    own = earlier and earlier.relaxation and noted_orbitals(earlier, ALL_ORBITALS)
+    return bool(own and np.array_equal(own.mo_coeff, found.basis.mo_coeff))
 
 
 def with_common_symmetry(

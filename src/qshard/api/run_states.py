@@ -141,7 +141,7 @@ def _made_by_circuit(
     index: int,
 ) -> StateSource:
     """Diagonalise among a run's several states. Offline, ranks on this machine do that."""
-    require_state(run.name, index, len(problem.starts) or 1)
+    require_state(run.name, index, ChemistryNotes.of(problem).state_count if problem.starts else 1)
     if (label := run.entry.spec.labels.get("readout")) is not None:
         readout = tuple(map(int, str(label).split()))
         problem = replace(problem, circuit=problem.circuit.with_readout(readout))

@@ -15,6 +15,7 @@ from qshard import codec
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, noted_orbitals, orbitals_of
+from qshard.api.stored_orbitals import in_stored_orbitals
 from qshard.arrays import Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, qubit_map
 from qshard.chemistry.equivalent_orbitals import in_equivalent_orbitals
@@ -41,10 +42,16 @@ _System = TypeVar("_System")
 
 
 def in_orbitals_of(stored: Problem | None, system: _System) -> _System:
-    """Take a molecule to a stored run's orbitals, if nothing tells those from its own."""
-    if stored and isinstance(system, Molecule):
-        return cast(_System, in_equivalent_orbitals(system, orbitals_of(stored)))
-    return system
+    """Take a molecule to a stored run's orbitals, if only chance tells those from its own."""
+    if not (stored and isinstance(system, Molecule)):
+        return system
+    found = in_equivalent_orbitals(system, wanted := orbitals_of(stored))
+    if system.request and (own := found.orbital_basis) and wanted and wanted.mole:
+        is_alike = (own.ncore, own.mo_coeff.shape) == (wanted.ncore, wanted.mo_coeff.shape)
+        is_alike = is_alike and _has_same_atoms(own, wanted)
+        if is_alike and not _is_close(own.mo_coeff, wanted.mo_coeff, _OTHER_MACHINE):
+            found = in_stored_orbitals(system, stored) or found
+    return cast(_System, found)
 
 
 def require_same(

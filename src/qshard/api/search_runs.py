@@ -11,6 +11,7 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource
 from qshard.api.sameness import same_orbitals
 from qshard.api.search_problem import System, Wanted, search_problem
+from qshard.api.stored_orbitals import with_request
 from qshard.api.wanted import Question
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.cluster.client import RunEvents
@@ -46,8 +47,7 @@ def start_search(
     system = asked.system if isinstance(asked, Question) else asked
     problem = search_problem(asked, wanted, warm.problem.circuit if warm else None)
     problem = replace(problem, notes=problem.notes | {KIND: recipe_of(system, wanted.electrons)})
-    if save_state == "never":
-        problem = with_whole_residuals(problem, wanted.storage, wanted.vectors, wanted.memory_bytes)
+    problem = with_whole_residuals(with_request(problem, system))
     if warm and not same_orbitals(warm.problem, problem):
         log.warning(
             "warning: the warm start is in other orbitals, so its early estimate may be poor."

@@ -8,11 +8,13 @@ from qshard.api.targets import Aim, group_of_irrep
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
 from qshard.chemistry import SpinLattice, SpinOrder, build_ansatz
+from qshard.chemistry.axial import axial_momentum, is_nearly_cylindrical, with_any_momentum
 from qshard.chemistry.determinants import Determinants, without_reference
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.states.configurations import StartVectors, leading_configurations
 from qshard.chemistry.states.evidence import Expectation
 from qshard.chemistry.states.guesses import lowest_guesses
+from qshard.chemistry.states.momenta import count_with_intruders
 from qshard.chemistry.states.rivals import clearing_shifts
 from qshard.chemistry.states.start import with_random_gates
 from qshard.chemistry.states.survey import state_name
@@ -73,6 +75,24 @@ def aim_at_several(question: Question, ansatz: str, spin_order: SpinOrder) -> Ai
     if wanted.on_sites and ansatz == "adapt":  # The starts' slopes can cancel for every gate.
         start = with_random_gates(build_ansatz("adapt", wanted, spin_order), wanted, spin_order)
     return Aim(wanted, state, penalties, start)
+
+
+def aim_above_other_momenta(question: Question, spin_order: SpinOrder) -> Aim | None:
+    """Aim also at the lower states of another Lz, if a penalty on those would move the wanted ones.
+
+    That is so in nearly cylindrical orbitals, where an eigenstate has a trace of another Lz.
+    """
+    molecule, count = question.system, question.states
+    if isinstance(molecule, SpinLattice) or molecule.is_complex:
+        return None
+    if not ((axial := axial_momentum(molecule)) and is_nearly_cylindrical(molecule)):
+        return None
+    if not count < (total := count_with_intruders(molecule, count)) <= MOST_STATES:
+        return None
+    aim = aim_at_several(Question(with_any_momentum(molecule), total), "adapt", spin_order)
+    assert aim.state
+    name, group = state_name(molecule), group_of_irrep(molecule)
+    return aim._replace(state=replace(aim.state, name=name, group=group, wanted=(count, axial)))
 
 
 def with_starts(

@@ -13,7 +13,7 @@ from qshard.chemistry.active_space import OrbitalChoice, active_part
 from qshard.chemistry.axial import wanted_momentum
 from qshard.chemistry.basis_sets import Basis
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
-from qshard.chemistry.molecule import Averaging, log
+from qshard.chemistry.molecule import Averaging, Request, log
 from qshard.chemistry.states.momenta import needs_averaged_orbitals
 from qshard.chemistry.states.pyscf_labels import has_chosen_wfnsym
 from qshard.errors import InputError
@@ -112,7 +112,15 @@ def load_molecule(
         molecule = molecule.with_occupation(*occupied)
         if irrep is not None and molecule.target.irrep is None:
             raise InputError(f"the occupied orbitals do not have the symmetry {irrep}")
-    return molecule
+    if isinstance(found, str):
+        mole = molecule.orbital_basis and molecule.orbital_basis.mole
+        assert mole
+        chosen = molecule.occupied if molecule.target.keeps_reference else None
+        asked = mole["charge"], mole["spin"], selection, molecule.electrons, chosen
+        state = molecule.target.multiplicity, irrep is not None and str(irrep).strip().lower()
+        return replace(molecule, request=Request(molecule, repr((asked, state))))
+    is_as_loaded = molecule.request and molecule.request.is_of(molecule)
+    return molecule if is_as_loaded else replace(molecule, request=None)
 
 
 def _with_multiplicity(molecule: Molecule, multiplicity: int, source: Any) -> Molecule:
@@ -142,11 +150,13 @@ def _charge_of(source: Any) -> int | None:
 
 
 def load_system(source: Any, **options: Any) -> Molecule | SpinLattice:
-    """As `load_molecule`, but a lattice of spins passes too."""
+    """As `load_molecule`, but a lattice of spins passes too, and the user never sees the result."""
     if isinstance(source, str) and is_lattice(source) and not names_file(source):
         source = parse_lattice(source)
     if not isinstance(source, SpinLattice):
-        return load_molecule(source, **options)
+        molecule = load_molecule(source, **options)
+        is_new = molecule.request and not isinstance(source, Molecule)
+        return replace(molecule, is_unseen=True) if is_new else molecule
     if given := [name for name, value in options.items() if value is not None]:
         raise InputError(
             f"a lattice of spins has no orbitals, and takes no --{given[0].replace('_', '-')}. "

@@ -17,9 +17,11 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry import spin_squared_operator
+from qshard.chemistry.axial import LARGEST_EXCESS
 from qshard.chemistry.states.configurations import StartVectors
 from qshard.cluster.client import Session
 from qshard.cluster.protocol.options import Options
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.starts import at_start
 from qshard.numerics.eigen import eigh, product
@@ -57,7 +59,9 @@ def subspace_of(
     assert problem.hamiltonian and notes.state and notes.state.starts
     spins = [spin_squared_operator(notes.orbitals, notes.spin_order)] if notes.restricted else []
     dipole = dipole_operators(orbitals_of(problem), notes)
-    operators = notes.without_penalties(problem.hamiltonian), *spins, *dipole
+    operators: tuple[PauliSum, ...] = notes.without_penalties(problem.hamiltonian), *spins, *dipole
+    if wanted := notes.state.wanted:
+        operators += (wanted[1].squared(notes.orbitals, notes.spin_order),)
     measuring = Problem(problem.circuit, None, operators)
     session = connection.session(measuring, options, shape)
 
@@ -70,7 +74,14 @@ def subspace_of(
     if last is None or last[0] != key:
         found = diagonalised(means_at, params, notes.state.starts)
         _last_measured[session] = last = key, found
-    return last[1]
+    return _with_momentum(last[1], wanted[0], wanted[1].wanted) if wanted else last[1]
+
+
+def _with_momentum(found: Subspace, count: int, momentum: int) -> Subspace:
+    """Keep the lowest states of this Lz, by the last operator. If those are too few, others too."""
+    is_other = abs(found.means[-1] - momentum**2) > LARGEST_EXCESS
+    kept = np.sort(np.argsort(is_other, kind="stable")[:count])
+    return Subspace([found.points[k] for k in kept], found.matrices[:-1, kept[:, None], kept])
 
 
 def diagonalised(

@@ -86,6 +86,8 @@ class Molecule(Struct, frozen=True, eq=False):
     """The determinant of the mean field that has these orbitals, whatever state is wanted."""
     names_atoms: bool = False
     """Whether AVAS chose the orbitals, so that equal atoms may have different roles."""
+    request: "Request | None" = None
+    """What was asked of a geometry. Equal requests differ only in where Hartree-Fock has ended."""
 
     @classmethod
     def from_integrals(
@@ -252,13 +254,30 @@ class Averaging(LostInPickling):
     def of(self, molecule: Molecule) -> Molecule | None:
         """Return the molecule in those orbitals, or None if it was changed after it was loaded."""
         old, target = self.loaded, molecule.target
-        is_as_loaded = (
-            molecule.one_body is old.one_body
-            and molecule.two_body is old.two_body
-            and (molecule.constant, molecule.electrons) == (old.constant, old.electrons)
-            and (target.irrep, target.keeps_reference) == (old.target.irrep, False)
-        )
-        return structs.replace(self.find(), target=target) if is_as_loaded else None
+        if target.keeps_reference or target.irrep != old.target.irrep or _differs(molecule, old):
+            return None
+        return structs.replace(self.find(), target=target, request=molecule.request)
+
+
+@dataclass(frozen=True, repr=False)
+class Request(LostInPickling):
+    """The choices with which a geometry was `loaded`, apart from its atoms and basis."""
+
+    loaded: Molecule
+    text: str
+
+    def is_of(self, molecule: Molecule) -> bool:
+        """Tell whether the molecule is still as it was loaded."""
+        old = self.loaded
+        is_same_state = (molecule.target, molecule.occupied) == (old.target, old.occupied)
+        return is_same_state and molecule.is_from_geometry and not _differs(molecule, old)
+
+
+def _differs(molecule: Molecule, old: Molecule) -> bool:
+    """Tell whether a copy has got other integrals or electrons."""
+    has_integrals = molecule.one_body is old.one_body and molecule.two_body is old.two_body
+    has_rest = (molecule.constant, molecule.electrons) == (old.constant, old.electrons)
+    return not (has_integrals and has_rest)
 
 
 def diagonal_energies(molecule: Molecule) -> tuple[Floats, Floats]:

@@ -30,6 +30,12 @@ def momenta_by_energy(molecule: Molecule, count: int) -> list[bool]:
     return [meter.is_wanted(momentum_squared(meter, *state)) for state in states]
 
 
+def count_with_intruders(molecule: Molecule, count: int) -> int:
+    """Estimate how many of the Abelian irrep's lowest states hold `count` of the right Lz."""
+    own = [k for k, is_wanted in enumerate(momenta_by_energy(molecule, 2 * count)) if is_wanted]
+    return max([count - 1, *own[:count]]) + 1
+
+
 def first_intruder(molecule: Molecule, count: int, by_guesses: bool = False) -> int | None:
     """Find the first of the Abelian irrep's `count` lowest states that has another Lz.
 
