@@ -20,6 +20,7 @@ interleaved parameters are as wrong under `blocked`. Only a stated order overrul
   could carry the order. The cost is that autograd, which looks at exact types, needs `numpy.asarray` first.
 - **A status** takes the order from a label of the run, so that polling does not fetch the problem. Older runs lack the label, but `trained_circuit`, `export` and
   `status --params` read their problem anyway.
+- **A run on a molecule's Pauli terms** passes on the order that they show. It does not store that as stated, which would turn `--correlations` from qubits to orbitals.
 
 ## Without a molecule
 

@@ -103,6 +103,32 @@ def test_a_circuit_that_only_seems_blocked_is_refused(name, molecule, cluster):
             call()
 
 
+@pytest.mark.parametrize("order", ORDERS)
+def test_determinants_are_placed_in_the_order_of_the_terms(order, cluster):
+    circuit, values = foreign("uccsd", H4, order)
+    asked = {"determinants": {"2200": 0.8, "2020": -0.6}, "cluster": cluster}
+    found = qshard.evaluate(circuit, jordan_wigner(H4, order), values, **asked)
+    wanted = qshard.evaluate(circuit, H4, values, spin_order=order, **asked)
+    assert found.energy == pytest.approx(wanted.energy, abs=1e-10)
+
+
+def test_determinants_are_not_placed_before_gates_that_only_seem_blocked():
+    with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
+        qshard.start_from({"2200": 0.8, "2020": -0.6}, foreign("uccsd", H4, "blocked")[0])
+
+
+@pytest.mark.parametrize("molecule", [H2, H4])
+@pytest.mark.parametrize(("order", "other"), [ORDERS, ORDERS[::-1]])
+def test_results_carry_the_order_of_a_molecule_s_terms(order, other, molecule, cluster, tmp_path):
+    circuit, values = foreign("hardware-efficient", molecule, order)
+    terms = jordan_wigner(molecule, order)
+    status = qshard.train(circuit, terms, values, run=tmp_path, steps=1, cluster=cluster)
+    written, _ = qshard.trained_circuit(tmp_path, cluster=cluster)
+    assert status.params.spin_order == written.spin_order == order
+    with pytest.raises(qshard.InputError, match=f"but {other} for the operator"):
+        qshard.evaluate(circuit, jordan_wigner(molecule, other), status.params, cluster=cluster)
+
+
 def test_a_bound_circuit_seems_blocked_unless_it_is_a_product_of_dimers(cluster):
     circuit, values = foreign("uccsd", H4.with_occupation([0, 2], [1, 2]), "blocked")
     with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):

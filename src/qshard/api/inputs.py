@@ -25,6 +25,7 @@ from qshard.chemistry import (
 )
 from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.foreign import from_fermionic, is_fermionic
+from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.errors import InputError
 from qshard.formats.params import parameter_values
 from qshard.formats.qasm.cirq_numbers import TwoNumberingsError, has_line_qubits
@@ -34,7 +35,7 @@ from qshard.model.circuit import Circuit
 from qshard.model.composition import in_order_of
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.model.spin_order import in_spin_order, order_of_params
+from qshard.model.spin_order import agreed_order, in_spin_order, order_of_params
 from qshard.paths import FilePath, local_path
 
 CircuitLike: TypeAlias = Circuit | FilePath
@@ -116,6 +117,9 @@ def load_problem(
     if not isinstance(content, Molecule):
         if penalties:
             raise InputError("penalties need the electron count, so give an FCIDUMP or a molecule")
+        if known_order and not stated_order:
+            shown = order_of_molecular_terms(operator, loaded.qubits)
+            agreed_order({"the circuit or its parameters": known_order, "the operator": shown})
         is_spins = isinstance(hamiltonian, SpinLattice)
         return Problem(
             loaded.with_spin_order(known_order),

@@ -15,6 +15,7 @@ from qshard.api.runs import circuit_of
 from qshard.api.stored_states import stored_vector
 from qshard.api.subspace import subspace_of
 from qshard.arrays import Floats
+from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
@@ -22,7 +23,7 @@ from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.model.readout import changes_samples
 from qshard.model.search import basis_state_circuit
-from qshard.model.spin_order import in_spin_order
+from qshard.model.spin_order import SpinOrder, in_spin_order
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, StoredVector
 from qshard.state.layout import Shape
@@ -112,10 +113,17 @@ def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> S
     """
     problem, params = connection.client.result(run)
     circuit_of(problem)
-    order = ChemistryNotes.order_of(problem)
+    order = order_of_results(problem)
     problem = replace(problem, circuit=problem.circuit.with_spin_order(order))
     source = _made_by_circuit(connection, Options(), run, problem, params, index)
     return source._replace(params=in_spin_order(source.params, order))
+
+
+def order_of_results(problem: Problem) -> SpinOrder | None:
+    """Return the spin order that a run has stored, or else the one of its molecule's terms."""
+    if (order := ChemistryNotes.order_of(problem)) or not problem.hamiltonian:
+        return order
+    return order_of_molecular_terms(problem.hamiltonian, problem.circuit.qubits)
 
 
 def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, Floats]:

@@ -2,7 +2,7 @@
 
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
-from qshard.api.run_states import StateSource
+from qshard.api.run_states import StateSource, order_of_results
 from qshard.chemistry.spin_terms import order_of_interaction, spin_changes
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
@@ -21,7 +21,7 @@ def known_order(problem: Problem, stated: SpinOrder | None = None) -> SpinOrder 
 
 def order_label(problem: Problem) -> dict[str, str | int | float]:
     """Give the label from which a run's status knows its spin order, without its problem."""
-    return {"spin_order": order} if (order := ChemistryNotes.order_of(problem)) else {}
+    return {"spin_order": order} if (order := order_of_results(problem)) else {}
 
 
 def order_of_states(

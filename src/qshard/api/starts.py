@@ -2,14 +2,18 @@
 
 from collections.abc import Iterator
 
+import numpy as np
+
 from qshard.api.inputs import CircuitLike, load_circuit
+from qshard.api.run_states import StateSource
+from qshard.api.spin_order import order_of_states
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.determinants import Determinants
 from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike, load_determinants
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
-from qshard.model.spin_order import SPIN_ORDERS
+from qshard.model.problem import Problem
 
 
 def start_from(
@@ -23,12 +27,7 @@ def start_from(
     `large_ci`, whose signs they have. They are normalised. None leaves the circuit as it is.
     The `spin_order` is by default the one that the circuit carries, or interleaved.
     """
-    loaded = load_circuit(circuit)
-    if determinants is not None and not (spin_order or loaded.spin_order):
-        determinants = [*determinants] if isinstance(determinants, Iterator) else determinants
-        starts = {load_determinants(determinants, loaded.qubits, each) for each in SPIN_ORDERS}
-        spin_order = "interleaved" if len(starts) > 1 else None  # Bit strings have no order.
-    return start_for(None, determinants, loaded, spin_order)
+    return start_for(None, determinants, circuit, spin_order)
 
 
 def start_for(
@@ -51,9 +50,15 @@ def start_for(
 
     orbitals = hamiltonian.orbitals if isinstance(hamiltonian, Molecule) else None
     order = loaded.spin_order_under(spin_order)
+    determinants = [*determinants] if isinstance(determinants, Iterator) else determinants
     start = load_determinants(determinants, loaded.qubits, order or "interleaved", orbitals)
     if not needs_start(loaded, start):
         return loaded
+    if not (order or isinstance(hamiltonian, Molecule)):
+        blocked = load_determinants(determinants, loaded.qubits, "blocked")
+        if blocked != start:  # Bit strings have no order.
+            order = order_of_states([StateSource(Problem(loaded, hamiltonian), np.zeros(0))], None)
+            start = blocked if order == "blocked" else start
     if isinstance(hamiltonian, Molecule) and not is_trial:
         check_order_without_start(loaded, hamiltonian, spin_order)
     return start.before(loaded).with_spin_order(order).with_readout(loaded.readout)

@@ -31,9 +31,29 @@ def order_of_interaction(
 ) -> SpinOrder | None:
     """Find the one order in which the terms are those of electrons that meet in an orbital."""
     order = min(SPIN_ORDERS, key=changes.__getitem__)
+    is_kept = changes[order] < _FAR_LESS * max(changes.values())
+    return order if is_kept and _spins_meet(operator, orbitals, order) else None
+
+
+def order_of_molecular_terms(operator: PauliSum, qubits: int) -> SpinOrder | None:
+    """Find the order of terms that move two electrons, as a molecule's do and no spin model's."""
+    orbitals, is_odd = divmod(qubits, 2)
+    if is_odd or not (np.bitwise_count(operator.x) == 4).any():
+        return None
+    # Most molecules change a spin's count by one in the wrong order, which is quick to see.
+    fitting = [
+        order
+        for order in SPIN_ORDERS
+        if not (np.bitwise_count(operator.x & (1 << qubit_map(orbitals, order)[0]).sum()) & 1).any()
+    ]
+    if len(fitting) < 2:
+        return fitting[0] if fitting and _spins_meet(operator, orbitals, fitting[0]) else None
+    return order_of_interaction(operator, orbitals, spin_changes(operator, orbitals))
+
+
+def _spins_meet(operator: PauliSum, orbitals: int, order: SpinOrder) -> bool:
     up, down = qubit_map(orbitals, order)
-    meet = pair_energies(operator, 2 * orbitals)[up, down].any()
-    return order if meet and changes[order] < _FAR_LESS * max(changes.values()) else None
+    return bool(pair_energies(operator, 2 * orbitals)[up, down].any())
 
 
 def pair_energies(operator: PauliSum, qubits: int) -> Floats:
