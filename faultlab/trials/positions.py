@@ -20,14 +20,14 @@ _SAVING = {
     "PauseAt": ("handover.order", {"order": "PauseAt"}),
     "SavePosition": ("handover.order", {"order": "SavePosition"}),
     "writing": ("position.writing", {}),
-    "copy": ("handover.rank", {"stage": "copy"}),
+    "copy": ("copy.sending", {}),
     "GoOn": ("handover.order", {"order": "GoOn"}),
     "naming": ("position.before", {}),
     "named": ("position.after", {}),
 }
 _RESTORING = {
     "RestorePosition": ("handover.order", {"order": "RestorePosition"}),
-    "fetch": ("handover.rank", {"stage": "fetch"}),
+    "fetch": ("copy.writing", {}),
     "load": ("handover.rank", {"stage": "load"}),
 }
 _MBIT_S = 1

@@ -260,19 +260,21 @@ def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp
     assert not left_in(tmp_path)
 
 
-@pytest.mark.parametrize("kind", ["drained", "idle", "holder"])
+@pytest.mark.parametrize("kind", ["drained", "idle", "holder", "only holder"])
 def test_one_hung_shard_folder_keeps_no_run_from_going_on(standing, arm, tmp_path, kind):
     timeouts = replace(QUICK, setup_s=86400, ledger_s=10)
-    shared = None if kind == "holder" else str(tmp_path / "shards")
+    shared = None if "holder" in kind else str(tmp_path / "shards")
     cluster = standing(timeouts=timeouts, shard_folder=shared)
     cluster.start(0, 1)
     list(train(cluster.client, "a", 2, ranks=2, min_ranks=2))
     if kind != "idle":
         cluster.client.drain("n1")
     arm("shard.folder", "hang", node="n1", times=100)
+    if kind == "only holder":
+        shutil.rmtree(cluster.folder / "nodes/n0/shards/a")
     events = list(cluster.client.resume("a", 4, "never", Options(ranks=1, min_ranks=1)))
     assert [each.step for each in steps_in(events)] == [3, 4]
-    assert bool(said(events, "damaged")) == (kind == "holder")
+    assert bool(said(events, "damaged")) == (kind == "only holder")
 
 
 def test_a_node_ends_with_the_cluster_though_its_shard_folder_hangs(standing, arm, tmp_path):

@@ -2,58 +2,86 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
+from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.position_saver import PositionSaver
 from qshard.cluster.coordinator.positions import Positions
+from qshard.cluster.coordinator.reservation import Reservation
 from qshard.procedures.procedure import Ask
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 
 
 @pytest.mark.parametrize(
-    ("loads_vectors", "is_shared", "saves", "is_saved"),
+    ("loads_vectors", "is_safe", "is_saved"),
     [
-        pytest.param(True, True, (), True, id="after an unsaved stage"),
-        pytest.param(True, False, ("psi",), True, id="after a stage on the leaver's disk"),
-        pytest.param(True, True, ("psi",), False, id="after a stage in a shard folder"),
-        pytest.param(False, False, (), False, id="after a training step"),
+        pytest.param(True, None, True, id="after an unsaved stage"),
+        pytest.param(True, False, True, id="after a stage on the leaver's disk alone"),
+        pytest.param(True, True, False, id="after a stage that outlives the leaver"),
+        pytest.param(False, None, False, id="after a training step"),
     ],
 )
-def test_earlier_work_counts_if_it_would_be_lost_too(
-    monkeypatch, loads_vectors, is_shared, saves, is_saved
-):
+def test_earlier_work_counts_if_it_would_be_lost_too(monkeypatch, loads_vectors, is_safe, is_saved):
     """The notice of 30 s comes 10 s into a request of 600, and a save takes 20."""
     monkeypatch.setattr(clock, "now", now := Mock(return_value=0.0))
     job = Mock(saved_position=None)
     job.entry.steps.recent, job.entry.saved_position = (), None
-    job.procedure.loads_vectors, job.context.store.is_shared = loads_vectors, is_shared
+    job.procedure.loads_vectors = loads_vectors
     positions, group = Positions(job), Mock(progress=SimpleNamespace(left_s=590))
     monkeypatch.setattr(positions, "save_s", lambda _: 20)
     membership = SimpleNamespace(deadline_of=lambda _: now() + 30)
     saver = PositionSaver(positions, group, None, membership, Timeouts(), list)
-    with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None, saves), {}):
+    with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
         now.return_value += 600
+    if is_safe is not None:
+        positions.note_save(is_safe)
     with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
         now.return_value += 10
         assert saver._must_save_for(["leaver"]) == is_saved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its own request is counted")
 def test_the_work_for_which_a_position_is_awaited_includes_earlier_stages(monkeypatch):
-    """It is saved 10 s into a stage that follows an unsaved one of 600."""
+    """It is saved 10 s into a stage after an unsaved one of 600, and 5 s after it is loaded."""
     monkeypatch.setattr(clock, "now", now := Mock(return_value=0.0))
     monkeypatch.setattr("qshard.cluster.coordinator.positions.inputs_of", Mock())
-    report = Mock(problem="", attempts=())
+    monkeypatch.setattr("qshard.cluster.coordinator.positions.without_saves", Mock())
+    report = Mock(problem="", attempts=(), file=None)
     monkeypatch.setattr("qshard.cluster.coordinator.positions._reports_in", lambda _: [report])
-    job, group = Mock(saved_position=None, speeds=None), Mock(counts={})
+    job = Mock(saved_position=None, speeds=None)
+    group = Mock(counts={}, has_adopted_steps=False, ask_idle=AsyncMock())
     job.entry.steps.recent, job.entry.saved_position = (), None
+    group.excusing = AsyncMock(return_value=Safety(is_safe=True, is_settled=True))
     positions = Positions(job)
+
+    def keep_position(saved, _):
+        job.saved_position = saved
+        return asyncio.ensure_future(asyncio.sleep(0))
+
+    async def save_after(seconds):
+        round_ = Mock(began_at=now(), ticket=group.paused_work.ticket)
+        with positions.awaiting(round_, Ask(None), {}):
+            now.return_value += seconds
+            await (await positions.save(group, AsyncMock()))
+        return job.saved_position.earlier_seconds, job.saved_position.work_seconds
+
+    job.keep_position = keep_position
     with positions.awaiting(SimpleNamespace(began_at=now()), Ask(None), {}):
         now.return_value += 600
-    with positions.awaiting(Mock(began_at=now(), ticket=group.paused_work.ticket), Ask(None), {}):
-        now.return_value += 10
-        asyncio.run(positions.save(group, AsyncMock()))
-    assert job.keep_position.call_args.args[0].work_seconds == 610
+    assert asyncio.run(save_after(10)) == (600, 10)
+    job.epoch = 2
+    positions.begin_anew()
+    assert asyncio.run(positions.restore(group, Ask(None), {}))
+    assert asyncio.run(save_after(5)) == (600, 15)
+
+    async def await_change(_):
+        now.return_value += 1
+
+    membership = Mock(listening_since=-1000, await_change=await_change)
+    reservation = Reservation("", MagicMock(), Mock(), membership, Timeouts(), Mock())
+    monkeypatch.setattr(reservation, "_wait_in_queue", AsyncMock())
+    job.seating.counts, began_at = (), now()
+    asyncio.run(reservation._await_ranks_of_position(job))
+    assert now() - began_at == 615

@@ -25,8 +25,6 @@ from tests.support.clusters import (
 )
 from tests.support.etcd import eventually
 
-COPY = {"rank": 1, "file": "000000.position"}
-
 
 class ForcedSave:
     """Holds rank 0 at a pause point until the leader wants a position, and again after the save."""
@@ -221,11 +219,11 @@ def test_a_fault_at_any_stage_of_a_position_costs_at_most_the_step(standing, arm
 
     for point, action, where, strike, wanted in [
         ("handover.rank", "kill", {"stage": "SavePosition"}, ForcedSave.begin, []),
-        ("handover.rank", "kill", {"stage": "copy"}, ForcedSave.begin, []),
+        ("copy.sending", "kill", {"file": "000000.position"}, ForcedSave.begin, []),
         ("handover.order", "kill", {"order": "SavePosition"}, ForcedSave.begin, []),
         ("position.before", "kill", {}, ForcedSave.begin, []),
         ("position.writing", "disk_full", {"rank": 1}, ForcedSave.begin, [False]),
-        ("position.writing", "io_error", COPY, ForcedSave.begin, [False]),
+        ("copy.writing", "io_error", {"file": "000000.position.part"}, after_a_kill, [True]),
         ("handover.rank", "kill", {"stage": "RestorePosition"}, after_a_kill, [True]),
         ("handover.rank", "kill", {"stage": "load"}, after_a_kill, [True, True]),
         ("position.loaded", "damage", {}, after_a_kill, [True, False]),
@@ -252,7 +250,6 @@ def test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines(stan
     assert went_on(cluster.client) == [True] and "damaged" not in "".join(said(seen, "failed"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only ranks keep copies")
 def test_a_position_outlives_the_only_machine_of_its_run(standing, arm):
     spot, save = Spot(standing, spares=0), ForcedSave(arm, step=2, phase="backward")
     events = train(spot.client, "a", 2, ranks=1)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from faultlab.rig.live_files import found_in
 from qshard.cluster.protocol.options import Options
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Prepare
@@ -72,9 +73,6 @@ def test_fewer_ranks_go_to_the_machines_that_have_the_files(standing):
         assert found == whole and not said(heard, "damaged")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only ranks read files, and one machine has none"
-)
 def test_another_rank_count_goes_on_from_the_saved_state(standing):
     cluster = standing()
     cluster.start(0, 1)
@@ -83,7 +81,6 @@ def test_another_rank_count_goes_on_from_the_saved_state(standing):
     assert found == whole and not said(heard, "damaged")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stage is saved on the leaver")
 def test_a_stage_that_ends_within_a_notice_outlives_the_machine(standing, arm):
     cluster = standing(timeouts=replace(QUICK, silence_s=600, pause_s=600, stall_s=600))
     cluster.start(0, 1)
@@ -95,3 +92,29 @@ def test_a_stage_that_ends_within_a_notice_outlives_the_machine(standing, arm):
         rank.resume()
         _, heard = running.result()
     assert not said(heard, "damaged")
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_verify_repairs_a_simulation_as_far_as_it_had_got(standing, arm, is_finished):
+    cluster = standing(timeouts=replace(QUICK, silence_s=600, pause_s=600, stall_s=600))
+    cluster.start(0, slots=2)
+    client, (whole, _) = cluster.client, simulate(cluster, "twin")
+    saving = None if is_finished else arm("shard.writing", "pause", rank=0)
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(simulate, cluster, "run")
+        if saving:
+            rank = descendant(eventually(lambda: saving.firings)[0].pid)
+            next_stage = arm("rank.request", "hang", rank=0)
+            eventually(lambda: rank.status() == "stopped")
+            rank.resume()
+            eventually(lambda: next_stage.firings)
+            client.stop("run")
+        assert bool(running.exception()) != is_finished
+    before = client.look_up("run")[1]
+    found_in(cluster.folder, "nodes/n0/shards/run/*/*.shard")[0].unlink()
+    assert client.verify("run").problems and client.verify("run", repair=True).repaired
+    after = client.look_up("run")[1]
+    assert (after.position, after.activity.state) == (before.position, before.activity.state)
+    assert after.saved.state.digest == before.saved.state.digest
+    found, heard = simulate(cluster, "run")
+    assert found == whole and not said(heard, "damaged")

@@ -310,6 +310,9 @@ def test_stored_files_are_checked_where_they_lie(standing, tmp_path, shared):
     assert all(found_in(tmp_path, f"**/a/{shard['file']}") for shard in shards)
     cluster.kill(1)
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 1)
+    assert not cluster.client.verify("a").problems
+    for file in tmp_path.glob("nodes/n0/shards/a/*/00000[23].shard"):
+        file.unlink()
     assert len(cluster.client.verify("a").problems) == (0 if shared else 2)
 
 

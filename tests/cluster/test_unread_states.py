@@ -3,6 +3,7 @@
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -25,6 +26,12 @@ def repairs(cluster, run):
     return len(said(cluster.client.history(run), "repaired"))
 
 
+def remove_files(cluster, but=""):
+    for path in found_in(cluster.folder, "**/shards/a/*"):
+        if path.parents[2].name != but:
+            shutil.rmtree(path)
+
+
 def search(cluster, run, ranks=1, **choices):
     return qshard.exact(
         LATTICE, run=run, tolerance=1e-2, ranks=ranks, threads=1, cluster=cluster.path, **choices
@@ -42,7 +49,7 @@ def started(standing, workers, **timeouts):
     return cluster
 
 
-def test_each_reader_has_the_states_of_a_drained_machine_computed_again(standing, caplog):
+def test_each_reader_has_states_without_a_copy_computed_again(standing, caplog):
     cluster = started(standing, 3)
     found, where = search(cluster, "a", 2, states=2), {"threads": 1, "cluster": cluster.path}
     before = bits_of(cluster, "a")
@@ -55,6 +62,8 @@ def test_each_reader_has_the_states_of_a_drained_machine_computed_again(standing
         expected, drained = figures_of(read()), homes(cluster, "a")[: 1 + count % 2]
         for name in drained:
             cluster.client.drain(name)
+        assert figures_of(read()) == expected and repairs(cluster, "a") == count - 1
+        remove_files(cluster)
         assert figures_of(read()) == expected
         assert repairs(cluster, "a") == caplog.text.count("computed again from the start") == count
         for name in drained:
@@ -69,6 +78,8 @@ def test_states_outlive_a_machine_that_stays_away_and_one_that_loses_its_files(s
     search(cluster, "a", 2, vectors=2)
     expected, (gone, left) = analysis(cluster), homes(cluster, "a")
     cluster.kill(int(gone[1]))
+    assert analysis(cluster) == expected and repairs(cluster, "a") == 0
+    remove_files(cluster, but=gone)
     with ThreadPoolExecutor(2) as pool:
         assert [*pool.map(analysis, [cluster] * 2)] == [expected] * 2
     assert (homes(cluster, "a"), repairs(cluster, "a")) == ((left,), 1)
@@ -78,8 +89,8 @@ def test_states_outlive_a_machine_that_stays_away_and_one_that_loses_its_files(s
     assert analysis(cluster) == expected and repairs(cluster, "a") == 2
 
 
-@pytest.mark.parametrize(("storage", "moves"), [("full", 1), ("sector", 0)])
-def test_the_states_of_two_machines_meet(standing, storage, moves):
+@pytest.mark.parametrize("storage", ["full", "sector"])
+def test_the_states_of_two_machines_meet(standing, storage):
     """The full vector has only one shard, so no ranks can be on both."""
     cluster = started(standing, 2)
     where = {"storage": storage, "threads": 1, "cluster": cluster.path}
@@ -88,14 +99,17 @@ def test_the_states_of_two_machines_meet(standing, storage, moves):
     cluster.client.drain(first)
     qshard.exact("hubbard 2", run="b", tolerance=1e-2, ranks=1, **where)
     cluster.client.lift(first)
+    remove_files(cluster, but=first)
     with qshard.Connection(cluster.path) as connection:  # It keeps the ranks of its last request.
         overlap = partial(qshard.overlap, storage=storage, threads=1, cluster=connection)
         assert overlap("a", "a") == overlap("b", "b") == overlap("a", "b")
-    assert repairs(cluster, "a") + repairs(cluster, "b") == moves
+    assert repairs(cluster, "a") + repairs(cluster, "b") == 0
 
 
 @pytest.mark.parametrize("priority", [0, 1])
-def test_a_busy_machine_is_given_up_only_if_its_run_lends_no_slot(standing, priority):
+def test_the_files_of_a_busy_machine_are_read_whether_or_not_its_run_lends_a_slot(
+    standing, priority
+):
     cluster = started(standing, 1, refuse_s=2)
     search(cluster, "a")
     expected = analysis(cluster)
@@ -103,7 +117,7 @@ def test_a_busy_machine_is_given_up_only_if_its_run_lends_no_slot(standing, prio
     eventually(lambda: cluster.client.status("busy").step)
     cluster.start(2)
     search(cluster, "beside")
-    assert analysis(cluster) == expected and repairs(cluster, "a") == priority
+    assert analysis(cluster) == expected and repairs(cluster, "a") == 0
 
 
 @pytest.mark.parametrize("fault", ["machine", "leader", "stop"])
@@ -112,6 +126,7 @@ def test_only_a_stop_ends_a_request_whose_states_are_being_computed(standing, ar
     search(cluster, "a")
     expected = analysis(cluster)
     cluster.client.drain(homes(cluster, "a")[0])
+    remove_files(cluster)
     held = arm("rank.request", "pause", step=3)
     with ThreadPoolExecutor(1) as pool:
         reading = pool.submit(analysis, cluster)
@@ -135,7 +150,7 @@ def test_a_new_leader_does_not_hold_a_request_to_the_run_s_min_ranks(standing, a
     search(cluster, "a", 2, min_ranks=2)
     expected = analysis(cluster)
     cluster.client.drain("n1")
-    shutil.rmtree(cluster.folder / "nodes/n1/shards/a")
+    remove_files(cluster)
     held = arm("rank.request", "pause", step=3)
     with ThreadPoolExecutor(1) as pool:
         reading = pool.submit(analysis, cluster)
@@ -152,6 +167,7 @@ def test_states_are_computed_at_the_highest_priority_that_waits_for_them(standin
     search(cluster, "a")
     expected = analysis(cluster)
     cluster.client.drain(homes(cluster, "a")[0])
+    remove_files(cluster)
     train(cluster.client, "busy", ENDLESS, ranks=1)
     eventually(lambda: cluster.client.status("busy").step)
     with ThreadPoolExecutor(2) as pool:
@@ -171,12 +187,13 @@ def test_a_request_outlasts_resumes_that_interrupt_its_repair(standing, arm):
     search(cluster, "a")
     expected = analysis(cluster)
     cluster.client.drain(homes(cluster, "a")[0])
+    remove_files(cluster)
     held = arm("rank.request", "pause", times=3, step=3)
     with ThreadPoolExecutor(1) as pool:
         reading = pool.submit(analysis, cluster)
         for count in range(3):
             eventually(lambda count=count: len(held.firings) > count)
-            list(cluster.client.resume("a"))
+            cluster.client.resume("a", 1000 + count).close()
         assert reading.result() == expected
 
 
@@ -189,10 +206,41 @@ def test_a_folder_in_a_ledger_is_not_said_to_have_lost_its_clusters_files(standi
         qshard.analyze(run=cluster.folder / "ledger/runs/search")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks read only their own disks")
+@pytest.mark.parametrize("place", ["shard folder", "directory"])
+def test_removed_states_are_computed_again_for_their_reader(standing, tmp_path, place):
+    where = {"run": str(tmp_path / "a")}
+    if place == "shard folder":
+        (cluster := standing(shard_folder=str(tmp_path / "shards"))).start(0)
+        where = {"run": "a", "cluster": cluster.path}
+    qshard.exact("hubbard 4 u=4", **where)
+    expected = qshard.ci_matrix(**where).tobytes()
+    for damage in Path.unlink, lambda path: path.write_bytes(bytes(path.stat().st_size)):
+        damage(*found_in(tmp_path, "**/*.shard"))
+        assert qshard.ci_matrix(**where).tobytes() == expected
+    assert qshard.status(**where).state == "done" and not qshard.verify(**where).problems
+
+
+def test_a_request_outlasts_a_leader_that_has_saved_on_the_way_to_its_states(standing, arm):
+    cluster = started(standing, 1)
+    search(cluster, "a", save_state=2)
+    expected = analysis(cluster)
+    remove_files(cluster)
+    held = arm("rank.request", "pause", step=3)
+    with ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(analysis, cluster)
+        eventually(lambda: held.firings)
+        assert not stored_states(cluster.client.look_up("a")[1])
+        cluster.kill(0)
+        cluster.start(0, slots=0)
+        assert reading.result() == analysis(cluster) == expected
+
+
 def test_intact_files_on_a_drained_machine_are_read_without_a_new_search(standing):
     cluster = started(standing, 2)
     search(cluster, "a")
-    cluster.client.drain(homes(cluster, "a")[0])
-    analysis(cluster)
+    expected = analysis(cluster)
+    (writer,) = homes(cluster, "a")
+    cluster.client.drain(writer)
+    remove_files(cluster, but=writer)
+    assert analysis(cluster) == expected
     assert repairs(cluster, "a") == 0

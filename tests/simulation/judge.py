@@ -52,6 +52,10 @@ class Judge:
         runs = (run for run in self._current.values() if run and run.problem not in self._given_up)
         return [run.name for run in runs if run.entry.activity.state in ("queued", "running")]
 
+    @property
+    def entries(self):
+        return {name: run.entry for name, run in self._current.items() if run}
+
     def cannot_fit(self, name, nodes):
         if (run := self._current.get(name)) is None:
             return False

@@ -6,7 +6,6 @@ from types import SimpleNamespace
 
 from qshard.cluster.coordinator.main import CoordinatorProcess
 from qshard.cluster.node.agent import Agent
-from qshard.cluster.node.settings import NodeSettings
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire import cluster_file
@@ -14,7 +13,7 @@ from qshard.wire.cluster_file import ClusterFile, Coordinator, SiteEtcd
 from tests.simulation import bucket
 from tests.simulation.etcd import Line, Store
 from tests.simulation.network import COORDINATOR_PORT, Host, HostProcess
-from tests.simulation.positions import StandInDisks
+from tests.simulation.positions import OwnDiskSettings, StandInDisks
 from tests.simulation.ranks import StandInForkServer
 from tests.simulation.world import Killed
 
@@ -23,7 +22,7 @@ _SUPERVISOR = SimpleNamespace(setblocking=lambda _: None)
 
 
 class Cluster:
-    """`write` makes the coordinators' writes to the ledger. `folder` stays empty.
+    """`write` makes the coordinators' writes to the ledger. `folder` gets the nodes' files.
 
     With no `coordinators`, it lives in a bucket.
     """
@@ -101,7 +100,7 @@ class Node:
         self._boots += 1
         self.passed_rehearsals = set()
         """The problems for which it has had the usual result while it held no state."""
-        self._settings = NodeSettings(
+        self._settings = OwnDiskSettings(
             cluster=self.cluster.file,
             name=self.host.name,
             instance=f"{self.host.name}.{self._boots}",

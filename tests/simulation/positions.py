@@ -1,10 +1,22 @@
-"""The stand-in ranks' saved positions. Only their folders are real, for the agents to remove."""
+"""The stand-in ranks' disks. Their small files are real, for the agents to copy and remove."""
 
-from collections import defaultdict
+import shutil
+from pathlib import Path
 from typing import NamedTuple
 
+import xxhash
+
+from qshard.cluster.node.settings import NodeSettings
 from qshard.rank.requests import PositionReply, Step
+from qshard.storage.saved_files import files_of_entry, position_file_name
 from qshard.storage.saved_position import PositionFile
+
+
+class OwnDiskSettings(NodeSettings, frozen=True):
+    """The nodes share their folder, but for the shard files."""
+
+    def shard_folder(self, run):
+        return Path(self.folder, "shards", self.name, run)
 
 
 class Snapshot(NamedTuple):
@@ -15,47 +27,57 @@ class Snapshot(NamedTuple):
     """The request's own checks find that at its end."""
 
 
+def write_file(path, content):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(content)
+    return xxhash.xxh3_128_digest(content)
+
+
 class StandInDisks:
-    """All machines' position files."""
+    """All machines' files."""
 
     def __init__(self, cluster):
         self._cluster, self._snapshots = cluster, {}
-        self._files = defaultdict(set)
-        """By node, each file's folder and rank."""
         self.damaged_share = 0.0
 
     def wipe(self, node):
-        self._files.pop(node, None)
+        shutil.rmtree(self._disk_of(node), ignore_errors=True)
 
     def save(self, server, order, request, point):
         world, mesh = self._cluster.world, server.mesh
-        (server.shard_folder / order.folder).mkdir(parents=True, exist_ok=True)
         is_damaged = mesh.is_damaged or world.rng.random() < self.damaged_share
         self._snapshots.setdefault(order.folder, Snapshot(request, point, mesh.left_s, is_damaged))
-        for rank in server.own_ranks:
-            self._files[server.node].add((order.folder, rank))
-        for rank, partner in enumerate(order.partners):
-            if partner in server.own_ranks:
-                self._files[server.node].add((order.folder, rank))
-                if rank in server.own_ranks:
-                    world.complain(f"both copies of rank {rank} are on one machine")
+        for path in self._paths_of(server, order.folder):
+            file_hash = write_file(path, order.folder.encode())
         newcomers = server.newcomers_in(request) if isinstance(request, Step) else []
         if not all(stages.is_tested or request.step == 1 for stages in newcomers):
             world.complain("a position holds the work of an untested machine")
-        return PositionReply(file=PositionFile(0, b""))
+        return PositionReply(file=PositionFile(len(order.folder), file_hash))
 
     def restore(self, server, saved):
-        """Return the snapshot, or None if some rank's file is on none of the machines."""
-        world, mesh = self._cluster.world, server.mesh
-        files = set().union(*(self._files[peer.node] for peer in mesh.servers))
-        if not all((saved.folder, rank) in files for rank in range(len(saved.files))):
+        """Return the snapshot, or None if some rank's file is not on its machine."""
+        paths = [
+            path for peer in server.mesh.servers for path in self._paths_of(peer, saved.folder)
+        ]
+        if not all(path.exists() for path in paths):
             return None
-        if not (server.shard_folder / saved.folder).exists():
-            world.counts["removed position"] += 1  # A leader that was replaced may ask for one.
-            return None
-        self._files[server.node] |= {(saved.folder, rank) for rank in server.own_ranks}
+        world = self._cluster.world
+        if any(path.read_text() != saved.folder for path in paths):
+            world.complain("a rank finds a part of a file, or another file")
         snapshot, last = self._snapshots[saved.folder], self._cluster.manifest_of(server.launch.run)
         is_known = isinstance(snapshot.request, Step) and last and last.epoch <= server.launch.epoch
         if is_known and last.step >= snapshot.request.step:
             world.complain("ranks go on from a position of another step")
         return snapshot
+
+    def lone_files(self, run, entry):
+        """Name the run's files that are on one machine, though two could have them."""
+        disks = [self._disk_of(node) / run for node in self._cluster.nodes if node.slots]
+        names = (file.name for file in files_of_entry(entry))
+        return [name for name in names if sum((d / name).exists() for d in disks) == 1 < len(disks)]
+
+    def _disk_of(self, node):
+        return Path(self._cluster.folder, "shards", node.host.name)
+
+    def _paths_of(self, server, folder):
+        return [server.shard_folder / folder / position_file_name(at) for at in server.own_ranks]

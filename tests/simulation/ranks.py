@@ -2,7 +2,7 @@
 
 A plan is a problem's number. A step adds 1 to the parameter, and its energy tells both. So a step
 that is lost, applied twice or computed for another problem shows in every later energy.
-Shard files are reported and never written, so a run that is resumed has them to repair.
+Every third problem's shard files are reported and never written, so a resume has them to repair.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord, file_name
 from tests.simulation.handovers import HandoverStages
+from tests.simulation.positions import write_file
 
 _QUBITS = 12
 _STEPS_PER_ROUND = 2
@@ -323,6 +324,11 @@ class StandInJobServer(JobServerMonitor):
         self._hear(orders.Worked(ticket, tuple(map(Report.with_checksum, reports))))
         self._mesh.try_to_begin()
 
+    def _saved(self, record, name):
+        content, path = bytes(8 * (record.stop - record.start)), self.shard_folder / name
+        file_hash = write_file(path, content) if self._problem % 3 else bytes(16)
+        return replace(record, file=name, file_hash=file_hash.hex())
+
     def _report(self, rank, outcome, save_as, point):
         ownership = _ownership(self.launch.roster.placed.ranks)
         shards = tuple(
@@ -330,10 +336,7 @@ class StandInJobServer(JobServerMonitor):
             for shard in ownership.shards_of(rank)
         )
         if save_as:
-            shards = tuple(
-                replace(each, file=file_name(save_as, each.shard), file_hash="00" * 16)
-                for each in shards
-            )
+            shards = tuple(self._saved(each, file_name(save_as, each.shard)) for each in shards)
         block = _state(self._point[:0] if rank else self._point)
         points = (hash_of([point]),)
         seconds = {"forward": 0.1, "exchange": self.node.cluster.exchange_s}

@@ -30,6 +30,8 @@ FIRST_STORE_SEED = 2_000_000
 """From this one on the cluster lives in a bucket. Every fourth seed is otherwise like the last."""
 _CALM_AT_S, _SPOT_CALM_AT_S = 50, 30
 _LONGEST_S = 1500
+_MENDING_S = 300
+"""Longer than a machine is passed over after it has kept a copy waiting."""
 _COUNTED = {
     "leads in term": "term",
     "the last one's ranks": "adoption",
@@ -164,3 +166,13 @@ def _play(world, folder, steerers, at_stage, loses_disks, in_store):
 
     if not world.run_until(lambda: world.problems or is_idle(), _LONGEST_S):
         world.complain("ranks are left that no job has")
+
+    def lone_files():
+        return [name for each in judge.entries.items() for name in cluster.disks.lone_files(*each)]
+
+    give_up_at = world.now + _MENDING_S
+    while (lone := lone_files()) and world.now < give_up_at and not world.problems:
+        until = world.now + 5
+        world.run_until(lambda until=until: world.now >= until, give_up_at + 5)
+    if lone and not world.problems:
+        world.complain(f"{lone[0]} stays on one machine")

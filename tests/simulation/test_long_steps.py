@@ -154,7 +154,7 @@ def test_positions_are_saved_only_once_machines_are_lost_and_do_not_pile_up(tmp_
         for _ in range(5):
             scene.until("s of a step, in")
         let_pass(scene.world, 1)
-        assert len(list(tmp_path.glob("shards/a/position-*"))) == 1
+        assert len({path.name for path in tmp_path.glob("shards/*/a/position-*")}) == 1
         scene.cluster.disks.wipe(scene.nodes[4])
         scene.nodes[4].halt()
         scene.cluster.leader.restart_coordinator()

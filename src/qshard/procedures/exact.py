@@ -1,15 +1,15 @@
 """The search for exact eigenstates. Each step is one application of H."""
 
 import math
-from collections.abc import Generator, Sequence
-from typing import TYPE_CHECKING, Any
+from collections.abc import Collection, Generator, Sequence
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
-from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
+from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure, Read
 from qshard.rank.eigen.progress import Application, Eigenvalue, SearchProgress, vector_name
 from qshard.rank.requests import Operate, Outcome
 from qshard.storage.advance import Advance
@@ -28,8 +28,12 @@ _UNSAVED_S, _WORK_PER_SAVE = 600.0, 20.0
 """Vectors are saved unasked after so much work, and so many times as much as the last save took."""
 _REPEATED_S = 30.0
 """They are also saved once a failure has made the ranks repeat this much."""
+_FIRST_REPEATED_S = 5.0
+"""On the way they are saved after this much, and then after twice as much each time."""
 _PROOF_VECTOR = vector_name(1)
 _MOST_REPETITIONS = 3
+
+_Reaching: TypeAlias = Generator[Ask | Commit | Read, Any, SearchProgress]
 
 
 class SearchRecord(Struct, frozen=True):
@@ -46,6 +50,8 @@ class SearchRecord(Struct, frozen=True):
     """On the state that `latest` seeks, once the penalty was measured. None if it is another."""
     polishes: bool = field(name="polishes", default=False)
     """As in `Application`. Searches that releases up to 0.4.0 began do not, and keep their bits."""
+    is_provisional: bool = field(name="is_provisional", default=False)
+    """Whether the vectors are from a repetition that has not yet reached `latest`'s digests."""
 
     @classmethod
     def of(cls, entry: RunEntry) -> "SearchRecord":
@@ -116,7 +122,14 @@ class ExactSearch(Procedure):
 
     @property
     def needs_ranks(self) -> bool:
-        return super().needs_ranks or self._has_unsaved_states or self._lacks_its_bound
+        is_due = self._has_unsaved_states or self._lacks_its_bound
+        return super().needs_ranks or is_due or SearchRecord.of(self.entry).is_provisional
+
+    @property
+    def awaited_digests(self) -> Collection[int]:
+        record = SearchRecord.of(self.entry)
+        is_awaited = record.is_provisional and record.latest.is_finished
+        return record.latest.digests.values() if is_awaited else ()
 
     @property
     def own_rehearsal(self) -> tuple[Floats, float] | None:
@@ -145,20 +158,26 @@ class ExactSearch(Procedure):
                     record, plan=self.entry.spec.plan, proof=proof, polishes=not latest.applications
                 )
                 yield Commit(Advance(data=codec.encode(record)))
-            if (repeated := (yield from self._catch_up(saved, latest))) is not latest:
+            repeated = yield from self._catch_up(saved, latest)
+            is_provisional = SearchRecord.of(self.entry).is_provisional
+            if repeated is not latest:
                 message = (
                     f"the steps up to {self.step} came out otherwise when tested machines repeated "
                     "them, twice alike. The search goes on from the repetition"
                 )
                 events, latest = (StoredEvent("repaired", message),), repeated
-                if self.save_state == "never":
+                if self.save_state == "never" and not is_provisional:
                     yield Commit(Advance(data=self._encoded(latest, saved), events=events))
                 else:
                     yield from self._save(saved := latest, events)
             elif is_lost:
                 message = f"the vectors of step {self.step} were computed and saved again"
                 yield from self._save(saved := latest, (StoredEvent("repaired", message),))
-            elif self._has_unsaved_states or self._has_worked(saved, latest, _REPEATED_S):
+            elif (
+                is_provisional
+                or self._has_unsaved_states
+                or self._has_worked(saved, latest, _REPEATED_S)
+            ):
                 yield from self._save(saved := latest)
         while self.has_steps_left:
             answer: JointAnswer = yield self._ask_step(latest, self.step + 1)
@@ -220,19 +239,20 @@ class ExactSearch(Procedure):
         """Tell whether the search has ended, and has made its states if they are to be saved."""
         return progress.is_finished and (bool(progress.slots) or not self._wants_states)
 
-    def _catch_up(
-        self, saved: SearchProgress, latest: SearchProgress
-    ) -> Generator[Ask, Any, SearchProgress]:
+    def _catch_up(self, saved: SearchProgress, latest: SearchProgress) -> _Reaching:
         """Bring new ranks from the saved vectors to the last committed step, and return `latest`.
 
         Damage that is too small for any check may have changed the committed steps. So a repetition
         is returned instead if it comes out twice alike, on machines that pass the proof in between.
+        Such damage may also be in provisional vectors, so no second repetition starts from those.
         """
         earlier = None
         for _ in range(_MOST_REPETITIONS):
             if earlier:
                 yield self._ask_proof()
-            progress = yield from self._repeat(saved, latest.applications)
+                if SearchRecord.of(self.entry).is_provisional:
+                    saved = SearchProgress()
+            progress = yield from self._repeat(saved, latest)
             if (found := codec.encode(progress)) == codec.encode(latest):
                 break
             if found == earlier:
@@ -242,14 +262,21 @@ class ExactSearch(Procedure):
             yield self._ask_about_vectors(latest, {})
         return latest
 
-    def _repeat(self, saved: SearchProgress, until: int) -> Generator[Ask, Any, SearchProgress]:
+    def _repeat(self, saved: SearchProgress, latest: SearchProgress) -> _Reaching:
+        """Repeat the steps between the two. Saves on the way let it get through frequent losses."""
         if saved.digests:
             start = {name: vector.state for name, vector in self.entry.vectors.items()}
             yield self._ask_about_vectors(saved, start)
-        progress = saved
+        progress, until, interval_s = saved, latest.applications, _FIRST_REPEATED_S
         while progress.applications < until and not (progress.is_finished and progress.slots):
-            step = self.step + 1 + progress.applications - until
-            answer: JointAnswer = yield self._ask_step(progress, step)._replace(is_interlude=True)
+            step = self.step + progress.applications - until
+            is_due = self.saves_at(step) or self._has_worked(saved, progress, interval_s)
+            if is_due and progress is not saved and progress.digests and self.can_afford_a_save:
+                yield from self._save(saved := progress, latest=latest)
+                interval_s = min(2 * interval_s, _UNSAVED_S)
+            answer: JointAnswer = yield self._ask_step(progress, step + 1)._replace(
+                is_interlude=True
+            )
             progress = codec.decode(answer.outcome.data, SearchProgress)
         return progress
 
@@ -272,19 +299,26 @@ class ExactSearch(Procedure):
         request = Operate(KIND, self.step, b"", names, start, CIRCUIT_END)
         return Ask(request, (), digests, f"a vector of step {self.step}", is_interlude=True)
 
-    def _save(self, progress: SearchProgress, events: tuple[StoredEvent, ...] = ()) -> Actions:
-        vectors = {}
+    def _save(
+        self,
+        progress: SearchProgress,
+        events: tuple[StoredEvent, ...] = (),
+        latest: SearchProgress | None = None,
+    ) -> Actions:
+        """Save the ranks' vectors. They are provisional if the search has got to a `latest`."""
+        vectors, record = {}, SearchRecord.of(self.entry)
         if progress.digests:
             ask = self._ask_about_vectors(progress, {})
             answer: JointAnswer = yield ask._replace(saves=tuple(ask.digests))
+            step = self.step + progress.applications - (latest or progress).applications
             params = self.entry.spec.initial_params[:0]
-            vectors = {
-                name: SavedState(self.step, params, answer.vectors[name]) for name in ask.digests
-            }
-        yield Commit(
-            Advance(data=self._encoded(progress, progress), vectors=vectors, events=events)
-        )
+            vectors = {name: SavedState(step, params, answer.vectors[name]) for name in ask.digests}
+        if latest:
+            data = codec.encode(replace(record, saved=progress, is_provisional=True))
+        else:
+            data = self._encoded(progress, progress)
+        yield Commit(Advance(data=data, vectors=vectors, events=events))
 
     def _encoded(self, latest: SearchProgress, saved: SearchProgress) -> bytes:
         record = replace(SearchRecord.of(self.entry), plan=self.entry.spec.plan, bound=UNSET)
-        return codec.encode(replace(record, latest=latest, saved=saved))
+        return codec.encode(replace(record, latest=latest, saved=saved, is_provisional=False))

@@ -1,6 +1,6 @@
 """What a kind of durable job provides, and the actions that it may ask its driver for."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Literal, NamedTuple, TypeAlias
 
@@ -170,6 +170,11 @@ class Procedure:
     @property
     def needs_ranks(self) -> bool:
         return self.needs_client or self.files_are_damaged or self.has_steps_left
+
+    @property
+    def awaited_digests(self) -> Collection[int]:
+        """Those of the vectors that it had saved, and that a repair under way will save again."""
+        return ()
 
     @property
     def will_plan_again(self) -> bool:

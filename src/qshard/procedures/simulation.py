@@ -9,6 +9,7 @@ from qshard.arrays import Floats
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
 from qshard.rank.requests import Prepare
 from qshard.storage.advance import Advance
+from qshard.storage.history import StoredEvent
 from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
 from qshard.storage.state import StoredState
 
@@ -31,6 +32,10 @@ class StagedSimulation(Procedure):
         return self.entry.position == CIRCUIT_END
 
     @property
+    def needs_ranks(self) -> bool:
+        return self.files_are_damaged or not self.repair_only
+
+    @property
     def own_rehearsal(self) -> tuple[Floats, float] | None:
         return self.entry.spec.initial_params, 0.0  # It has only a few passes.
 
@@ -42,7 +47,7 @@ class StagedSimulation(Procedure):
         done = self._passes_saved(stops)
         ends = _stages_after(done, stops)
         stages = zip([done, *filter(None, ends)], ends, strict=True) if done < stops[-1] else ()
-        return [self._ask(first, stop, None, is_saved=True) for first, stop in stages]
+        return [self._ask(first, stop, None, self._may_save_at(stop)) for first, stop in stages]
 
     def actions(self, stops: Sequence[int]) -> Actions:
         params, end, done = self.entry.spec.initial_params, stops[-1], self._passes_saved(stops)
@@ -55,13 +60,27 @@ class StagedSimulation(Procedure):
             digest = (yield self._ask_trial({})).vectors[PSI].digest
             yield Commit(Advance(data=codec.encode(Trial(self.entry.spec.plan, digest))))
         for stop in _stages_after(done, stops):
-            is_saved = (stop is None or self.can_afford_a_save) and not is_finished
+            is_last = self._ends_at(stop)
+            is_due = is_last or (self.can_afford_a_save and self._may_save_at(stop))
+            is_saved = is_due and not is_finished
             ask = restored or self._ask(done, stop, start, is_saved)
             answer: JointAnswer = yield ask
             if ask.saves:
                 vectors = {PSI: SavedState(0, params, answer.vectors[PSI], stop)}
-                yield Commit(Advance(position=stop or CIRCUIT_END, vectors=vectors))
+                events = (StoredEvent("repaired", "the state was computed and saved again"),)
+                told = events if self.repair_only else ()
+                yield Commit(Advance(position=stop or CIRCUIT_END, vectors=vectors, events=told))
+            if is_last:
+                return
             done, start, restored = stop or end, None, None
+
+    def _ends_at(self, stop: int | None) -> bool:
+        """Tell whether a stage is the last. A repair goes only as far as the saved state."""
+        return stop is None or (self.repair_only and stop >= self.entry.position)
+
+    def _may_save_at(self, stop: int | None) -> bool:
+        """A repair keeps the state's digest in the ledger until it has reproduced that."""
+        return self._ends_at(stop) or not self.repair_only
 
     @property
     def _trial(self) -> Trial | None:

@@ -27,3 +27,5 @@ class SavedPosition(Struct, frozen=True, kw_only=True):
     """Those under which the request had written shard files by then."""
     work_seconds: float = field(name="work_seconds")
     save_seconds: float = field(name="save_seconds")
+    earlier_seconds: float = field(name="earlier_seconds", default=0.0)
+    """The work of the requests before this one that no saved vector holds."""

@@ -284,7 +284,6 @@ class Client:
         if not (repair and verdict.problems) or records.has_lost_plan(verdict, entry.spec):
             return verdict
         run, entry = self._existing(run)
-        records.require_resumable(run.name, entry)
         submission.require_arithmetic(entry)
         backend, goal = self._backend, calls.GivenGoal(repair_only=True)
         if not (isinstance(backend, PrivateBackend) and backend.repair_for_cluster(run)):

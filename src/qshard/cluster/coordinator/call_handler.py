@@ -64,7 +64,10 @@ class CallHandler:
         await self._queue.keep_trying_unreadable()
 
     async def keep_removing_deleted(self) -> None:
-        await self._changes.keep_removing_deleted()
+        """Remove the files that nothing needs, and copy those that are short of a home."""
+        homes = self._runs.context.store.homes
+        mending = [homes.keep_mending(self._runs.files_of)] if homes else []
+        await asyncio.gather(self._changes.keep_removing_deleted(), *mending)
 
     async def keep_reading_runs(self) -> None:
         assert self._runs.surveyor.runs

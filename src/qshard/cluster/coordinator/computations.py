@@ -1,7 +1,6 @@
 """The calls that store nothing."""
 
 import asyncio
-from collections import Counter
 from pathlib import Path
 from typing import TypeVar
 from weakref import WeakValueDictionary
@@ -12,17 +11,20 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.cluster.coordinator.job import ComputeJob, UnreadFilesError
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
+from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.recomputation import recompute
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Result
 from qshard.errors import InputError, QshardError, RefusedError
+from qshard.procedures.kinds import procedure_at
 from qshard.rank.requests import Prepare, RequestSeries, StoredVector
 from qshard.storage.directory import has_shards_elsewhere
+from qshard.storage.saved_files import files_of_states
 from qshard.storage.view import RunView
 
 _KEPT_PLANS = 8
-_MOST_REPAIRS_ALIKE = 3
-"""For one request, of files on the same machines and for the same readers."""
+_MOST_REPAIRS = 3
+"""For one request."""
 
 _Request = TypeVar("_Request", bound=Struct)
 
@@ -47,53 +49,59 @@ class Computations:
         if len(self._plans) >= _KEPT_PLANS:
             del self._plans[next(iter(self._plans))]
         load = self._plans[call.plan_hash] = load or orders.Load(call.plan_hash, call.plan)
-        if not self._context.store.is_shared and _vectors_of(call.request):
-            return await self._read_from_own_disks(call, load, tell)
-        request = await self._with_present_files(call.request)
-        while True:
-            try:
-                return await self._in_turn(replace(call, request=request), load, tell)
-            except QshardError:  # While it waited, its run may have been deleted or repaired.
-                tried, request = request, await self._with_present_files(request)
-                if codec.encode(_vectors_of(tried)) == codec.encode(_vectors_of(request)):
-                    raise
+        if _vectors_of(call.request):
+            return await self._read(call, load, tell)
+        return await self._in_turn(ComputeJob(call, load), tell)
 
-    async def _in_turn(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
+    async def _in_turn(self, job: ComputeJob, tell: Tell) -> Result:
         if not self._context.is_private:
-            return await self._runs.result_of(ComputeJob(call, load), tell)
+            return await self._runs.result_of(job, tell)
         # A second copy of the state on the one machine would gain nothing.
-        async with self._turns.setdefault(call.plan_hash, asyncio.Lock()):
-            return await self._runs.result_of(ComputeJob(call, load), tell)
+        async with self._turns.setdefault(job.load.plan_hash, asyncio.Lock()):
+            return await self._runs.result_of(job, tell)
 
-    async def _read_from_own_disks(
-        self, call: calls.Compute, load: orders.Load, tell: Tell
-    ) -> Result:
-        """Answer on the machines that have the files, or compute those again on others."""
-        repairs = Counter[object]()
+    async def _read(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
+        """Answer from stored states. Those without an intact copy are computed again first."""
+        repairs, store = 0, self._context.store
         while True:
-            call = replace(call, request=await self._with_present_files(call.request))
-            vectors = _vectors_of(call.request)
-            try:
-                return await self._read_at(_home_of(vectors), call, load, tell)
-            except UnreadFilesError as error:
-                readers, cause = error.readers, str(error)
-            elsewhere = [each for each in vectors if {*each.state.nodes} - {*readers}]
-            for vector in elsewhere or vectors:
-                case = vector.run, vector.state.nodes, readers
-                if repairs[case] == _MOST_REPAIRS_ALIKE:
-                    raise QshardError(
-                        f"{cause}, although {vector.run} has computed its states again. With a "
-                        "shard folder, any machine can read them"
-                    )
-                repairs[case] += await recompute(self._runs, vector, readers, call.options, tell)
+            request = await self._with_present_files(call.request)
+            vectors = _vectors_of(request)
+            if all(each.state.attempt for each in vectors):
+                try:
+                    return await self._read_files(replace(call, request=request), load, tell)
+                except QshardError as error:  # Its run may have been deleted or repaired meanwhile.
+                    present = _vectors_of(await self._with_present_files(request))
+                    if codec.encode(present) != codec.encode(vectors):
+                        continue
+                    if not isinstance(error, UnreadFilesError) or repairs >= _MOST_REPAIRS:
+                        raise
+            is_counted = True
+            for vector in vectors:
+                if not (
+                    vector.state.attempt and await store.mend(vector.run, [vector.state], True)
+                ):
+                    is_counted &= await recompute(self._runs, vector, call.options, tell)
+            repairs += is_counted
 
-    async def _read_at(
-        self, home: tuple[str, ...], call: calls.Compute, load: orders.Load, tell: Tell
-    ) -> Result:
-        """Take a rank for each that wrote files, or all slots if so many cannot hold the state."""
+    async def _read_files(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
+        """Without a shard folder, take a rank for each that wrote files, on its machine if free.
+
+        If so many cannot hold the state, take all slots.
+        """
+        if not (homes := self._context.store.homes):
+            return await self._in_turn(ComputeJob(call, load), tell)
+        vectors = _vectors_of(call.request)
+        home = _home_of(vectors)
+
+        async def bring_files(seats: list[Machine]) -> str:
+            problems = [
+                await homes.bring(each.run, files_of_states(each.state), seats, is_patient=True)
+                for each in vectors
+            ]
+            return next(filter(None, problems), "")
 
         async def result_on(ranks: int | None) -> Result:
-            job = ComputeJob(call, load, home)
+            job = ComputeJob(call, load, home, bring_files)
             job.options = replace(call.options, ranks=ranks, ranks_by_forecast=False)
             return await self._runs.result_of(job, tell)
 
@@ -117,7 +125,7 @@ class Computations:
         return replace(request, bra=bra, stored=stored)
 
     async def _as_stored(self, vector: StoredVector) -> StoredVector:
-        """Let ranks read only files that a run's record names."""
+        """Let ranks read only files that a run's record names. Amid a repair it may name none."""
         is_folder = self._context.is_private
         if is_folder and await asyncio.to_thread(has_shards_elsewhere, Path(vector.run)):
             raise InputError(
@@ -128,6 +136,8 @@ class Computations:
         for saved in view.entry.vectors.values():
             if (saved.state.shape, saved.state.digest) == (vector.state.shape, vector.state.digest):
                 return replace(vector, state=saved.state)
+        if vector.state.digest in procedure_at(view.entry).awaited_digests:
+            return replace(vector, state=replace(vector.state, attempt=None, file_hashes=b""))
         raise QshardError(f"the run {vector.run} has replaced that state's files. Ask again")
 
 

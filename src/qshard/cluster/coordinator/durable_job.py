@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
 from qshard.cluster.coordinator.positions import Positions, has_files_from_before_a_loss
@@ -20,9 +21,12 @@ from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.procedures.procedure import Ask, Commit, Read, next_action
 from qshard.rank.requests import Operate, Prepare, Request, Step, points_of, saving_as
+from qshard.storage.advance import Advance
 from qshard.storage.history import StepRecord
 from qshard.storage.ledger import DamagedError
 from qshard.storage.run import Run
+from qshard.storage.saved_files import files_of_states
+from qshard.storage.state import StoredState
 from qshard.wire import clock
 from qshard.wire.timeouts import scaled_timeout_s
 
@@ -119,6 +123,7 @@ class DurableJob(RunJob):
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         self._begun, self.result, group.doubted = deque(), None, self._doubted
         started = self._next_save_at = clock.now()
+        self.positions.begin_anew()
         if not await self._prove(group):
             return Reason.NEW_PLAN
         await self._skip_to_position(group)
@@ -187,6 +192,8 @@ class DurableJob(RunJob):
                 await self.pruning.wait(_PRUNING_S)
             if held is not None:
                 restored = await self.positions.restore(group, ask, held)
+            if (homes := self.context.store.homes) and not restored:
+                await homes.bring(self.run, files_of_states(*_starts_of(ask.request)), group.seats)
             self._begin(group, ask, restored)
         if not ask.is_interlude:
             self.last_commit_at = self.last_commit_at or clock.now()
@@ -216,6 +223,7 @@ class DurableJob(RunJob):
             raise
 
     async def _commit(self, group: RankGroup, reports: Reports, commit: Commit) -> None:
+        began_at, safety = clock.now(), await self._secure(commit.advance)
         now, record = clock.now(), None
         if commit.is_step:
             outcome = reports.outcome
@@ -244,10 +252,27 @@ class DurableJob(RunJob):
             await self.prune_files()
         if has_saved:
             self.procedure.files_are_damaged = False
-            self._next_save_at = clock.now() + _WORK_PER_SAVE * reports.phase_seconds.get("save", 0)
+            save_s = reports.phase_seconds.get("save", 0) + now - began_at
+            self._next_save_at = clock.now() + _WORK_PER_SAVE * save_s
+        if safety:
+            self.note_named(safety)
+            self.positions.note_save(safety.is_safe)
         if has_files_from_before_a_loss(before, self.entry):
             self.check_files_again()
             raise RestartOnOtherRanks
+
+    async def _secure(self, advance: Advance) -> Safety | None:
+        """Copy the files of new vectors. One that is lost already must not replace a whole one."""
+        old = {saved.state.attempt for saved in self.entry.vectors.values()}
+        states = [each.state for each in (advance.vectors or {}).values()]
+        if not (new := [state for state in states if state.attempt not in old]):
+            return None
+        files = files_of_states(*new) if self.context.store.homes else {}
+        safety = await self.secure(files, replaces=bool(old))
+        if safety.lost_on and self.procedure.loads_vectors:
+            message = f"{listing(safety.lost_on)}: a saved file was lost before it was copied"
+            raise Failure("crash", message, safety.lost_on)
+        return safety
 
     def _known_rehearsal(self, group: RankGroup) -> KnownRehearsal | None:
         known = self._rehearsal
@@ -344,6 +369,13 @@ class DurableJob(RunJob):
                 if not untested <= group.counts.keys():  # One has left again.
                     raise RestartOnOtherRanks
             self._proven |= {machine.hello.instance for machine in verdicts}
+
+
+def _starts_of(request: Request) -> list[StoredState]:
+    """List the vectors of its own run that a request loads."""
+    if isinstance(request, Operate):
+        return list(request.start.values())
+    return [request.start] if isinstance(request, Prepare) and request.start else []
 
 
 def _rehearsed_s(phase_seconds: dict[str, float]) -> float:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from enum import Enum
 from typing import TYPE_CHECKING, TypeAlias
 
@@ -282,21 +282,27 @@ class Job:
 
 
 class UnreadFilesError(QshardError):
-    """A request's ranks, whose machines are the `readers`, lack a state's files."""
-
-    def __init__(self, message: str, readers: tuple[str, ...]) -> None:
-        super().__init__(message)
-        self.readers = readers
+    """A request's ranks cannot load a stored state."""
 
 
 class ComputeJob(Job):
-    """One request. Its ranks stay for the next one on the same plan."""
+    """One request. Its ranks stay for the next one on the same plan.
+
+    If it loads stored states, `home` has the machines that saved them, and `bring_files` is given
+    the machine of each rank before they begin. It returns why a file did not arrive.
+    """
 
     is_request = True
 
-    def __init__(self, call: calls.Compute, load: orders.Load, home: tuple[str, ...] = ()) -> None:
+    def __init__(
+        self,
+        call: calls.Compute,
+        load: orders.Load,
+        home: tuple[str, ...] = (),
+        bring_files: Callable[[list[Machine]], Awaitable[str]] | None = None,
+    ) -> None:
         super().__init__("", call.options)
-        self._home = self._readers = home
+        self._home, self._bring_files, self._copy_problem = home, bring_files, ""
         self.load, self._request = load, call.request
         parts = call.request.requests if isinstance(call.request, RequestSeries) else [call.request]
         self.queries = tuple(q for each in parts if isinstance(each, Prepare) for q in each.queries)
@@ -310,15 +316,15 @@ class ComputeJob(Job):
         return bool(self._home) and not self.has_waited
 
     def failed(self, cause: orders.Cause, message: str) -> None:
-        if cause == "stored" and self._home:
-            raise UnreadFilesError(message, self._readers)
-        if cause == "stored" and cause in self.causes:
-            raise QshardError(f"{message}. qshard verify --repair computes the run's states again")
+        if cause == "stored":
+            uncopied = self._copy_problem and f". It was not copied {self._copy_problem}"
+            raise UnreadFilesError(message + uncopied)
         super().failed(cause, message)
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
+        if self._bring_files:
+            self._copy_problem = await self._bring_files(group.seats)
         started = clock.now()
-        self._readers = tuple(m.name for m, count in group.counts.items() for _ in range(count))
         reports = await group.ask(self._request)
         self.add_to_result(reports, clock.now() - started)
         reason_to_leave()

@@ -186,10 +186,8 @@ class JobRunner:
         return True
 
     def _suits(self, job: Job) -> bool:
-        """Ranks that were kept may have no room reserved for a larger answer, or lack files."""
+        """Ranks that were kept may have no room reserved for a larger answer."""
         if not (self.group and self.has_usable_ranks):
-            return False
-        if job.is_request and not self.group.names >= {*job.home}:
             return False
         return self._reading.covers(reading_bytes(job.queries, self.group.placed.shape))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -12,15 +13,13 @@ from qshard.cluster.coordinator.survey import Surveyor
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Result
-from qshard.errors import QshardError
+from qshard.errors import InputError, QshardError
 from qshard.progress import Progress
 from qshard.storage.directory import RunFolder
 from qshard.storage.history import Receipt
-from qshard.storage.ledger import (
-    Ledger,
-    Log,
-)
+from qshard.storage.ledger import DamagedError, Ledger, Log
 from qshard.storage.run import Run
+from qshard.storage.saved_files import Writers, files_of_entry
 from qshard.storage.view import NoSuchRunError, RunView
 
 V = TypeVar("V", bound=RunView)
@@ -38,6 +37,12 @@ class LeaderRuns:
 
     def log_of(self, name: str) -> Log:
         return self.ledger.run_log(name) if self.ledger else RunFolder(Path(name))
+
+    def files_of(self, name: str) -> Writers:
+        """Read which files the run of this name has, if there is one."""
+        with suppress(InputError, DamagedError):
+            return files_of_entry(RunView(self.log_of(name)).entry)
+        return {}
 
     async def existing(self, kind: type[V], ref: RunRef) -> V:
         return await asyncio.to_thread(records.open_run, kind, self.log_of(ref.name), ref)

@@ -7,7 +7,6 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import accumulate
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -15,7 +14,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.cluster.coordinator.handover import Handover
 from qshard.cluster.coordinator.membership import Machine, Round
-from qshard.cluster.coordinator.rank_group import RankGroup
+from qshard.cluster.coordinator.rank_group import RankGroup, listing
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
 from qshard.forecast.positions import is_save_due, save_seconds
@@ -23,6 +22,7 @@ from qshard.procedures.procedure import Ask, Procedure
 from qshard.rank.requests import Operate, PositionReply, Prepare, Request, Step, without_saves
 from qshard.storage.manifest import PSI, RunEntry, progress_of
 from qshard.storage.retention import attempt_order
+from qshard.storage.saved_files import files_of_position
 from qshard.storage.saved_position import SavedPosition
 from qshard.units import duration
 from qshard.wire import clock
@@ -86,8 +86,24 @@ class Positions:
         self._reached_in = -1
         """The last epoch whose ranks have come to the saved position's request."""
         self._failed_saves, self._next_save_at = 0, -math.inf
-        self.earlier_s = 0.0
+        self._unsaved_s = 0.0
+        """The work of the ranks' earlier requests that no safe vector holds."""
+        self._held_s = 0.0
+        """The part of that which the saved position holds."""
+
+    @property
+    def earlier_s(self) -> float:
         """The work of earlier requests, whose vectors a machine that leaves would take with it."""
+        return self._unsaved_s - (self._held_s if self._job.saved_position else 0.0)
+
+    def begin_anew(self) -> None:
+        """Forget the work of the last ranks."""
+        self._unsaved_s = self._held_s = self._restored_s = 0.0
+
+    def note_save(self, is_safe: bool) -> None:
+        """Take note of a commit of vectors, which `is_safe` if they would outlive any machine."""
+        if is_safe:
+            self._unsaved_s = self._held_s = 0.0
 
     def note_failure(self, cause: orders.Cause) -> None:
         if cause in _LOSSES:
@@ -122,10 +138,9 @@ class Positions:
         try:
             yield
         finally:
-            self._awaited, self._restored_s = None, 0.0
             if self._job.procedure.loads_vectors:
-                is_safe = ask.saves and self._job.context.store.is_shared
-                self.earlier_s = 0.0 if is_safe else self.earlier_s + clock.now() - round_.began_at
+                self._unsaved_s += self._restored_s + clock.now() - round_.began_at
+            self._awaited, self._restored_s = None, 0.0
 
     def save_s(self, group: RankGroup) -> float:
         """Return how long the last save took, or forecast the first."""
@@ -153,18 +168,8 @@ class Positions:
         job, awaited, began_at = self._job, self._awaited, clock.now()
         if not (awaited and awaited.round_.ticket == group.paused_work.ticket and group.is_trusted):
             return None
-        order = orders.SavePosition(0, job.new_position_folder(), self._partners_in(group))
+        order = orders.SavePosition(0, job.new_position_folder())
         reports = _reports_in(await handover.ask_ranks(list(group.counts), order))
-        now = clock.now()
-        if problem := self._problem_in(reports, group):
-            self._failed_saves += 1
-            self._next_save_at = now + (now - awaited.unsaved_since) * self._failed_saves
-            if self._failed_saves == 1:
-                job.announce("position", f"no position inside the step can be saved: {problem}")
-            return job.keep_position(job.saved_position, group.work_s)
-        awaited.saved_s += began_at - awaited.unsaved_since
-        awaited.unsaved_since, self._save_s = now, now - began_at
-        self._uses, self._failed_saves, self._reached_in, self.earlier_s = 0, 0, job.epoch, 0.0
         saved = SavedPosition(
             folder=order.folder,
             inputs=inputs_of(awaited.ask, job.procedure, awaited.held),
@@ -173,11 +178,30 @@ class Positions:
             speeds=codec.encode(job.speeds) if job.speeds else b"",
             files=tuple(report.file for report in reports if report.file),
             attempts=reports[0].attempts,
-            work_seconds=awaited.saved_s,
-            save_seconds=self._save_s,
+            work_seconds=awaited.saved_s + began_at - awaited.unsaved_since,
+            save_seconds=0.0,
+            earlier_seconds=self._unsaved_s,
         )
+        if not (problem := self._problem_in(reports, group)):
+            copying = job.secure(files_of_position(saved), replaces=bool(job.saved_position))
+            safety = await group.excusing(awaited.round_, copying)
+            if any(machine.lost for machine in group.counts) and not safety.is_safe:
+                return None  # The request has failed, and the earlier position may be whole.
+            problem = listing(safety.lost_on) and f"{listing(safety.lost_on)} lost a file at once"
+        now = clock.now()
+        if problem:
+            self._failed_saves += 1
+            self._next_save_at = now + (now - awaited.unsaved_since) * self._failed_saves
+            if self._failed_saves == 1:
+                job.announce("position", f"no position inside the step can be saved: {problem}")
+            return job.keep_position(job.saved_position, group.work_s)
+        awaited.saved_s, self._held_s = saved.work_seconds, saved.earlier_seconds
+        awaited.unsaved_since, self._save_s = now, now - began_at
+        self._uses, self._failed_saves, self._reached_in = 0, 0, job.epoch
         log.info("%s saves %.1f s of a step, in %.1f s", job.run, awaited.saved_s, self._save_s)
-        return job.keep_position(saved, group.work_s)
+        naming = job.keep_position(replace(saved, save_seconds=self._save_s), group.work_s)
+        naming.add_done_callback(lambda _: job.note_named(safety))
+        return naming
 
     async def restore(self, group: RankGroup, ask: Ask, held: Mapping[str, int]) -> Request | None:
         """Have idle ranks load the position of this work. Return the request that it needs."""
@@ -198,19 +222,30 @@ class Positions:
         elif list(saved.machines.values()) == list(machines.values()):
             self._uses += 1
             fault_point("handover.order", order="RestorePosition")
-            order = orders.RestorePosition(0, saved, self._partners_in(group))
-            answers = await group.ask_idle(list(group.counts), order)
-            problem, request = (report := _reports_in(answers)[0]).problem, report.request
+            report = await self._load(group, saved)
+            problem, request = report.problem, report.request
             if request:
-                kept = duration(saved.work_seconds)
+                self._restored_s, kept = saved.work_seconds, duration(saved.work_seconds)
+                self._unsaved_s = self._held_s = saved.earlier_seconds
                 job.announce("position", f"the step goes on from a saved position, {kept} into it")
                 await job.keep_position(replace(saved, machines=machines), saved.work_seconds)
                 return without_saves(request)
         job.announce("position", f"the step starts again without its saved position: {problem}")
         return None
 
-    def _partners_in(self, group: RankGroup) -> tuple[int, ...]:
-        return () if self._job.context.store.is_shared else partners_of(group.counts.values())
+    async def _load(self, group: RankGroup, saved: SavedPosition) -> PositionReply:
+        """Have each rank get its file and load it. If one is damaged, a copy takes its place."""
+        job, order, machines = self._job, orders.RestorePosition(0, saved), list(group.counts)
+        homes, files, reply = job.context.store.homes, files_of_position(saved), None
+
+        async def bring_files() -> None:
+            if homes and (reply is None or await homes.repair(job.run, files)):
+                await homes.bring_each(job.run, files, group.seats)
+
+        reply = _reports_in(await group.ask_idle(machines, order, bring_files))[0]
+        if homes and reply.problem and group.is_idle:
+            reply = _reports_in(await group.ask_idle(machines, order, bring_files))[0]
+        return reply
 
     def _problem_in(self, reports: Sequence[PositionReply], group: RankGroup) -> str:
         for rank, report in enumerate(reports):
@@ -248,20 +283,6 @@ def has_files_from_before_a_loss(before: RunEntry, after: RunEntry) -> bool:
     pending = before.saved_position.attempts if before.saved_position else ()
     orders_ = filter(None, map(attempt_order, after.attempts.intersection(pending)))
     return any(epoch < after.epoch for epoch, _ in orders_)
-
-
-def partners_of(counts: Iterable[int]) -> tuple[int, ...]:
-    """Choose the rank that keeps a copy of each rank's file. A lone machine has no partner.
-
-    It is almost halfway round the roster, since neighbours are often withdrawn together. Two
-    machines that kept each other's files would leave both files of a lost one behind a single link.
-    """
-    counts = list(counts)
-    firsts, partners = [0, *accumulate(counts)], []
-    for machine, count in enumerate(counts):
-        other = (machine + max(1, (len(counts) - 1) // 2)) % len(counts)
-        partners += [firsts[other] + slot % counts[other] for slot in range(count)]
-    return tuple(partners) if len(counts) > 1 else ()
 
 
 def _reports_in(answers: Iterable[orders.Complied]) -> list[PositionReply]:

@@ -4,12 +4,12 @@ import asyncio
 import math
 from bisect import bisect_right
 from collections import defaultdict, deque
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate, pairwise
 from statistics import median
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -32,6 +32,8 @@ from qshard.storage.state import StoredState
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 from qshard.wire.timeouts import BUSY_PATIENCE, scaled_timeout_s, timeout_among_s
+
+T = TypeVar("T")
 
 _LATE_REPORTS_S = 0.05
 """How long other machines get to report on a failure, so that its cause can be told."""
@@ -115,6 +117,11 @@ class RankGroup:
     @property
     def names(self) -> set[str]:
         return {machine.name for machine in self._machines}
+
+    @property
+    def seats(self) -> list[Machine]:
+        """List the machine of each rank."""
+        return [machine for machine, count in self.counts.items() for _ in range(count)]
 
     @property
     def processes(self) -> tuple[Process, ...]:
@@ -337,13 +344,31 @@ class RankGroup:
             for rank, found in enumerate(answer.by_rank, firsts[machine])
         }
 
-    async def ask_idle(self, machines: Sequence[Machine], order: orders.IdleStage) -> list[Any]:
+    async def ask_idle(
+        self,
+        machines: Sequence[Machine],
+        order: orders.IdleStage,
+        prepare: Callable[[], Awaitable[object]] | None = None,
+    ) -> list[Any]:
         """Give a stage to ranks between two requests. No pause may be waiting for the next."""
         assert self.is_idle
         async with self.staging:
+            if prepare:
+                await prepare()
             round_ = Round(machines, self.job)
             self._membership.broadcast(replace(order, ticket=round_.ticket, job=self.job), machines)
             return await self._watch(round_)
+
+    async def excusing(self, round_: Round, work: Awaitable[T]) -> T:
+        """Await work that has its own limits, and for which the ranks of this round are paused."""
+        working = asyncio.ensure_future(work)
+        try:
+            while not working.done():
+                round_.advanced = True
+                await asyncio.wait([working], timeout=self._timeouts.heartbeat_s / 2)
+        finally:
+            working.cancel()
+        return working.result()
 
     async def _watch(self, round_: Round) -> list[Any]:
         """Wait for the answers. Only the time in which nothing happens has a limit."""

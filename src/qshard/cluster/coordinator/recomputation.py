@@ -1,4 +1,4 @@
-"""Computes a run's stored vectors again, on machines from which a request can read them."""
+"""Computes a run's stored vectors again, for a request that finds no intact files of them."""
 
 import asyncio
 from contextlib import suppress
@@ -9,16 +9,15 @@ from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
-from qshard.cluster.coordinator.rank_group import listing
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.events import Event, Notice
 from qshard.cluster.protocol.goals import goal_for
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError, RefusedError
+from qshard.procedures.kinds import procedure_at
 from qshard.progress import Progress
 from qshard.rank.requests import StoredVector
 from qshard.storage.run import Run
-from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
 from qshard.wire import clock
 
@@ -26,50 +25,30 @@ _POLL_S = 1.0
 
 
 class _Recomputation(DurableJob):
-    """A repair on the machines of a request's ranks. For it, files on any others are lost.
+    """A repair with a request's options.
 
     The ledger has it as a plain repair, so a new leader needs the request again.
     """
-
-    readers: tuple[str, ...]
-    unread: StoredState
-
-    @property
-    def home(self) -> tuple[str, ...]:
-        return self.readers
-
-    @property
-    def is_homebound(self) -> bool:
-        return bool(self.options.ranks) and not self.has_waited
 
     @property
     def is_elastic(self) -> bool:
         return True
 
     async def _check_files(self) -> bool:
-        absent = sorted({*self.unread.nodes} - {*self.readers})
-        if not absent or all(saved.state != self.unread for saved in self.entry.vectors.values()):
-            return await super()._check_files()
-        self.announce(
-            "damaged",
-            f"a request cannot read the files of {self.run} on {listing(absent)}. The run's "
-            "states are computed again from the start",
-        )
-        return True
+        if is_damaged := await super()._check_files():
+            self.announce("damaged", f"the states of {self.run} are computed again from the start")
+        return is_damaged
 
 
 async def recompute(
-    runs: LeaderRuns,
-    vector: StoredVector,
-    readers: tuple[str, ...],
-    options: JobOptions,
-    tell: Tell,
+    runs: LeaderRuns, vector: StoredVector, options: JobOptions, tell: Tell
 ) -> bool:
     """Repair the vector's run with a request's `options`. False if another job had the run."""
     ref, scheduler = calls.RunRef(vector.run, vector.identity), runs.scheduler
     view = await runs.existing(RunView, ref)
     plan = await asyncio.to_thread(records.blob_of, view, view.spec.plan)
-    options = replace(options, ranks=len(readers), min_ranks=1, ranks_by_forecast=False)
+    ranks = vector.state.ownership.ranks
+    options = replace(options, ranks=ranks, min_ranks=1, ranks_by_forecast=False)
     try:  # Before any write, since a refusal must leave the run as it is.
         await _require_room(runs, plan, options)
     except RefusedError:
@@ -78,11 +57,12 @@ async def recompute(
         job = other = runs.job_of(ref.name, ref.identity)
         if job is None:
             run = await runs.existing(Run, ref)
-            if all(saved.state != vector.state for saved in run.entry.vectors.values()):
+            is_named = any(saved.state == vector.state for saved in run.entry.vectors.values())
+            if not (is_named or vector.state.digest in procedure_at(run.entry).awaited_digests):
                 return False
             goal = goal_for(run.entry, calls.GivenGoal(repair_only=True), is_private=False)
             job = _Recomputation(ref.name, goal, run, runs.context)
-            job.readers, job.unread, job.options = readers, vector.state, options
+            job.options = options
             await _finished(asyncio.create_task(_queue(runs, job)))
     await _await_end(runs, job, plan, options.priority, tell)
     if job.state == "stopped":

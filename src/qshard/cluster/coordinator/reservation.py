@@ -139,7 +139,8 @@ class Reservation:
             return False
         if self._awaited_position[0] != (occasion := (saved.folder, job.retries)):
             gathered_at = self._membership.listening_since + timeouts.refuse_s
-            self._awaited_position = occasion, max(began_at + saved.work_seconds, gathered_at)
+            work_s = saved.earlier_seconds + saved.work_seconds
+            self._awaited_position = occasion, max(began_at + work_s, gathered_at)
         until = self._awaited_position[1]
         while clock.now() < until and self._lacks_ranks_of_position(job):
             if clock.now() - began_at > timeouts.settle_s:

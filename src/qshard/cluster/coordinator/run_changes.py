@@ -47,7 +47,8 @@ class RunChanges:
         async with self._scheduler.changing:
             name, jobs_before = call.run.name, {job.key for job in self._scheduler.runners}
             run = await self._runs.open(call.run, call.creation)
-            records.require_resumable(name, run.entry)
+            if not call.goal.repair_only:
+                records.require_resumable(name, run.entry)
             entry, receipts = run.entry, await asyncio.to_thread(run.receipts)
             if not has_receipt(receipts, call.request):
                 with self._surveyor.showing_as_queued(name):

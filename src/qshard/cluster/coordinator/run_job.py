@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.planner_version import planner_version_of, require_planner
+from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Round
 from qshard.cluster.coordinator.shard_store import ShardStore
@@ -26,6 +27,7 @@ from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.manifest import Activity, RunEntry, progress_of
 from qshard.storage.retention import POSITION
 from qshard.storage.run import Run
+from qshard.storage.saved_files import Writers, files_of_states
 from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
 from qshard.units import UNLIMITED_STEPS
@@ -38,6 +40,7 @@ _RunChange: TypeAlias = Callable[[Run, list[history.StoredEvent]], object]
 _OPERATIONS_PER_WRITE = 3
 _PAGE_S = 0.1
 """The time that is allowed for writing one page of history again."""
+_COPIED = "the files that were missing or damaged were copied from other machines"
 
 
 class RunContext(NamedTuple):
@@ -70,6 +73,9 @@ class RunJob(Job):
         self._has_checked_copies = self._has_checked_files = False
         self._was_checked = False
         """Whether the last leader had read the stored files."""
+        self._unread, self._has_tried_copies = "", False
+        """Why ranks could not load the vectors, and whether copies have since been put in place."""
+        self._lacks_copies = False
         self._of_last_launch: dict[NoticeKind, Notice] = {}
         self._before_change: RunEntry | None = None
         self._file_holders: set[str] | None = set() if run.entry.change == "create" else None
@@ -167,8 +173,7 @@ class RunJob(Job):
     def failed(self, cause: orders.Cause, message: str) -> None:
         super().failed(cause, message)
         if cause == "stored" and self.procedure.loads_vectors:
-            self.procedure.files_are_damaged = True
-            self.announce("damaged", f"{message}. The state is computed again from the start")
+            self._unread = message
 
     def launched(self, message: str) -> None:
         super().launched(message)
@@ -244,6 +249,8 @@ class RunJob(Job):
             self.procedure.replanned_at = await self.read(Run.replanned_at)
             self.procedure.files_are_damaged = await self._check_files()
             self._has_checked_files = True
+        if self._unread:
+            await self._replace_unread_files()
         return self.procedure.needs_ranks
 
     async def adopt_epoch(
@@ -323,6 +330,24 @@ class RunJob(Job):
     def new_attempt(self) -> str:
         return self._run.new_attempt(self.context.store.mark)
 
+    async def secure(self, files: Writers, replaces: bool) -> Safety:
+        """Give new files their second home. A copy that fails is announced once, and made later."""
+        if not (homes := self.context.store.homes):
+            return Safety(is_safe=True, is_settled=True)
+        safety = await homes.secure(self.run, files, replaces)
+        if safety.problem and not (safety.lost_on or self._lacks_copies):
+            message = (
+                f"a saved file is on only one machine, since it was not copied {safety.problem}"
+            )
+            self.announce("degraded", message)
+        self._lacks_copies = bool(safety.problem)
+        return safety
+
+    def note_named(self, safety: Safety) -> None:
+        """Have the copies that are still lacking made, now that the ledger names their files."""
+        if (homes := self.context.store.homes) and not safety.is_settled:
+            homes.mend_soon([self.run])
+
     async def prune_files(self) -> Round:
         retention, store = await self.read(Run.retention), self.context.store
         self._superseded = {*retention.named} - self.entry.attempts
@@ -388,7 +413,7 @@ class RunJob(Job):
             for time in ours:
                 del self._unrecorded[time]
         if progress_of(self.entry) != progress_of(before):
-            self.causes = []
+            self.causes, self._has_tried_copies = [], False
         for step in steps:
             self.publish(records.committed_of(step))
         for event in recorded:
@@ -397,7 +422,7 @@ class RunJob(Job):
 
     async def _check_files(self) -> bool:
         """Read the stored files, and tell whether they are to be saved again."""
-        procedure, vectors = self.procedure, self.entry.vectors.values()
+        procedure, vectors, store = self.procedure, self.entry.vectors.values(), self.context.store
         if not vectors or (procedure.loads_vectors and procedure.needs_ranks):
             return False  # Ranks find any damage when they load the files.
         if self._was_checked and procedure.has_steps_left:
@@ -406,10 +431,30 @@ class RunJob(Job):
                 return False
         problems = []
         for saved in vectors:
-            problems += await self.context.store.check(self.run, saved.state, self.goal.repair_only)
+            problems += await store.check(self.run, saved.state, self.goal.repair_only)
         for problem in problems:
             self.announce("damaged", problem)
+        states = [saved.state for saved in vectors]
+        if problems and store.homes and await store.mend(self.run, states, self.goal.repair_only):
+            self.announce("repaired", _COPIED)
+            return False
         return bool(problems) and not (procedure.has_steps_left and self.goal.save_state == "never")
+
+    async def _replace_unread_files(self) -> None:
+        """Go on from intact copies. Without them, or if they have failed too, from the start."""
+        homes, states = (
+            self.context.store.homes,
+            (each.state for each in self.entry.vectors.values()),
+        )
+        may_copy = homes and self.entry.vectors and not self._has_tried_copies
+        if homes and may_copy and await homes.repair(self.run, files_of_states(*states)):
+            self.announce("damaged", self._unread)
+            self.announce("repaired", _COPIED)
+            self._has_tried_copies = True
+        else:
+            self.announce("damaged", f"{self._unread}. The state is computed again from the start")
+            self.procedure.files_are_damaged = True
+        self._unread = ""
 
     async def _refuse_a_wrong_plan(self) -> None:
         spec, plan = self.entry.spec, self.load.plan

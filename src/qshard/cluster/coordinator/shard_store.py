@@ -7,7 +7,9 @@ from pathlib import Path
 from typing import NoReturn
 
 from qshard import codec
+from qshard.cluster.coordinator.copies import HUNG
 from qshard.cluster.coordinator.failure import diagnose
+from qshard.cluster.coordinator.homes import Homes
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.rank_group import await_setup
 from qshard.cluster.node.settings import NodeSettings
@@ -17,11 +19,10 @@ from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.manifest import SavedState
 from qshard.storage.retention import Retention
+from qshard.storage.saved_files import files_of_states
 from qshard.storage.shard_owner import ShardOwner
 from qshard.storage.state import StoredState
 from qshard.wire import clock
-
-_HUNG = "its shard folder does not answer"
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +44,8 @@ class ShardStore:
         self._is_private = settings.private
         self.is_shared = settings.private or settings.cluster.shard_folder is not None
         self._owner, self.mark = owner, owner.token
+        self.homes = None if self.is_shared else Homes(membership, self._timeouts)
+        """Keeps the files on two machines. A shared folder needs no copies."""
 
     def holders_of(self, job: str) -> set[str]:
         """The machines on which a job's ranks may write files now."""
@@ -56,14 +59,18 @@ class ShardStore:
         inode: int | None = None,
         saved: SavedState | None = None,
     ) -> Round:
-        """Remove the files that nothing needs, on the machines that are named or else on all.
+        """Remove the files that nothing needs, on all machines unless their writers are named.
 
         Every machine tidies a shared folder, since one may lack the mount. The mount of an idle one
         may hang, so the wait is only for those that wrote `saved`, or else for the first answer.
         On their own disks, the machines that take work are waited for too.
         """
         machines = self._membership.machines
-        asked = sorted(machines if names is None or self.is_shared else machines.keys() & names)
+        is_named = names is not None
+        holders = (
+            self.homes.copies.machines_with(run, names or ()) if self.homes and is_named else None
+        )
+        asked = sorted(machines if holders is None else (each.name for each in holders))
         nodes = {*saved.state.nodes} if saved else set()
         if not self.is_shared:
             nodes |= {each.name for each in self._membership.having("ready")}
@@ -74,12 +81,13 @@ class ShardStore:
             round_ = _AnyAnswer(machines.values())
         order = orders.CollectGarbage(round_.ticket, run, retention, inode, self._owner)
         encoded = codec.encode(order)
+        if self.homes and retention == Retention(retention.runs):
+            self.homes.mend_soon([run])  # It then finds that the run is gone.
         for name in asked:
             machines[name].channel.post(encoded)
         return round_
 
     async def keep_removing(self, retentions_of: Callable[[str], list[Retention]]) -> NoReturn:
-        """A machine that joins may have missed a removal. `retentions_of` reads the ledger."""
         tidied: set[Machine] = set()
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
@@ -103,6 +111,9 @@ class ShardStore:
         names = sorted({name for each in held.values() for name in each})
         retentions = {name: await asyncio.to_thread(retentions_of, name) for name in names}
         for machine, its_names in held.items():
+            if self.homes:
+                self.homes.copies.note_listing(machine, its_names)
+                self.homes.mend_soon(its_names)
             for name in its_names:
                 for retention in retentions[name]:
                     order = orders.CollectGarbage(round_.ticket, name, retention, owner=self._owner)
@@ -118,7 +129,10 @@ class ShardStore:
             await self._membership.await_quiet()
         hung, is_watched = set[Machine](), not self._is_private
         while True:
-            shares, problems = self._shares(state, hung)
+            if self.homes:
+                shares, problems = await self._own_shares(self.homes, run, state, hung)
+            else:
+                shares, problems = self._shares(state, hung), []
             round_ = await self._read(run, state, shares, digests, is_watched)
             stalled = {each for each, report in round_.failures if report.cause == "stall"}
             hung |= stalled
@@ -132,6 +146,13 @@ class ShardStore:
             prefix = "" if self._is_private else f"{machine.name}: "
             problems += [prefix + problem for problem in answer.problems]
         return problems
+
+    async def mend(self, run: str, states: Iterable[StoredState], digests: bool) -> bool:
+        """Replace missing or damaged files by their copies, and tell whether all are intact."""
+        states = list(states)
+        if self.homes and not await self.homes.repair(run, files_of_states(*states)):
+            return False
+        return not any([await self.check(run, state, digests) for state in states])
 
     async def _read(
         self,
@@ -160,7 +181,7 @@ class ShardStore:
             while clock.now() < until and not await listing.wait(timeouts.heartbeat_s / 2):
                 idle = {each for each in idle if reading.job not in each.heartbeat.jobs}
             for machine in () if listing.failures else idle & listing.awaited & reading.awaited:
-                reading.hear(machine, orders.Failed(reading.ticket, "stall", _HUNG))
+                reading.hear(machine, orders.Failed(reading.ticket, "stall", HUNG))
 
     def _list_runs(self, machines: Iterable[Machine]) -> Round:
         round_ = Round(machines)
@@ -168,28 +189,38 @@ class ShardStore:
             machine.channel.post(orders.ListRuns(round_.ticket))
         return round_
 
-    def _shares(
-        self, state: StoredState, hung: set[Machine]
+    def _shares(self, state: StoredState, hung: set[Machine]) -> dict[Machine, list[int]]:
+        """Deal out the files of a shared folder."""
+        readers = [each for each in self._membership.machines.values() if each not in hung]
+        if not readers:
+            raise RefusedError("no node is there to read the shard files. Start one")
+        drained, shares = self._membership.drained, dict[Machine, list[int]]()
+        readers = [m for m in readers if m.hello.slots and m.name not in drained] or readers
+        for shard in range(state.shards):
+            # Its writer would find it even in a folder that only looks shared.
+            writer = state.nodes[state.ownership.owner_of(shard)] if state.nodes else ""
+            turn = shard + (readers[shard % len(readers)].name == writer)
+            shares.setdefault(readers[turn % len(readers)], []).append(shard)
+        return shares
+
+    async def _own_shares(
+        self, homes: Homes, run: str, state: StoredState, hung: set[Machine]
     ) -> tuple[dict[Machine, list[int]], list[str]]:
-        present, drained = self._membership.machines, self._membership.drained
-        machines = {name: each for name, each in present.items() if each not in hung}
-        if self.is_shared:
-            if not machines:
-                raise RefusedError("no node is there to read the shard files. Start one")
-            readers, shares = list(machines.values()), dict[Machine, list[int]]()
-            readers = [m for m in readers if m.hello.slots and m.name not in drained] or readers
-            for shard in range(state.shards):
-                # Its writer would find it even in a folder that only looks shared.
-                writer = state.nodes[state.ownership.owner_of(shard)] if state.nodes else ""
-                turn = shard + (readers[shard % len(readers)].name == writer)
-                shares.setdefault(readers[turn % len(readers)], []).append(shard)
-            return shares, []
-        holders = state.shards_by_node()
-        missing = [
-            f"{name}: {state.record(shard).file} is missing, as "
-            + (_HUNG if name in present else "that node is not in the cluster")
-            for name, shards in holders.items()
-            if name not in machines
-            for shard in shards
-        ]
-        return {machines[n]: shards for n, shards in holders.items() if n in machines}, missing
+        """Give each machine the copies that it has, and name the files that none can read.
+
+        A writer is also asked for a file that it lacks, unless two other machines have it.
+        """
+        files, present = files_of_states(state), self._membership.machines
+        among = [each for each in homes.copies.machines_with(run, state.nodes) if each not in hung]
+        shares, missing = dict[Machine, list[int]](), []
+        for shard, (file, own) in enumerate((await homes.copies.find(run, files, among)).items()):
+            writer = present.get(files[file])
+            is_asked = writer and (not own or (len(own) == 1 and homes.is_home(writer)))
+            if writer and is_asked and writer not in hung and writer not in own:
+                own.append(writer)
+            for machine in own:
+                shares.setdefault(machine, []).append(shard)
+            if not own:
+                cause = HUNG if writer else "that node is not in the cluster"
+                missing.append(f"{files[file]}: {file.name} is missing, as {cause}")
+        return shares, missing

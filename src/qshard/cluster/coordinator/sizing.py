@@ -90,7 +90,6 @@ class Sizer:
 
     async def for_cluster(self, job: Job) -> Sizing:
         """Raises `RefusedError` once it is clear that no more machines are about to join."""
-        await self._await_file_holders(job)
         asked_at = clock.now()
         while True:
             await self._await_machines(job, asked_at)
@@ -181,16 +180,6 @@ class Sizer:
     def _usable_slots(self) -> int:
         return sum(machine.hello.slots for machine in self.usable())
 
-    async def _await_file_holders(self, job: Job) -> None:
-        """Wait for the machines that a request must read from, as long as before a refusal."""
-        membership, until = self._membership, clock.now() + self._timeouts.refuse_s
-        while clock.now() < until:
-            awaited = _needed_machines(job) - {each.name for each in membership.having("ready")}
-            present = (membership.machines[name] for name in awaited & membership.machines.keys())
-            if not awaited or any(membership.deadline_of(each) < math.inf for each in present):
-                return
-            await membership.await_change(self._timeouts.heartbeat_s)
-
     async def _await_machines(self, job: Job, asked_at: float) -> None:
         """A machine that has just left or joined may be ready in a moment."""
         settle_s = self._timeouts.settle_s
@@ -239,7 +228,7 @@ class Sizer:
         usable = frozenset(each.name for each in self.usable()) - limited
         ready.sort(key=lambda node: (int(self._health.strikes(node.name)), -node.hello.cores))
         for suspects in self._exclusions(job, {each.name for each in ready}):
-            excluded = frozenset((suspects - _needed_machines(job)) | limited)
+            excluded = frozenset(suspects | limited)
             offers = {each: offer_of(each) for each in ready if each.name not in excluded}
             try:
                 found = await self._assign(job, offers, wanted, forecast)
@@ -410,11 +399,6 @@ def _saved_ownership(
     saved, by_name = job.home_state, {machine.name: count for machine, count in counts.items()}
     is_home = saved and saved.shape == placed.shape and Counter(saved.nodes) == by_name
     return saved.ownership if saved and is_home else None
-
-
-def _needed_machines(job: Job) -> set[str]:
-    """Name those that hold a request's files. A run could compute its own again."""
-    return set(job.home) if job.is_request else set()
 
 
 def _extra_bytes(job: Job, shape: Shape) -> tuple[int, int]:

@@ -22,6 +22,7 @@ from qshard import __version__
 from qshard.cluster.etcd import witness
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.failure_report import failure_of
+from qshard.cluster.node.file_copier import FileCopier
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.heap import map_large_buffers
 from qshard.cluster.node.hearsay import Hearsay
@@ -88,7 +89,8 @@ class Agent:
         )
         self._has_seen_more, self._record_ticket = asyncio.Event(), 0
         self._read_runs: deque[str] = deque()
-        """For each block of a stored file that was checked since the last heartbeat, its run."""
+        """The run of each block that was checked or copied since the last heartbeat."""
+        self._copier = FileCopier(settings, self._read_runs.append, self._collect_in_turn)
         self._shutdown, self._leaves_at = asyncio.Event(), math.inf
         self._stays_until, self._drained_at = -math.inf, math.inf
         self._background: set[asyncio.Task[None]] = set()
@@ -100,7 +102,7 @@ class Agent:
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
         if self._settings.slots and not self._settings.private:
-            await self._relay.open_port(lambda: self._fork_server.kernels)
+            await self._relay.open_port(lambda: self._fork_server.kernels, self._copier.serve)
         jobs = [
             *([self._fork_server.keep_running()] if self._settings.slots else []),
             *map(self._follow, self._settings.cluster.coordinators),
@@ -131,12 +133,18 @@ class Agent:
         self._tell_leader(self._fork_server.heartbeat())
         if self._settings.coordinator is not None:  # All nodes may have had notice at once.
             self._stays_until = max(self._stays_until, clock.now() + self._timeouts.heartbeat_s)
+        if self._copier.has_files:  # So may the other machine that has them.
+            self._stay()
         self._in_background(self._end_when_idle())
+
+    def _stay(self) -> None:
+        self._stays_until = clock.now() + _STAY_HEARTBEATS * self._timeouts.heartbeat_s
 
     async def _end_when_idle(self) -> None:
         """Wait for the jobs to leave, unless no coordinator is left that could use their work."""
         while self._channels and (now := clock.now()) < self._leaves_at:
-            if not self._fork_server.is_needed and now >= self._stays_until:
+            is_needed = self._fork_server.is_needed or self._copier.callers
+            if not is_needed and now >= self._stays_until:
                 break
             await asyncio.sleep(_LEAVING_POLL_S)
         self._shutdown.set()
@@ -305,6 +313,7 @@ class Agent:
         self._leader, self._term, self._dead_term = channel, term, 0
         self._heard_leader_at, self._address = clock.now(), address
         self._is_cadence_halved = False
+        self._copier.forget_removals()
         node, servers = self._settings, self._fork_server
         hello = orders.Hello(
             name=node.name,
@@ -344,8 +353,10 @@ class Agent:
                 self._has_seen_more.set()
         elif isinstance(order, orders.Check | orders.CollectGarbage):
             self._in_background(self._check_or_collect(order))
+        elif isinstance(order, orders.TakeStock | orders.Fetch):
+            self._in_background(self._copy(order))
         elif isinstance(order, orders.Stay):
-            self._stays_until = clock.now() + _STAY_HEARTBEATS * self._timeouts.heartbeat_s
+            self._stay()
             fault_point("node.staying")
         elif isinstance(order, orders.NoteDrain):
             self._drained_at = min(self._drained_at, clock.now()) if order.is_drained else math.inf
@@ -378,8 +389,18 @@ class Agent:
                 self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:
             fault_point("shard.collecting")
-            spared = await self._in_folder(order.run, lambda _: self._collect(order))
+            self._copier.remember(order)
+            spared = await self._collect_in_turn(order)
             self._tell_leader(orders.Checked(order.ticket, spared=tuple(map(str, spared))))
+
+    async def _copy(self, order: orders.TakeStock | orders.Fetch) -> None:
+        try:
+            self._tell_leader(await self._copier.obey(order))
+        except Exception as error:  # Such as a lack of memory. The leader waits for an answer.
+            self._tell_leader(failure_of(error, order.ticket, "a copy of stored files"))
+
+    async def _collect_in_turn(self, order: orders.CollectGarbage) -> list[Path]:
+        return await self._in_folder(order.run, lambda _: self._collect(order))
 
     async def _in_folder(self, run: str, work: Callable[[Path], T]) -> T:
         """One at a time for each folder, so that a hung mount holds few threads and not all."""

@@ -151,10 +151,10 @@ class Rank:
                 self._transfer.send()
             case orders.Relink():
                 self._mesh.relink(addresses_in(order), order.ticket)
-            case orders.SavePosition(_, folder, partners):
-                return self._store_in(folder).save(self._request, partners)
-            case orders.RestorePosition(_, saved, partners):
-                return self._store_in(saved.folder).restore(saved, partners)
+            case orders.SavePosition(_, folder):
+                return self._store_in(folder).save(self._request)
+            case orders.RestorePosition(_, saved):
+                return self._store_in(saved.folder).restore(saved)
         return None
 
     def _store_in(self, folder: str) -> PositionStore:

@@ -8,9 +8,9 @@ that cannot get the order there asks the leader.
 import asyncio
 import logging
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from qshard import codec
 from qshard.cluster.node.kernel_sharing import serve_kernels
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.files import FileRequest
 from qshard.cluster.protocol.kernels import KernelRequest
 from qshard.faults import fault_point
 from qshard.numerics.code_files import CodeSet
@@ -28,6 +29,8 @@ from qshard.wire.errors import WireError
 
 _MOST_TRANSFERS = 8
 """At one time, which bounds the memory and the work of a leader that all machines ask."""
+
+_Wanted: TypeAlias = orders.Relayed | KernelRequest | FileRequest
 
 log = logging.getLogger(__name__)
 
@@ -113,15 +116,21 @@ class Relay:
     def jobs_that_wait(self) -> list[str]:
         return [job for job, queue in self._waiting.items() if queue]
 
-    async def open_port(self, kernels: Callable[[], CodeSet | None] = lambda: None) -> None:
-        """Serve the machines that ask for an order, or for the `kernels`."""
+    async def open_port(
+        self,
+        kernels: Callable[[], CodeSet | None] = lambda: None,
+        serve_files: Callable[[Channel[Any], FileRequest], Awaitable[None]] | None = None,
+    ) -> None:
+        """Serve the machines that ask for an order, for the `kernels`, or for saved files."""
 
-        async def serve(channel: Channel[orders.Relayed | KernelRequest]) -> None:
+        async def serve(channel: Channel[_Wanted]) -> None:
             wanted = await channel.receive(self._timeouts.silence_s)
             if isinstance(wanted, KernelRequest):
                 await serve_kernels(kernels(), wanted, channel, self._timeouts.silence_s)
-            else:
+            elif isinstance(wanted, orders.Relayed):
                 await self._store.serve(channel, wanted)
+            elif serve_files:
+                await serve_files(channel, wanted)
 
         cluster, ports = self._settings.cluster, self._settings.rank_ports
         try:
@@ -131,11 +140,11 @@ class Relay:
                 ports[-1] if ports else 0,
                 key=cluster.key,
                 label=orders.LABEL,
-                kind=orders.Relayed | KernelRequest,
+                kind=_Wanted,
                 timeout_s=self._timeouts.connect_s,
             )
         except OSError as error:
-            log.warning("this machine cannot pass plans on to others: %s", error)
+            log.warning("this machine cannot pass plans or files on to others: %s", error)
         else:
             self.port = server.sockets[0].getsockname()[1]
 

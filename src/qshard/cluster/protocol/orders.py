@@ -24,6 +24,7 @@ from qshard.rank.requests import Report, Request
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
 from qshard.storage.retention import Retention
+from qshard.storage.saved_files import SavedFile
 from qshard.storage.saved_position import SavedPosition
 from qshard.storage.shard_owner import UNSHARED, ShardOwner
 from qshard.storage.state import StoredState
@@ -242,17 +243,15 @@ class Relink(_HandoverMessage, frozen=True):
 
 
 class SavePosition(_HandoverMessage, frozen=True):
-    """Have each paused rank write its state to a file, and send a copy to its partner, if any."""
+    """Have each paused rank write its state to a file."""
 
     folder: str
-    partners: tuple[int, ...]
 
 
 class RestorePosition(_HandoverMessage, frozen=True):
-    """Have idle ranks fetch and check their files. If all can, the next `Work` uses them."""
+    """Have idle ranks check their files. If all are intact, the next `Work` uses them."""
 
     saved: SavedPosition
-    partners: tuple[int, ...]
 
 
 class GoOn(_HandoverMessage, frozen=True):
@@ -334,6 +333,27 @@ class CollectGarbage(_NodeMessage, frozen=True):
     owner: ShardOwner = UNSHARED
 
 
+class TakeStock(_NodeMessage, frozen=True):
+    """Answer with the `Stock` of a run's files."""
+
+    ticket: int
+    run: str
+
+
+class Fetch(_NodeMessage, frozen=True):
+    """Get those of these files that the machine lacks from another, and answer with `Fetched`."""
+
+    ticket: int
+    run: str
+    files: tuple[SavedFile, ...]
+    source: Endpoint | None
+    """Without one, the answer only tells which are lacking."""
+    spare_bytes: int = 0
+    """The disk must keep so many free."""
+    checks: bool = False
+    """Whether the files that it has are read, and count as lacking if they are damaged."""
+
+
 class NoteLease(_NodeMessage, frozen=True):
     """Note in the shared shard folder how far the lease has got. A later note is a problem."""
 
@@ -364,7 +384,7 @@ class Shutdown(_NodeMessage, frozen=True):
 
 
 class Stay(_NodeMessage, frozen=True):
-    """To a coordinator's node: if it has notice, a job needs the ledger for a moment longer."""
+    """If the node has notice, its ledger or its files are needed for a moment longer."""
 
 
 class NoteDrain(_NodeMessage, frozen=True):
@@ -464,7 +484,7 @@ class Hello(_NodeMessage, frozen=True):
     kept_ranks: dict[str, KeptRanks] = {}
     """By job. The leader adopts them or halts them."""
     relay: Endpoint | None = None
-    """Where it passes large orders on. A machine without one is sent its orders whole."""
+    """Where it passes large orders and files on. A machine without one is sent its orders whole."""
     release: str = ""
     """Of qshard. Releases before 0.3.0 do not say."""
     failures: dict[str, tuple[int, "Failed"]] = {}
@@ -563,6 +583,20 @@ class Listed(_NodeMessage, frozen=True):
     names: tuple[str, ...]
 
 
+class Stock(_NodeMessage, frozen=True):
+    """The bytes of each file that the machine has of a run, by its name."""
+
+    ticket: int
+    sizes: dict[str, int]
+
+
+class Fetched(_NodeMessage, frozen=True):
+    """Why the machine lacks each file that it still lacks, by its name."""
+
+    ticket: int
+    problems: dict[str, str]
+
+
 class Failed(_NodeMessage, frozen=True):
     """Whatever the machine was doing has failed."""
 
@@ -578,7 +612,7 @@ IdleStage: TypeAlias = Rehearse | RestorePosition
 RankStage: TypeAlias = IdleStage | StandBy | GiveState | TakeState | Relink | SavePosition | GoOn
 HandoverOrder: TypeAlias = DescribeLaunch | Vouch | Hold | PauseAt | RankStage
 JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads | HandoverOrder
-_FileOrder: TypeAlias = Check | CollectGarbage | NoteLease | ListRuns | Record
+_FileOrder: TypeAlias = Check | CollectGarbage | TakeStock | Fetch | NoteLease | ListRuns | Record
 _Departure: TypeAlias = Stay | NoteDrain
 Order: TypeAlias = (
     JobOrder
@@ -592,6 +626,5 @@ Order: TypeAlias = (
     | Shutdown
 )
 _HandoverAnswer: TypeAlias = LaunchOrders | Holding | Complied
-NodeAnswer: TypeAlias = (
-    Placed | Opened | Launched | Worked | Checked | Listed | Failed | _HandoverAnswer
-)
+_FileAnswer: TypeAlias = Checked | Listed | Stock | Fetched
+NodeAnswer: TypeAlias = Placed | Opened | Launched | Worked | Failed | _FileAnswer | _HandoverAnswer

@@ -233,7 +233,7 @@ def goal_of(entry: RunEntry) -> calls.Goal | None:
 
 def require_resumable(run: str, entry: RunEntry) -> None:
     if procedure_of(entry.spec.kind).needs_client:
-        raise InputError(f"{run} is a simulation. Run the same simulate to resume or repair it")
+        raise InputError(f"{run} is a simulation. Run the same simulate to resume it")
 
 
 def require_kernels(

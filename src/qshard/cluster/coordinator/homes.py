@@ -1,0 +1,276 @@
+"""Where saved files belong without a shard folder: on two machines, and with ranks that load them.
+
+A *home* of a file is a machine that has it and is not leaving.
+"""
+
+import asyncio
+import logging
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from itertools import accumulate
+from typing import NamedTuple, NoReturn
+
+from qshard.cluster.coordinator.copies import Copies, Holders
+from qshard.cluster.coordinator.membership import Machine, Membership
+from qshard.cluster.protocol import orders
+from qshard.storage.ledger import UnavailableError
+from qshard.storage.saved_files import SavedFile, Writers
+from qshard.wire import clock
+from qshard.wire.cluster_file import Timeouts
+
+_HOMES = 2
+_TURNS = 4
+"""So many routes are tried for a file, one after the other."""
+
+log = logging.getLogger(__name__)
+
+
+class Safety(NamedTuple):
+    """What became of the copies of a new save."""
+
+    is_safe: bool
+    """Whether every file would outlive its writer."""
+    is_settled: bool
+    """Whether every file has two homes."""
+    problem: str = ""
+    """Why a copy failed. None was tried if no other machine could have taken it."""
+    lost_on: tuple[str, ...] = ()
+    """The writers that were lost, or had lost a file, before it was copied."""
+
+
+class Homes:
+    """Has the agents copy the files of all runs between their own disks."""
+
+    def __init__(self, membership: Membership, timeouts: Timeouts) -> None:
+        self.copies = Copies(membership, timeouts)
+        self._membership, self._timeouts = membership, timeouts
+        self._due: dict[str, None] = {}
+        """The runs whose files may lack a home, in the order in which they are looked at."""
+        self._short: set[str] = set()
+        """Those that still did afterwards."""
+        self._mending, self._overdue_at = "", math.inf
+
+    def is_home(self, machine: Machine) -> bool:
+        stays = self._membership.deadline_of(machine) == math.inf
+        is_sound = not machine.lost and machine.heartbeat.readiness != "stuck"
+        return stays and is_sound and bool(machine.hello.relay)
+
+    async def secure(self, run: str, files: Writers, replaces: bool) -> Safety:
+        """Copy files that ranks have just written, before the ledger names them.
+
+        The copies leave room for the next save, unless this one `replaces` one, which frees it.
+        """
+        machines = self._membership.machines
+        holders = {
+            file: [machines[name]] if name in machines else [] for file, name in files.items()
+        }
+        self.copies.note_files(run, {each for own in holders.values() for each in own})
+        problem = await self._spread(run, files, holders, bool, leaves_room=not replaces)
+        lone = {file: own for file, own in holders.items() if len(own) < _HOMES}
+        if problem:
+            await self.copies.drop_damaged(run, lone)
+        lost_on = {files[file] for file, own in lone.items() if all(each.lost for each in own)}
+        return Safety(
+            not lone, self._are_at_home(holders), problem if lone else "", tuple(sorted(lost_on))
+        )
+
+    async def bring(
+        self, run: str, files: Writers, seats: Sequence[Machine], is_patient: bool = False
+    ) -> str:
+        """Have each file on one of these machines, which are given for each rank.
+
+        If `is_patient`, an absent writer of a file that nobody has is awaited for a while. The
+        result tells why a copy failed. Ranks name the files that nobody has when they load them.
+        """
+        if not files:
+            return ""
+        readers = list(dict.fromkeys(seats))
+        until = clock.now() + is_patient * self._timeouts.refuse_s
+        found = await self.copies.find(run, files, readers)
+        lacking = {file: writer for file, writer in files.items() if not found[file]}
+        while lacking:
+            holders = await self.copies.find(run, lacking)
+            absent = {lacking[file] for file, own in holders.items() if not own}
+            if absent <= self._membership.machines.keys() or clock.now() >= until:
+                break
+            await self._membership.await_change(until - clock.now())
+        else:
+            return ""
+        writers = list(dict.fromkeys(files.values()))
+        places = {name: at * len(readers) // len(writers) for at, name in enumerate(writers)}
+
+        def targets(file: SavedFile, own: list[Machine], _: Machine) -> Iterable[Machine]:
+            is_there = any(each in readers for each in own)
+            return () if is_there else _round_from(places[files[file]], readers)
+
+        return await self._copy(run, holders, targets)
+
+    async def bring_each(self, run: str, files: Writers, seats: Sequence[Machine]) -> None:
+        """Have the first file on the machine of the first rank, and so on."""
+        holders = await self.copies.find(run, files, dict.fromkeys(seats))
+        seat_of = dict(zip(files, seats, strict=True))
+        if not all(holders.values()):
+            holders = await self.copies.find(run, files)
+        await self._copy(run, holders, lambda file, own, _: {seat_of[file]} - {*own})
+
+    async def repair(self, run: str, files: Writers) -> bool:
+        """Read every copy, and replace those that are damaged or lost. False if a file has none."""
+        holders = await self.copies.find(run, files)
+        damaged = await self.copies.drop_damaged(run, holders)
+
+        def targets(file: SavedFile, own: list[Machine], _: Machine) -> Iterable[Machine]:
+            return (each for each in damaged.get(file, ()) if each not in own)
+
+        if is_whole := all(holders.values()):
+            await self._copy(run, holders, targets, checks=True)
+            await self._spread(run, files, holders, self.is_home)
+        return is_whole
+
+    def mend_soon(self, runs: Iterable[str]) -> None:
+        self._due |= dict.fromkeys(sorted(runs))
+
+    async def keep_mending(self, files_of: Callable[[str], Writers]) -> None:
+        """Make the copies again that machines take with them. `files_of` reads the ledger."""
+        await asyncio.gather(self._keep_watching(), self._keep_copying(files_of))
+
+    @property
+    def _leavers(self) -> list[Machine]:
+        """List the machines whose nodes are about to end, and that have files."""
+        machines = self._membership.machines.values()
+        return [m for m in machines if m.ends_at < math.inf and self.copies.runs_on.get(m)]
+
+    @property
+    def _may_mend(self) -> bool:
+        """Tell whether a machine is about to go, or none is likely to be back in a moment."""
+        membership, timeouts = self._membership, self._timeouts
+        has_gathered = clock.now() >= membership.listening_since + timeouts.refuse_s
+        is_settled = has_gathered and membership.quiet_s >= timeouts.settle_s
+        return is_settled or clock.now() >= self._overdue_at or bool(self._leavers)
+
+    async def _keep_watching(self) -> NoReturn:
+        """Note the runs on each machine that goes, and keep a node with notice for their copies."""
+        before: dict[Machine, None] = {}
+        timeouts, retry_at, runs_on = self._timeouts, 0.0, self.copies.runs_on
+        while True:
+            homes = dict.fromkeys(filter(self.is_home, self._membership.machines.values()))
+            for machine in before.keys() - homes.keys():
+                self.mend_soon(runs_on.get(machine, ()))
+            if homes.keys() - before.keys() or clock.now() >= retry_at:
+                self.mend_soon(self._short)
+                retry_at = clock.now() + timeouts.set_aside_s
+            if not self._due:
+                self._overdue_at = clock.now() + timeouts.refuse_s + timeouts.settle_s
+            for machine in self._leavers if homes else ():
+                if not runs_on[machine].isdisjoint([*self._due, self._mending]):
+                    machine.channel.post(orders.Stay())
+            before = homes
+            await asyncio.sleep(timeouts.heartbeat_s / 2)
+
+    async def _keep_copying(self, files_of: Callable[[str], Writers]) -> NoReturn:
+        while True:
+            await asyncio.sleep(self._timeouts.heartbeat_s / 2)
+            while self._due and self._may_mend:
+                run = self._mending = next(iter(self._due))
+                del self._due[run]
+                self._short.add(run)
+                try:
+                    files = await asyncio.to_thread(files_of, run)
+                except UnavailableError as error:
+                    log.warning("cannot look after the copies of %s yet: %s", run, error)
+                else:
+                    if await self._mend(run, files):
+                        self._short.discard(run)
+            self._mending = ""
+
+    async def _mend(self, run: str, files: Writers) -> bool:
+        """Return False if a file that still has a copy is short of homes."""
+        holders = await self.copies.find(run, files)
+        if problem := await self._spread(run, files, holders, self.is_home):
+            log.warning("a file of %s was not copied %s", run, problem)
+        return self._are_at_home(holders)
+
+    def _are_at_home(self, holders: Holders) -> bool:
+        return all(sum(map(self.is_home, own)) >= _HOMES for own in holders.values() if own)
+
+    async def _spread(
+        self,
+        run: str,
+        files: Writers,
+        holders: Holders,
+        counts: Callable[[Machine], bool],
+        leaves_room: bool = True,
+    ) -> str:
+        """Copy each file until two of its holders count, if possible to another of the writers.
+
+        A copy that `leaves_room` is taken only by a disk that could still hold the next save.
+        """
+        machines, writers = list(self._membership.machines.values()), {*files.values()}
+        takers = {m for m in machines if self.is_home(m) and not self.copies.is_shunned(m)}
+        rings = _Ring(machines, {m for m in takers if m.name in writers}), _Ring(machines, takers)
+
+        def targets(_: SavedFile, own: list[Machine], source: Machine) -> Iterable[Machine]:
+            if sum(map(counts, own)) >= _HOMES:
+                return ()
+            return (each for ring in rings for each in ring.opposite(source) if each not in own)
+
+        return await self._copy(run, holders, targets, leaves_room * _largest_share(files))
+
+    async def _copy(
+        self,
+        run: str,
+        holders: Holders,
+        targets: Callable[[SavedFile, list[Machine], Machine], Iterable[Machine]],
+        spare_bytes: int = 0,
+        checks: bool = False,
+    ) -> str:
+        """Send each file to the first of its `targets`, for as long as it has any.
+
+        Those are given the file, its holders and the sender. Return why the last route failed.
+        """
+        failed: dict[tuple[Machine, Machine], str] = {}
+        for turn in range(_TURNS):
+            routes: defaultdict[tuple[Machine, Machine], list[SavedFile]] = defaultdict(list)
+            for file, own in holders.items():
+                senders = [each for each in own if each.hello.relay and not each.lost]
+                possible = (
+                    (source, target)
+                    for source in _round_from(turn, senders)
+                    for target in targets(file, own, source)
+                    if not (target.lost or (source, target) in failed)
+                )
+                if route := next(possible, None):
+                    routes[route].append(file)
+            if not routes:
+                break
+            failed |= await self.copies.transfer(run, routes, holders, spare_bytes, checks)
+        return next(reversed(failed.values()), "")
+
+
+class _Ring:
+    """Some of the machines, in the order of their names."""
+
+    def __init__(self, machines: list[Machine], members: Set[Machine]) -> None:
+        self._members = [each for each in machines if each in members]
+        counts = accumulate(int(each in members) for each in machines)
+        self._next_after = dict(zip(machines, counts, strict=True))
+
+    def opposite(self, machine: Machine) -> Iterator[Machine]:
+        """Go round from almost halfway, since neighbours are often withdrawn together.
+
+        Two machines that kept each other's files would leave all of a lost one's behind one link.
+        """
+        skipped = max(0, (len(self._members) - 3) // 2)
+        return _round_from(self._next_after[machine] + skipped, self._members)
+
+
+def _round_from(first: int, machines: Sequence[Machine]) -> Iterator[Machine]:
+    return (machines[at % len(machines)] for at in range(first, first + len(machines)))
+
+
+def _largest_share(files: Writers) -> int:
+    """Count the bytes that a machine may need for its part of the next save."""
+    shares = Counter[str]()
+    for file, writer in files.items():
+        shares[writer] += file.size_bytes
+    return max(shares.values(), default=0)

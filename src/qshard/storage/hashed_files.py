@@ -1,0 +1,166 @@
+"""Files that are read or written once, in pieces, and hashed on the way."""
+
+import errno
+import os
+import shutil
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import xxhash
+
+from qshard.arrays import Bytes, Floats
+from qshard.faults import fault_point
+from qshard.permissions import private_opener
+from qshard.storage.disk import make_folder, sync_folder
+from qshard.storage.saved_files import SavedFile
+from qshard.storage.saved_position import PositionFile
+
+PIECE_BYTES = 4 << 20
+_UNSYNCED_BYTES = 128 << 20
+"""Bounds the page cache that one writer fills, and the length of its last sync."""
+_FREE_SHARE, _MOST_FREE_BYTES = 0.05, 1 << 30
+"""No position or copy takes the last of a disk, which the ledger may need."""
+
+
+class _HashedFile:
+    """A file that is gone through once. After an error it does nothing, and `problem` tells why.
+
+    So a rank whose disk fails still makes every exchange that its peers wait for.
+    """
+
+    def __init__(self, path: Path, on_progress: Callable[[], None]) -> None:
+        self.path, self.problem, self._on_progress = path, "", on_progress
+        self._hasher, self._offset = xxhash.xxh3_128(), 0
+
+    @property
+    def so_far(self) -> PositionFile:
+        return PositionFile(self._offset, self._hasher.digest())
+
+    def require(self, expected: PositionFile | SavedFile) -> None:
+        if self.so_far != PositionFile(expected.size_bytes, expected.file_hash):
+            self.problem = self.problem or f"{self.path} is short or altered"
+
+    def move(self, piece: memoryview) -> None:
+        """Read or write the next piece."""
+        if not self.problem:
+            try:
+                count = self._access(piece)
+            except OSError as error:
+                self._note(error)
+            else:
+                self._hasher.update(piece[:count])
+                self._offset += count
+        self._on_progress()
+
+    def move_all(self, arrays: Sequence[Floats | Bytes]) -> None:
+        for data in (array.view(np.uint8).data for array in arrays):
+            for at in range(0, len(data), PIECE_BYTES):
+                self.move(data[at : at + PIECE_BYTES])
+
+    def _note(self, error: OSError) -> None:
+        self.problem = f"{self.path}: {error.strerror or error}"
+
+    def _access(self, piece: memoryview) -> int:
+        raise NotImplementedError
+
+
+class HashedReader(_HashedFile):
+    """Fills buffers from a file."""
+
+    def has_size(self, size_bytes: int) -> bool:
+        with suppress(OSError):
+            return self.path.stat().st_size == size_bytes
+        return False
+
+    def check(self, expected: PositionFile | SavedFile) -> str:
+        """Read all of the file, and return what is wrong with it."""
+        buffer = memoryview(bytearray(min(PIECE_BYTES, expected.size_bytes + 1)))
+        for _ in range(0, expected.size_bytes + 1, PIECE_BYTES):  # It may be too long.
+            self.move(buffer)
+        self.require(expected)
+        return self.problem
+
+    def _access(self, piece: memoryview) -> int:
+        with self.path.open("rb") as file:
+            file.seek(self._offset)
+            return file.readinto(piece)
+
+
+class HashedWriter(_HashedFile):
+    """Writes a file of a known size, which is synced with its last piece."""
+
+    _fault_point = "position.writing"
+    _spare_bytes = 0
+
+    def __init__(self, path: Path, size_bytes: int, on_progress: Callable[[], None]) -> None:
+        super().__init__(path, on_progress)
+        self._size_bytes, self._synced = size_bytes, 0
+
+    def _access(self, piece: memoryview) -> int:
+        if not self._offset:
+            self._make_room()
+        fault_point(self._fault_point, file=self.path.name)
+        end = self._offset + len(piece)
+        with open(self.path, "ab", opener=private_opener) as file:
+            file.write(piece)
+            if end == self._size_bytes or end - self._synced >= _UNSYNCED_BYTES:
+                file.flush()
+                os.fsync(file.fileno())
+                self._synced = end
+                with suppress(OSError):
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        return len(piece)
+
+    def _make_room(self) -> None:
+        make_folder(self.path.parent)
+        self.path.unlink(missing_ok=True)
+        disk = shutil.disk_usage(self.path.parent)
+        margin_bytes = self._spare_bytes + min(_FREE_SHARE * disk.total, _MOST_FREE_BYTES)
+        if disk.free < self._size_bytes + margin_bytes:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def finish(self) -> None:
+        """Make the file's name survive a power cut."""
+        try:
+            if not self.problem:
+                self._name()
+                sync_folder(self.path.parent)
+        except OSError as error:
+            self._note(error)
+
+    def _name(self) -> None:
+        """It has its name from the start."""
+
+
+class HashedCopy(HashedWriter):
+    """Writes a copy of a saved file, which takes that file's name only if it has its hash."""
+
+    _fault_point = "copy.writing"
+
+    def __init__(
+        self, path: Path, file: SavedFile, spare_bytes: int, on_progress: Callable[[], None]
+    ) -> None:
+        super().__init__(path.with_name(f"{path.name}.part"), file.size_bytes, on_progress)
+        self._final_path, self._file, self._spare_bytes = path, file, spare_bytes
+
+    def finish(self) -> None:
+        """Name the copy, or remove what was written of it."""
+        self.require(self._file)
+        super().finish()
+        with suppress(OSError):
+            self.path.unlink()
+
+    def _name(self) -> None:
+        self.path.replace(self._final_path)
+
+
+def sizes_in(folder: Path) -> dict[str, int]:
+    """List the files of a run's shard folder, by their names in it, with their bytes."""
+    sizes = {}
+    for attempt, _, names in os.walk(folder):
+        for name in names:
+            with suppress(OSError):  # It may have been removed just now.
+                sizes[f"{Path(attempt).name}/{name}"] = Path(attempt, name).stat().st_size
+    return sizes

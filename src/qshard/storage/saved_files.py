@@ -1,0 +1,56 @@
+"""The files that a run's record names. Any copy that has the recorded hash will do."""
+
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from qshard.storage.manifest import RunEntry
+from qshard.storage.saved_position import SavedPosition
+from qshard.storage.state import StoredState
+
+_DOUBLE_BYTES = 8
+
+
+class SavedFile(Struct, frozen=True, array_like=True):
+    """One shard of a stored vector, or one rank's part of a position."""
+
+    name: str
+    """Relative to the run's shard folder."""
+    size_bytes: int
+    file_hash: bytes
+
+
+Writers: TypeAlias = dict[SavedFile, str]
+"""Files, each with the node that wrote it."""
+
+
+def position_file_name(rank: int) -> str:
+    return f"{rank:06d}.position"
+
+
+def files_of_states(*states: StoredState) -> Writers:
+    """List the files of these vectors, each one's in the order of its shards."""
+    return {
+        SavedFile(
+            record.file,
+            (record.stop - record.start) * _DOUBLE_BYTES,
+            bytes.fromhex(record.file_hash),
+        ): state.nodes[record.owner] if state.nodes else ""
+        for state in states
+        for record in state.records()
+        if record.file and record.file_hash
+    }
+
+
+def files_of_position(saved: SavedPosition) -> Writers:
+    """List a position's files, in rank order."""
+    nodes = [name for name, count in saved.machines.items() for _ in range(count)]
+    return {
+        SavedFile(f"{saved.folder}/{position_file_name(rank)}", own.size_bytes, own.file_hash): node
+        for rank, (own, node) in enumerate(zip(saved.files, nodes, strict=True))
+    }
+
+
+def files_of_entry(entry: RunEntry) -> Writers:
+    files = files_of_states(*(saved.state for saved in entry.vectors.values()))
+    return files | (files_of_position(entry.saved_position) if entry.saved_position else {})

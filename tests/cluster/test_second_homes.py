@@ -1,0 +1,197 @@
+"""Without a shard folder, every saved file is on two machines, and any intact copy will do."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from faultlab.rig.live_files import found_in
+from qshard.storage.saved_files import files_of_entry
+from tests.cluster.test_exact_runs import LATTICE, PATIENT, bits_of
+from tests.cluster.test_saved_positions import lose_with_its_disk
+from tests.support.clusters import descendant, said, train
+from tests.support.etcd import eventually
+
+
+def started(standing, workers, **timeouts):
+    cluster = standing(timeouts=replace(PATIENT, **{"refuse_s": 1, "settle_s": 0.1} | timeouts))
+    cluster.start(0, slots=0)
+    cluster.start(*range(1, workers + 1), notice_s=600)
+    list(train(cluster.client, "ready", 1, save_state="never", ranks=workers, min_ranks=workers))
+    return cluster
+
+
+def copies_of(cluster, run):
+    """Find the paths of each file that the run names, on the nodes that are running."""
+    disks = [cluster.folder / f"nodes/n{index}/shards" / run for index in sorted(cluster.nodes)]
+    files = files_of_entry(cluster.client.look_up(run)[1])
+    return [[disk / each.name for disk in disks if (disk / each.name).exists()] for each in files]
+
+
+def node_of(path):
+    return path.parents[3].name
+
+
+def has_two_homes(cluster, run):
+    return {*map(len, copies_of(cluster, run))} == {2}
+
+
+def search(cluster, run, **choices):
+    options = {"tolerance": 1e-2, "vectors": 4, "ranks": 2, "threads": 1, "save_state": 3} | choices
+    return qshard.exact(LATTICE, run=run, cluster=cluster.path, **options)
+
+
+def alter(path):
+    *data, last = path.read_bytes()
+    path.write_bytes(bytes([*data, last ^ 1]))
+
+
+def test_a_search_goes_on_from_its_last_save_after_each_lost_disk(standing, arm):
+    cluster = started(standing, 4)
+    assert search(cluster, "twin").applications > 9
+    with ThreadPoolExecutor(1) as pool:
+        held = [arm("rank.request", "hang", step=step, rank=0) for step in (5, 8)]
+        searching = pool.submit(search, cluster, "a")
+        eventually(lambda: held[0].firings)
+        repeated = arm("rank.request", "damage", step=2)  # It only counts.
+        for point in held:
+            lose_with_its_disk(cluster, eventually(lambda at=point: at.firings)[0].where["node"])
+        searching.result()
+    assert bits_of(cluster, "a") == bits_of(cluster, "twin") and not repeated.firings
+    assert not said(cluster.client.history("a"), "damaged")
+
+
+def test_a_resting_run_outlives_all_the_machines_that_wrote_it(standing):
+    cluster = started(standing, 4)
+    list(train(cluster.client, "a", 1, ranks=2, min_ranks=2))
+    assert has_two_homes(cluster, "a")
+    for writer in cluster.client.look_up("a")[1].saved.state.nodes:
+        lose_with_its_disk(cluster, writer)
+        eventually(lambda: has_two_homes(cluster, "a"))
+    assert not cluster.client.verify("a").problems
+    cluster.client.delete("a")
+    assert not found_in(cluster.folder, "nodes/*/shards/a")
+
+
+def test_a_new_leader_copies_to_a_machine_that_has_joined_since(standing):
+    cluster = started(standing, 1)
+    list(train(cluster.client, "a", 1, ranks=1))
+    cluster.kill(0)
+    cluster.start(0, slots=0)
+    cluster.start(2)
+    eventually(lambda: has_two_homes(cluster, "a"))
+
+
+def test_both_homes_of_a_file_hand_it_on_when_they_get_notice_together(standing):
+    """A node with files waits three heartbeats for the leader to ask it to stay."""
+    cluster = started(standing, 3, heartbeat_s=1, lease_s=600, refuse_s=600)
+    list(train(cluster.client, "a", 1, ranks=1))
+    leavers = [int(node_of(path)[1:]) for path in copies_of(cluster, "a")[0]]
+    for index in leavers:
+        cluster.nodes[index].terminate()
+    assert [cluster.nodes.pop(index).wait(100) for index in leavers] == [0, 0]
+    assert all(copies_of(cluster, "a"))
+
+
+@pytest.mark.parametrize("damage", [alter, lambda path: path.unlink()], ids=["altered", "removed"])
+def test_verify_names_a_bad_copy_and_repairs_it_without_ranks(standing, arm, damage):
+    cluster = started(standing, 2)
+    list(train(cluster.client, "a", 1, ranks=1))
+    (writer,) = cluster.client.look_up("a")[1].saved.state.nodes
+    paths, asked = copies_of(cluster, "a")[0], arm("rank.request", "damage")
+    for path in paths if damage is alter else [each for each in paths if node_of(each) == writer]:
+        intact = path.read_bytes()
+        damage(path)
+        (problem,) = cluster.client.verify("a").problems
+        assert problem.startswith(f"{node_of(path)}: {path}")
+        assert cluster.client.verify("a", repair=True).repaired and path.read_bytes() == intact
+    assert not asked.firings
+
+
+@pytest.mark.parametrize("damaged", [1, 2])
+def test_a_search_loads_the_copy_of_a_damaged_file(standing, arm, damaged):
+    cluster = started(standing, 3)
+    search(cluster, "twin")
+    search(cluster, "a", steps=6)
+    writer = cluster.client.look_up("a")[1].vectors.popitem()[1].state.nodes[0]
+    for path in sorted(copies_of(cluster, "a")[0], key=lambda at: node_of(at) != writer)[:damaged]:
+        alter(path)
+    repeated = arm("rank.request", "damage", step=2)
+    search(cluster, "a", steps=1000)
+    assert bits_of(cluster, "a") == bits_of(cluster, "twin")
+    assert said(cluster.client.history("a"), "damaged") and bool(repeated.firings) == (damaged == 2)
+
+
+def test_a_save_whose_writer_is_lost_before_its_copy_replaces_no_earlier_one(standing, arm):
+    cluster = started(standing, 3)
+    search(cluster, "twin")
+    with ThreadPoolExecutor(1) as pool:
+        held = arm("rank.request", "pause", step=5, rank=0)
+        searching = pool.submit(search, cluster, "a")
+        (firing,) = eventually(lambda: held.firings)
+        sending = arm("copy.sending", "hang", node=(writer := firing.where["node"]))
+        repeated, rank = arm("rank.request", "damage", step=2), descendant(firing.pid)
+        eventually(lambda: rank.status() == "stopped")
+        rank.resume()
+        eventually(lambda: sending.firings)
+        lose_with_its_disk(cluster, writer)
+        searching.result()
+    assert bits_of(cluster, "a") == bits_of(cluster, "twin") and not repeated.firings
+
+
+def test_a_full_disk_costs_only_the_copy_and_only_while_it_is_full(standing, arm):
+    cluster = started(standing, 3, set_aside_s=0.5)
+    trained = partial(train, cluster.client, "a", save_state=1, ranks=1)
+    arm("copy.writing", "disk_full")
+    assert not said(list(trained(1)), "degraded") and has_two_homes(cluster, "a")
+    full = arm("copy.writing", "disk_full", times=1000)
+    events = list(trained(4))
+    (notice,) = said(events, "degraded")
+    assert "No space left" in notice and not said(events, "failed")
+    assert not cluster.client.verify("a").problems
+    full.disarm()
+    eventually(lambda: has_two_homes(cluster, "a") and not found_in(cluster.folder, "**/*.part"))
+    eventually(lambda: len(found_in(cluster.folder, "nodes/*/shards/a/*/*")) == 2)
+
+
+def test_a_machine_whose_disk_hangs_is_passed_over(standing, arm):
+    cluster = started(standing, 3, silence_s=3)
+    arm("copy.writing", "hang")
+    list(train(cluster.client, "a", 1, ranks=1))
+    assert has_two_homes(cluster, "a")
+
+
+def test_a_drained_machine_takes_no_copy_and_is_no_home(standing):
+    cluster = started(standing, 3)
+    cluster.client.drain("n1")
+    list(train(cluster.client, "a", 1, ranks=1))
+    assert [*map(node_of, copies_of(cluster, "a")[0])] == ["n2", "n3"]
+    cluster.client.lift("n1")
+    cluster.client.drain("n2")
+    eventually(lambda: len(copies_of(cluster, "a")[0]) == 3)
+
+
+def test_a_search_keeps_what_it_has_repeated_when_it_fails_again(standing, arm):
+    cluster = started(standing, 2)
+    search(cluster, "twin")
+    search(cluster, "a", steps=8)
+    for folder in found_in(cluster.folder, "nodes/*/shards/a"):
+        shutil.rmtree(folder)
+    second = arm("rank.request", "damage", times=9, step=2, rank=0)
+    fault = arm("rank.request", "kill", step=7, rank=0)
+    search(cluster, "a", steps=1000)
+    assert bits_of(cluster, "a") == bits_of(cluster, "twin")
+    assert fault.firings and len(second.firings) == 1
+
+
+def test_damage_in_a_repetition_that_was_saved_changes_no_confirmed_step(standing, arm):
+    cluster = started(standing, 2)
+    search(cluster, "twin")
+    search(cluster, "a", steps=8, save_state="never")
+    faults = arm("search.applied", "damage", step=2), arm("rank.request", "kill", step=7, rank=0)
+    search(cluster, "a", steps=1000)
+    assert all(fault.firings for fault in faults)
+    assert bits_of(cluster, "a") == bits_of(cluster, "twin")
