@@ -20,4 +20,4 @@ def require_answer(subject: str, found: float, known: float, rank: int = 0) -> N
 def made_up(*shape: int) -> Floats:
     """Fill an array with irregular numbers between -1/2 and 1/2, alike on every machine."""
     counts = np.arange(1, 1 + math.prod(shape))
-    return (counts * counts * 37 % 1009 / 1009 - 0.5).reshape(shape)
+    return np.reshape(counts * counts * 37 % 1009 / 1009 - 0.5, shape)

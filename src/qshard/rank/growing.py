@@ -160,6 +160,6 @@ def _test_answer() -> float:
     screened = Screened(-4.0, SpinDensities(made_up(2, 4, 4), made_up(3, 4, 4, 4, 4)))
     slopes = model.slopes(screened.slopes(gates, Shape(8, True, 0, Sector(0xF0, 0x0F, ((2, 2),)))))
     curvatures = model.curvatures(hamiltonian, screened.energy, slopes)
-    chosen = select(model, slopes, curvatures, limits, 0)
-    parts = slopes, curvatures, *chosen, *inserted((), chosen.generators, model)
+    chosen, norm, gain = select(model, slopes, curvatures, limits, 0)
+    parts = slopes, curvatures, chosen, np.array([norm, gain]), *inserted((), chosen, model)
     return weighted_sum(np.concatenate(parts, axis=None), 1.0, 0, alone)

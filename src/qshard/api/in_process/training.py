@@ -50,10 +50,11 @@ def trained(
     while action := next_action(actions, answer):
         match action:
             case Ask(Step(step)):
-                psis = (sector.state(gates, at) for at in start_points(state.point, problem.starts))
+                points = start_points(state.point, problem.starts)
+                psis = (sector.state(gates, at) for at in points)
                 pairs = [(psi, matrix.times(psi)) for psi in psis]
                 means = [hamiltonian.constant + mean_of(*pair) for pair in pairs]
-                gradients = [sector.gradient(gates, state.point, *pair) for pair in pairs]
+                gradients = [sector.gradient(gates, at, *pairs[k]) for k, at in enumerate(points)]
                 found, gradient = mean_over_starts(means), mean_over_starts(gradients)
                 turns = np.where(np.arange(len(gradient)) < fixed, np.inf, 1.0)
                 move = update(settings, state, step, found, gradient, 0, alone, weight, turns)
