@@ -25,4 +25,8 @@ Independent testing then showed two more gaps. A folder that went back to before
 And a ledger that was copied, or upgraded from 0.4.0, guarded no run until that was next written. Each leader now notes the end of every log in the background.
 A `reached` that takes no writes holds up no step, since it is only evidence. It was passed over in silence, and the log now names it once.
 
+In 0.4.1 such a `reached` still failed `delete`, which removes the run's tally. Nobody reads a deleted run's, so it may now stay.
+And a copied ledger had no tally that counted until it was led. A copy that took its tallies last has the same bytes as one whose run went back afterwards, so only the files' change times tell them apart.
+A copied tally now counts if the run's folder came after it, since a sound copy made in that order is at least as far on. A run's folder that is removed from a copy before its first leader still goes unnoticed.
+
 **Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`.

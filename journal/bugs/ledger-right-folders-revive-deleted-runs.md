@@ -1,6 +1,6 @@
 # Deleted runs returned when the right folders came back in turn
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the ledger, by a model.
 
@@ -14,8 +14,11 @@ The ledger then ends as if it had been founded from that folder. The alarm keeps
 The first attempt lacked the last condition, and was undone when an independent test lost a live run: once an imported run's old identity was deleted, the mark of its origin barred its successor.
 That had [a cause of its own](ledger-deleted-fork-bars-its-live-original.md), which is mended.
 
-Two cases still revive a run. A ledger that has had a leader or a `sole-survivor` may have been restored in order to get that run back, and nothing tells that from a mistake. No safe fix is possible there.
-And after a second start on the old copy, the right folder does not cover the first stale generation, which may have trained the run. The record would have to say which generations changed nothing.
-An independent test showed that a cold start from some stale folders and a right one is such a second start. Ending all coordinators, and starting none on the old copy again, avoids both cases.
+In 0.4.1 every other case still revived the run. A ledger that has had a leader or a `sole-survivor` may have been restored in order to get that run back, and nothing tells that from a mistake.
+After a second start on the old copy, the right folder does not cover the first stale generation, which may have trained the run. A cold start from some stale folders and a right one is such a second start.
 
-**Test.** `tests/storage/etcd/test_late_deletions.py`, whose case of a second start is expected to fail. It may fail only by reviving, and never by a loss.
+Those attempts all had to guess whether the run was wanted. Since 0.5.0 the deletion always frees the name, also in a cold start, and the conditions only decide whether a stopped fork is kept first. So a wrong guess destroys no step.
+A run that is being trained is no exception, since a leader resumes an old copy's runs unasked. A step that lands after the copy fences the deletion. The import then ends the term, advances the fork, and tries again.
+The price is that a run which was deleted only on a stray copy is stopped and renamed when that copy's folder comes back, and its amplitudes are computed again.
+
+**Test.** `tests/storage/etcd/test_late_deletions.py`.

@@ -1,5 +1,6 @@
 """One run's folder goes back, and the rest of its ledger does not."""
 
+import errno
 import os
 import shutil
 from pathlib import Path
@@ -10,6 +11,7 @@ from qshard.storage.directory import DirectoryLedger, RunFolder
 from qshard.storage.ledger import UnreadableError
 from qshard.storage.names import RunName, is_taken
 from qshard.storage.view import NoSuchRunError, RunView
+from tests.support.etcd import eventually
 from tests.support.runs import begun_run, commit_step, delete_run
 
 
@@ -44,7 +46,39 @@ def test_it_can_be_deleted_and_leaves_no_tally_of_its_own(folder):
 
 
 def test_a_copy_of_the_ledger_that_took_its_tallies_last_is_served(folder, tmp_path):
-    assert step_in(shutil.copytree(folder, tmp_path / "copy")) == 5
+    copy = shutil.copytree(folder, tmp_path / "copy", ignore=shutil.ignore_patterns("reached"))
+    shutil.copytree(folder / "reached", copy / "reached")
+    assert step_in(copy) == 5
+
+
+@pytest.mark.parametrize("replaced", ["a", "a/run-*"])
+def test_a_copy_that_was_never_led_refuses_a_run_that_goes_back_in_it(tmp_path, replaced):
+    run = begun_run(DirectoryLedger(folder := tmp_path / "ledger").run_log("a"))
+    snapshot = shutil.copytree(folder / "runs", tmp_path / "snapshot")
+    commit_step(run)
+    copy = shutil.copytree(folder, tmp_path / "copy")
+    assert step_in(copy) == 1
+    copied_at = max(tally.stat().st_ctime_ns for tally in copy.glob("reached/*"))
+    eventually(lambda: snapshot.touch() or snapshot.stat().st_ctime_ns > copied_at)
+    (older,) = snapshot.glob(replaced)
+    shutil.rmtree(place := copy / "runs" / older.relative_to(snapshot))
+    older.rename(place)
+    with pytest.raises(UnreadableError, match="has gone back"):
+        step_in(copy)
+
+
+def test_a_run_is_deleted_though_its_tally_cannot_be_removed(tmp_path, monkeypatch):
+    def unlink(path, **options):
+        if path.parent.name == "reached":
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
+        remove(path, **options)
+
+    commit_step(begun_run(log := DirectoryLedger(tmp_path).run_log("a")))
+    remove = Path.unlink
+    monkeypatch.setattr(Path, "unlink", unlink)
+    delete_run(log)
+    assert not is_taken(log) and not log.nested_identities()
+    assert begun_run(log) and step_in(tmp_path) == 0
 
 
 def test_it_is_refused_when_read_as_a_directory(folder):

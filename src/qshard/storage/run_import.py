@@ -84,13 +84,18 @@ class RunImport:
         for name in ledger.run_logs():
             self._names[_stem(name)].add(name)
 
-    def add(self, name: str, old: RunCopy) -> ImportedRun:
-        """Change the ledger until one of its runs contains `old`."""
+    def add(self, name: str, old: RunCopy, is_own: bool = False) -> ImportedRun:
+        """Change the ledger until one of its runs contains `old`.
+
+        If that `is_own`, the ledger's run of this name, another run must contain it.
+        """
         outcome: ImportOutcome = "present"
         while True:
             # In this order, a rival that adds the run is either seen or takes the same name.
             free_name, vacant = self._free_name(name)
             kin = self._kin(name)
+            if is_own:
+                kin.pop(name, None)
             for kept_as, live in kin.items():
                 if live.contains(old):
                     _copy_blobs(old, live.blob_names, live.log)

@@ -8,7 +8,7 @@ import os
 import struct
 import zlib
 from collections.abc import Collection
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import cache
 from pathlib import Path
 from typing import NoReturn
@@ -41,16 +41,17 @@ def read_signed_tally(path: Path) -> tuple[int, int]:
 class LogTally:
     """The tally of a name's or a run's log, in a ledger's folder `reached`.
 
-    It holds only in that very folder, since a ledger is not copied at one instant.
+    A ledger is not copied at one instant, so a copy's tally may be ahead of its log. It counts only
+    if the log's `folder` was put in place after it, as when that is replaced by an older one.
     """
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, folder: Path) -> None:
+        self._path, self._folder = path, folder
 
     @classmethod
     def of_name(cls, folder: Path) -> "LogTally":
         """Find the tally of the log in a ledger's `runs/NAME`."""
-        return cls(folder.parents[1] / "reached" / (folder.name + _OF_NAME))
+        return cls(folder.parents[1] / "reached" / (folder.name + _OF_NAME), folder)
 
     @staticmethod
     def names_in(ledger: Path) -> list[str]:
@@ -59,19 +60,25 @@ class LogTally:
 
     def nested(self, folder_name: str) -> "LogTally":
         """Find the tally of one of this name's runs."""
-        return LogTally(self._path.with_suffix(f".{folder_name}"))
+        return LogTally(self._path.with_suffix(f".{folder_name}"), self._folder / folder_name)
 
     def note(self, number: int) -> None:
         try:
             self._path.parent.mkdir(FOLDER_MODE, exist_ok=True)
             leave_to_backup(self._path)
-            _write(self._path, _record(number, self._subject()))
+            record = _record(number, self._subject())
+            _write(self._path, record + _seal_of(record))
         except OSError as error:
             _warn_once(self._path.parent, error.strerror)
 
     def read(self) -> int:
         with suppress(OSError):
-            return _number_in(_read(self._path), self._subject())
+            data = _read(self._path)
+            record, seal = data[: _RECORD.size], data[_RECORD.size :]
+            number = _number_in(record, self._subject())
+            if number < 0 and seal == _seal_of(record) and self._came_first():
+                number = _RECORD.unpack(record)[0]
+            return number
         return -1
 
     def require(self, reached: int, kept: Collection[int], folder: Path) -> None:
@@ -95,7 +102,9 @@ class LogTally:
             self.note(newest)
 
     def remove(self) -> None:
-        with disk_access("remove", self._path):
+        """Remove it. That of a run may stay, since nobody reads a deleted run's."""
+        may_stay = self._path.suffix != _OF_NAME
+        with disk_access("remove", self._path), suppress(OSError) if may_stay else nullcontext():
             self._path.unlink(missing_ok=True)
 
     def _refuse(self, what: str, newest: int) -> NoReturn:
@@ -105,6 +114,11 @@ class LogTally:
         )
         refusal.number = newest
         raise refusal
+
+    def _came_first(self) -> bool:
+        """Tell whether it came before the log's folder, or before the name's that holds it."""
+        folders = {self._folder, self._path.parents[1] / "runs" / self._path.stem}
+        return max(each.stat().st_ctime_ns for each in folders) > self._path.stat().st_ctime_ns
 
     def _subject(self) -> str:
         return str(self._path.parent.stat().st_ino)
@@ -117,6 +131,11 @@ def _warn_once(folder: Path, cause: str | None) -> None:
 
 def _record(number: int, subject: str) -> bytes:
     return _RECORD.pack(number, zlib.crc32(f"{number} {subject}".encode()))
+
+
+def _seal_of(record: bytes) -> bytes:
+    """Make the CRC-32 by which a record is known to be intact where its subject is unknown."""
+    return zlib.crc32(record).to_bytes(4, "little")
 
 
 def _number_in(record: bytes, subject: str) -> int:

@@ -58,6 +58,11 @@ def test_a_request_that_one_member_rejects_goes_to_no_other(client_of):
         client_of((400, {"message": "etcdserver: request is too large"}), VOTER).call("kv/put", {})
 
 
+def test_an_etcd_without_its_gateway_is_named(client_of):
+    with pytest.raises(RejectedError, match="must set enable-grpc-gateway"):
+        client_of((404, "404 page not found")).call("kv/range", {})
+
+
 def test_certificates_are_checked_no_more_strictly_than_etcd_checks_them(client_of, monkeypatch):
     def as_in_python_3_13(**files):
         context = create(**files)

@@ -100,6 +100,8 @@ def _replayed(original: MemberDisk, disk: MemberDisk, applied: int, timeouts: Ti
     finally:
         for folder, _, _ in os.walk(disk.data):  # A backup may be write-protected.
             Path(folder).chmod(0o700)
+    with suppress(FileNotFoundError):
+        (disk.data / original.files.name).rename(disk.files)
     disk.log.finish()
     set_applied_index(disk.database, applied)
     last_index = disk.position()[1]

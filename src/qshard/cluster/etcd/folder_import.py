@@ -67,7 +67,7 @@ class FolderImport:
                 shortfall = self._shortfall(history) or self._lack_of_majority(history, folders)
                 if shortfall and not is_waived:
                     self._require_word(shortfall, has_word)
-                self._import(history, self._record, partial(self._fill, has_word))
+                self._import(history, self._record, partial(self._fill, history, has_word))
         fault_point("generation.recording")
         update_record(
             self._client, lambda stored: stored or self._record, serving_key(self._cluster)
@@ -114,11 +114,15 @@ class FolderImport:
                 )
 
     def _add_later(self, history: StoredHistory, old: OldLedger) -> ImportReport:
-        for name in repeat_deletions(history, self._client, self._ledger):
-            self._say(f"deletes {name}, since {old.folder} shows that it was deleted")
+        for notice in repeat_deletions(history, self._client, self._ledger):
+            self._say(notice)
         return import_ledger(self._ledger, old)
 
-    def _fill(self, has_word: bool, old: OldLedger) -> ImportReport:
+    def _fill(self, history: StoredHistory, has_word: bool, old: OldLedger) -> ImportReport:
+        if not self._is_first:
+            ledger = EtcdLedger.being_founded(self._client)
+            for notice in repeat_deletions(history, self._client, ledger):
+                self._say(notice)
         try:
             return found_ledger(self._client, old)
         except MissingRunsError as error:

@@ -80,7 +80,7 @@ def import_ledger(
         ledger,
         old.folder,
         deletions,
-        partial(_end_term, ledger),
+        partial(end_term, ledger),
         lambda name: deleted_under(old.agreed.run_log(name)),
     )
     for name in old.names() if names is None else names:
@@ -139,7 +139,7 @@ def _was_waiting(entry: RunEntry, was_in_queue: bool) -> bool:
     return is_unfinished(entry) and not procedure_of(entry.spec.kind).needs_client
 
 
-def _end_term(ledger: Ledger) -> None:
+def end_term(ledger: Ledger) -> None:
     """Take the lease from the leader, unless it is being renewed just now."""
     register = Register(ledger.cluster_log("leader"), Lease)
     if (lease := register.load()) and lease.leader != _NO_LEADER:

@@ -1,41 +1,60 @@
 """Repeating a late folder's deletions in a ledger that was founded from its earlier copies.
 
-A deleted run cannot be compared. So it goes only if the folder holds all that the ledger has
-imported, and the ledger has not written to the run since. Whoever deleted it then had all of it.
+The deletion always frees the name. But a deleted run cannot be compared, so the ledger's copy is
+first kept as a stopped fork, unless whoever deleted it surely had all of it. That is so if the
+folder holds all that the ledger has imported, and the ledger has not written to the run since.
 Nor may the ledger have had a leader or a `sole-survivor`: it may have been restored for that run.
 """
 
+from collections.abc import Iterator
 from contextlib import suppress
 
+from qshard.cluster.etcd.importing import end_term
 from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.errors import InputError
+from qshard.storage.containment import RunCopy
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.generation_record import RECORD_KEY, UNREAD, GenerationRecord, read_record
 from qshard.storage.etcd.ledger import OWN_PREFIX, keys_under
 from qshard.storage.ledger import DamagedError, FencedError, Ledger
 from qshard.storage.manifest import identity_of
 from qshard.storage.names import RunName, has_deleted
+from qshard.storage.run_import import RunImport
 from qshard.storage.view import RunView
 
 
-def repeat_deletions(history: StoredHistory, client: EtcdClient, ledger: Ledger) -> list[str]:
-    """Delete those runs from the `ledger` that `client` reaches, and return their names."""
-    old, deleted = history.ledger, list[str]()
-    if not (old and (record := read_record(client)) and _continues(history, record)):
-        return deleted
+def repeat_deletions(history: StoredHistory, client: EtcdClient, ledger: Ledger) -> Iterator[str]:
+    """Delete those runs from the `ledger` that `client` reaches, and yield a notice for each."""
+    if not (old := history.ledger):
+        return
+    record = read_record(client)
+    is_continued = record is not None and _continues(history, record)
+
+    def repeat(name: str) -> str:
+        spec = RunView(log := ledger.run_log(name)).spec
+        # In this order, any write after the look at the revisions, or after the copy, fences it.
+        named = RunName(log)
+        delete = has_deleted(old.agreed.run_log(name), spec) and named.deleter(identity_of(spec))
+        if not delete:
+            return ""
+        notice = f"deletes {name}, since {old.folder} shows that it was deleted"
+        logs = f"runs/{name}", "cluster"
+        if not (is_continued and all(_is_as_founded(client, each) for each in logs)):
+            source = f"the ledger that had missed its deletion in {old.folder}"
+            kept = RunImport(ledger, source, "undone").add(name, RunCopy(log), is_own=True)
+            notice += f". A stopped copy is kept as {kept.kept_as}"
+        delete()
+        named.tidy()
+        return notice
+
     for name in sorted(ledger.run_logs().keys() & old.names()):
-        with suppress(DamagedError, InputError, FencedError):
-            spec = RunView(log := ledger.run_log(name)).spec
-            if has_deleted(old.agreed.run_log(name), spec):
-                # In this order, any write after the look at the revisions fences the deletion.
-                delete = (named := RunName(log)).deleter(identity_of(spec))
-                if delete and all(
-                    _is_as_founded(client, each) for each in (f"runs/{name}", "cluster")
-                ):
-                    delete()
-                    named.tidy()
-                    deleted.append(name)
-    return deleted
+        with suppress(DamagedError, InputError):
+            while True:
+                try:
+                    yield from filter(None, [repeat(name)])
+                    break
+                except FencedError:  # It is being trained.
+                    end_term(ledger)
 
 
 def _continues(history: StoredHistory, record: GenerationRecord) -> bool:

@@ -1,5 +1,6 @@
 """A member's files: how far its Raft log goes, and whether they are the ones that it wrote."""
 
+import os
 import shutil
 from contextlib import suppress
 from itertools import count
@@ -24,6 +25,11 @@ SEALED = "sealed."
 """The names of a member's files in its folder. A sealed one's ends at random."""
 IMPORTED = "imported."
 """Begins the name of files that were sealed. The generation that has imported them follows."""
+OWN_FILES, RETIRED_FILES = "member", "retired"
+"""etcd's name for the folder that it writes, and its name in `IMPORTED` files.
+
+The `cluster import` of 0.4.0 would otherwise find those, and start the runs deleted since.
+"""
 
 CopyVerdict: TypeAlias = Literal["vouched", "rejected"]
 """The ledger goes on with an unchecked copy of a database, or another member disputes it."""
@@ -49,12 +55,14 @@ class MemberDisk:
     def __init__(self, folder: Path, name: str = IN_USE) -> None:
         self.folder = folder.absolute()
         self.data = self.folder / name
-        self.database = self.data / "member/snap/db"
+        is_retired = os.path.isdir(self.data / RETIRED_FILES)  # noqa: PTH112
+        self.files = self.data / (RETIRED_FILES if is_retired else OWN_FILES)
+        self.database = self.files / "snap/db"
         self._generation_file = self.data / "generation"
         """Among etcd's files, so that it is rolled back and set aside with them."""
         self._anchor = self.folder / "anchor"
         self._anchor_stamp = self.folder / "anchor.stamp"
-        self._log_folder = self.data / "member/wal"
+        self._log_folder = self.files / "wal"
         self.log = WriteAheadLog(self._log_folder)
         self._log_folder_stamp = self._stamp_log_folder()
         self.highest = NOWHERE
@@ -121,7 +129,8 @@ class MemberDisk:
         """False for files put back from a copy."""
         try:
             is_anchored = self._anchor_stamp.read_bytes() == self._stamp()
-            return is_anchored and not (self.is_disowned or (self.data / _COPIED).exists())
+            is_marked = any((self.data / name).exists() for name in (_COPIED, RETIRED_FILES))
+            return is_anchored and not (self.is_disowned or is_marked)
         except OSError:
             return False
 
@@ -139,7 +148,7 @@ class MemberDisk:
             write_new_file(self._anchor_stamp, self._stamp())
             self.is_disowned = False
         # etcd would make these without syncing their names.
-        for folder in self.data, self.data / "member", self.data / "member/snap":
+        for folder in self.data, self.files, self.database.parent:
             make_folder(folder, mode=0o700)
 
     def disown(self) -> None:

@@ -8,6 +8,7 @@ import os
 import secrets
 import threading
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import xxhash
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd.database import lone_member, stored_values
 from qshard.cluster.etcd.labels import Seat
-from qshard.cluster.etcd.member_disk import IMPORTED, IN_USE, SEALED, MemberDisk
+from qshard.cluster.etcd.member_disk import IMPORTED, IN_USE, RETIRED_FILES, SEALED, MemberDisk
 from qshard.cluster.etcd.sources import Folder
 from qshard.faults import fault_point
 from qshard.storage.disk import sync_folder
@@ -79,7 +80,7 @@ def _may_hold_record(disk: MemberDisk) -> bool:
     if disk.log.is_broken() or disk.log.copied_index:
         return True
     try:
-        segments = disk.data.glob("member/wal/*.wal")
+        segments = disk.files.glob("wal/*.wal")
         is_in_log = any(SERVING_PREFIX in segment.read_bytes() for segment in segments)
         keys = (key for key, _, _ in stored_values(disk.database))
         return is_in_log or any(map(shows_service, keys))
@@ -118,7 +119,7 @@ class SealedFolders:
                 disk.set_aside()
                 return
             self._is_stuck = True
-            for reserve in disk.data.glob("member/wal/*.tmp"):
+            for reserve in disk.files.glob("wal/*.tmp"):
                 reserve.unlink()
             disk.move_to(self._folder / (SEALED + secrets.token_hex(4)))
             self._is_stuck = False
@@ -132,6 +133,10 @@ class SealedFolders:
         with self._lock:
             mine = describe(disk)
             kin = (folder for folder in (mine, *folders) if folder.generation == mine.generation)
+            if (record := disk.record) and not mine.is_damaged:
+                with suppress(OSError):
+                    self._remove_imported(record)
+                    self._remove_outdated(record)
             if any(folder.has_served for folder in kin) or _may_hold_record(disk):
                 self.seal(disk)
             else:
@@ -149,7 +154,8 @@ class SealedFolders:
             return None
 
     def covered(self, disk: MemberDisk, record: GenerationRecord) -> list[Folder]:
-        """The sealed folders of which the files in use hold everything."""
+        """Remove outdated sealed folders, and list the others that the files in use hold whole."""
+        self._remove_outdated(record)
         own = disk.position()
         held = (old for old in self.listed() if old.is_held_by(record))
         return [old for old in held if old.generation != record.generation or old.position <= own]
@@ -161,21 +167,47 @@ class SealedFolders:
 
         Those that were put away in a generation which `record` has imported whole are removed.
         """
-        for segment in disk.data.glob("member/wal/*.wal"):  # etcd may apply before it syncs.
+        for segment in disk.files.glob("wal/*.wal"):  # etcd may apply before it syncs.
             with segment.open("rb") as file:
                 os.fdatasync(file.fileno())
-        sync_folder(disk.data / "member")
+        sync_folder(disk.files)
         fault_point("generation.dropping")
         with self._lock:
-            for earlier in [*self._folder.glob(f"{IMPORTED}*")]:
-                if earlier.name.split(".")[1] in record.imported.keys() - record.incomplete:
-                    MemberDisk(self._folder, earlier.name).set_aside(is_spare=True)
+            self._remove_imported(record)
             self._described.pop(path := Path(folder.path), None)
             files = MemberDisk(self._folder, path.name)
             if is_kept:
                 return files.set_aside()
-            files.move_to(self._folder / f"{IMPORTED}{record.generation}.{secrets.token_hex(4)}")
+            place = self._folder / f"{IMPORTED}{record.generation}.{secrets.token_hex(4)}"
+            files.move_to(place)
+            with suppress(FileNotFoundError):
+                (place / files.files.name).rename(place / RETIRED_FILES)
             return None
+
+    def _remove_imported(self, record: GenerationRecord) -> None:
+        for earlier in [*self._folder.glob(f"{IMPORTED}*")]:
+            if earlier.name.split(".")[1] in record.imported.keys() - record.incomplete:
+                MemberDisk(self._folder, earlier.name).set_aside(is_spare=True)
+
+    def _remove_outdated(self, record: GenerationRecord) -> None:
+        """Remove sealed folders that `record` holds whole, and so does a later sealed one.
+
+        They are left by generations that served and ended before they had given them up. Like an
+        imported folder, each has then been read back in two generations, and both are still here.
+        """
+        with self._lock:
+            whole = [
+                old
+                for old in self.listed()
+                if old.is_held_by(record)
+                and not (old.is_damaged or old.may_mend(record))
+                and old.generation not in (record.generation, *record.incomplete)
+            ]
+            later = [GenerationRecord("", one.imported) for one in whole if one.keeps_record]
+            for old in whole:
+                if old.keeps_record and any(map(old.is_held_by, later)):
+                    self._described.pop(path := Path(old.path), None)
+                    MemberDisk(self._folder, path.name).set_aside(is_spare=True)
 
     def _describe(self, path: Path) -> Folder:
         if not (folder := self._described.get(path)):

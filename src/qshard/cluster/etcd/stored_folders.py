@@ -3,10 +3,11 @@
 import fcntl
 from collections.abc import Sequence
 from contextlib import ExitStack
+from itertools import product
 from pathlib import Path
 
 from qshard.cluster.etcd.folder_copy import open_copy
-from qshard.cluster.etcd.member_disk import IMPORTED, MemberDisk
+from qshard.cluster.etcd.member_disk import IMPORTED, OWN_FILES, RETIRED_FILES, MemberDisk
 from qshard.cluster.etcd.sources import Folder
 from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.errors import InputError
@@ -27,8 +28,8 @@ def disks_under(folder: Path) -> list[MemberDisk]:
     """
     if not folder.is_dir():
         raise InputError(f"{folder} is not a folder. If it is an archive, unpack it first")
-    parts = (*folder.glob("**/member/snap"), *folder.glob("**/member/wal"))
-    held = {part.parents[1] for part in parts}
+    parts = product((OWN_FILES, RETIRED_FILES), ("snap", "wal"))
+    held = {one.parents[1] for files, part in parts for one in folder.glob(f"**/{files}/{part}")}
     wanted = (data for data in held if data == folder or not data.match(f"{IMPORTED}*.*"))
     found = sorted({data.resolve() for data in wanted})
     if not found:

@@ -18,6 +18,8 @@ _PAUSE_S = 0.1
 _FINAL_STATUSES = (400, 401, 403, 404)
 _FROM_LEARNER = "rpc not supported for learner"
 """From etcd 3.6 this comes with a final status, though any voter would answer."""
+_NO_GATEWAY = "404 page not found"
+"""Go's answer to a path that has no handler."""
 _OVER_QUOTA = "database space exceeded"
 
 
@@ -97,6 +99,12 @@ class EtcdClient:
                     "qshard's own etcd frees old values by itself. The administrator of a site's "
                     "must raise --quota-backend-bytes, or compact and defragment it, and then "
                     "run etcdctl alarm disarm"
+                )
+            if _NO_GATEWAY in text:
+                text += (
+                    ". This etcd serves no JSON gateway at /v3/, which qshard needs. Its "
+                    "administrator must set enable-grpc-gateway to true, which in a configuration "
+                    "file of etcd 3.4 is not the default"
                 )
             is_final = response.status in _FINAL_STATUSES and _FROM_LEARNER not in text
             raise (RejectedError if is_final else UnavailableError)(f"{endpoint}: {text}")
