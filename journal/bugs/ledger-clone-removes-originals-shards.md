@@ -16,6 +16,8 @@ would make every restart leave its saved states for good.
 
 An independent test then showed that a clone whose leader lacks the mount removed the amplitudes of an original that had run since. At each heartbeat one worker now keeps the note too, and every node reads it before it removes a file.
 A note names its leader and is compared with the lease as that leader inherited it, since a clone's lease may pass the note before a worker joins. Taking a missing note for a clone would have left every saved state of such a cluster behind.
-One gap is left: a clone that no node with the mount joins until it has been led for longer than its original ran, and has then changed its leader. An independent test has shown it. Closing it needs the history of all terms in the note's comparison.
+An independent test showed one more gap in 0.4.1: a clone that no node with the mount joined until it had been led for longer than its original ran, and had then changed its leader.
+The ledger now keeps its last 64 terms, and a note must be by the leader that wrote that entry of this ledger's lease. A leader stores its term and then renews its lease before it leaves a note, so no successor can have missed it.
+Storing the term before the election would also have stored the losers, which then claim entries that they never wrote.
 
-**Test.** `tests/cluster/test_clones.py`, whose case of that gap is expected to fail. `tests/storage/etcd/test_traceless_faults.py::test_a_clone_does_not_own_the_shard_files_of_an_original_that_has_not_run_since` is expected to fail.
+**Test.** `tests/cluster/test_clones.py`. `tests/storage/etcd/test_traceless_faults.py::test_a_clone_does_not_own_the_shard_files_of_an_original_that_has_not_run_since` is expected to fail.

@@ -1,6 +1,6 @@
 # A ledger folder that had filled under 0.4.0 got no leader
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the ledger, by a model.
 
@@ -11,6 +11,7 @@ State: partly fixed
 **Fix.** On a full disk the ledger is led without a position until that entry fits. Witnesses of a later ledger still raise the alarm.
 
 An independent test showed that this serves only the first terms. The new tallies and positions take the blocks that the lease has given up, and then nobody can lead.
-Holding back the tallies was tried, and did not help, since the positions take those blocks too. Holding back the positions would let steps be reported without one.
+Holding back the tallies was tried, and did not help, since the positions take those blocks too.
+Both now wait until 128 KiB are free, and so do the logs of terms and stamps. A step could then be reported without a position, so until the first is stored no run is set running. Queued ones wait, and `stop` and `delete` work.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback`. `tests/storage/test_full_upgrade.py` is expected to fail.
+**Test.** `tests/storage/test_counted_positions.py::test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback`. `tests/storage/test_full_upgrade.py`.

@@ -1,6 +1,6 @@
 # A member that is restored with its memory can overtake its witnesses
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that checked the manual's limits against its promises.
 
@@ -8,8 +8,11 @@ State: partly fixed
 
 **Cause.** It stays in its generation and term, so positions from before and after the rollback look alike.
 
-**Fix.** Each stamp shows which coordinator gave it, and that process remembers its stamps, in at most 8 MiB. A witness with a later position than the process's first, and a stamp of its own that it does not know, raises the alarm.
+**Fix.** 0.4.1 had each leader remember its stamps, and raise the alarm for one of its own that it did not know. That knowledge ended with the process.
+Each stamp is now stored in the log `cluster/stamps` before it is given, so it is lost exactly when its position is. Any later leader can look it up. A hash of all earlier positions could not check an old one.
+Storing them in batches was considered. It saves a write for each report, but a later leader cannot tell the last, unstored stamps of one that crashed from lost ones.
 
-If that process ends before the witness calls, or another leads, the rollback still passes. Ending that would need every stamp stored in the ledger, since a hash of all earlier positions cannot check an old one.
+A false alarm stops the cluster, so every doubt passes. A stamp counts as missing only between the first and last positions that the log has for its generation, since a folder that is imported late brings its runs but not its stamps.
+Damage makes the log begin anew. A stamp that could not be stored, as on a full disk, shows that by its remainder, and so do those of 0.4.1.
 
-**Test.** `tests/cluster/test_alarm.py::test_a_member_that_went_back_with_its_memory_is_noticed_after_it_has_caught_up`, which now restores the leader's memory too. `test_a_restore_with_memory_is_noticed_by_the_next_leader` is expected to fail.
+**Test.** `tests/cluster/test_alarm.py::test_a_restore_with_memory_is_noticed_by_the_next_leader`, and the tests of false alarms beside it. The restore is played on the leader's objects and the log's files, and not on a virtual machine.

@@ -1,6 +1,6 @@
 # One read error gave a ledger folder a new identity
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the operator's tools, by a model.
 
@@ -13,6 +13,7 @@ A log that was really lost still gave a new identity, since it looked like a led
 A folder now notes each position in `cluster/leader/position` too, and a lost log goes on from there with the same identity and the next term. That costs one more sync of 52 bytes for each position.
 An independent test found that a hard-linked backup shared the note, so a write now leaves a linked one to the backup.
 Keeping only the identity, in the lease, was rejected: without the last position the loss would raise a false alarm, or hide a rollback within the last generation.
-A site's etcd has no such note. It loses single keys only if somebody deletes them, and a note would add a request to every report. One for each generation would be cheap, but would raise the alarm after each loss. Neither was built.
+A site's etcd had no such note, since one would add a request to every report. It now has one for each generation, in the log `cluster/generation`. After a loss all of that generation counts as held, which avoids a false alarm.
+So a rollback goes unseen only if it stays within one leader's generation, and the keys are deleted from the restored copy too.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity`, and the tests of lost positions beside it. The case of a site's etcd is expected to fail.
+**Test.** `tests/storage/test_counted_positions.py::test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity`, and the tests of lost positions beside it.

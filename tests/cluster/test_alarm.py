@@ -6,6 +6,8 @@ import struct
 import time
 import zlib
 from copy import deepcopy
+from errno import ENOSPC
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -278,19 +280,31 @@ def admits(rig, seen):
 
 def told_at(rig, position):
     rig.ledger.position.return_value = position
-    rig.alarm.check()
+    rig.alarm.check(is_leading=True)
     return rig.alarm.testimony
 
 
-def go_back_with_memory(rig):
+def go_back_with_memory(rig, leads_again=True):
     """Return what an absent witness was told, once the restored leader has gone further."""
     told_at(rig, (2, 40))
-    memory = deepcopy((rig.alarm._checked, rig.alarm._given))
+    memory, stamps = deepcopy((rig.alarm._checked, rig.alarm._given)), stamps_of(rig)
+    snapshot = shutil.copytree(stamps, stamps.with_name("snapshot"))
     absent = told_at(rig, (2, 50))
     rig.alarm._checked, rig.alarm._given = memory
-    with patch("time.time_ns", return_value=1000 * absent.stamp + 10**6):
-        told_at(rig, (2, 60))
+    shutil.rmtree(stamps)
+    snapshot.rename(stamps)
+    if leads_again:
+        with patch("time.time_ns", return_value=1000 * absent.stamp + 10**6):
+            told_at(rig, (2, 60))
     return absent
+
+
+def stamps_of(rig):
+    return Path(rig.settings.folder, "ledger/cluster/stamps")
+
+
+def change_leader(rig):
+    rig.alarm = Alarm(rig.settings, rig.ledger, rig.alarm._positions, Witnesses(rig.settings))
 
 
 def test_a_member_that_went_back_with_its_memory_is_noticed_after_it_has_caught_up(rig, tmp_path):
@@ -303,17 +317,58 @@ def test_a_member_that_went_back_with_its_memory_is_noticed_after_it_has_caught_
     assert admits(rig, absent) and not sounds(rig.alarm)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that process could tell")
-def test_a_restore_with_memory_is_noticed_by_the_next_leader(rig):
-    absent = go_back_with_memory(rig)
-    rig.alarm = Alarm(rig.settings, rig.ledger, rig.alarm._positions, Witnesses(rig.settings))
-    told_at(rig, (2, 61))
-    assert not admits(rig, absent)
+@pytest.mark.parametrize("leads_again", [False, True])
+@pytest.mark.parametrize("since", ["nothing", "many stamps", "a cold start"])
+def test_a_restore_with_memory_is_noticed_by_the_next_leader(rig, monkeypatch, leads_again, since):
+    monkeypatch.setattr(given_testimony, "_PAGE_STAMPS", 2)
+    absent = go_back_with_memory(rig, leads_again)
+    change_leader(rig)
+    told = [told_at(rig, (2, index)) for index in range(61, 62 if since == "nothing" else 72)]
+    if since == "a cold start":
+        rig.read_record.return_value = GenerationRecord("next", {"new": (2, 80)})
+    change_leader(rig)
+    told_at(rig, (2, 80))
+    assert all(admits(rig, seen) for seen in told) and not admits(rig, absent)
+
+
+@pytest.mark.parametrize("fault", ["removed", "newest damaged", "page lost", "full disk"])
+def test_stamps_that_a_fault_has_cost_raise_no_alarm(rig, monkeypatch, fault):
+    monkeypatch.setattr(given_testimony, "_PAGE_STAMPS", 2)
+    told = [told_at(rig, (2, index)) for index in range(40, 48)]
+    if fault == "removed":
+        shutil.rmtree(stamps_of(rig))
+    elif fault == "newest damaged":
+        for path in sorted(stamps_of(rig).glob("log/*"))[-2:]:
+            path.write_bytes(b"damaged")
+    elif fault == "page lost":
+        (stamps_of(rig) / "objects/page-1").unlink()
+    else:
+        with patch("qshard.storage.directory.write_new_file", side_effect=OSError(ENOSPC, "")):
+            told.append(told_at(rig, (2, 48)))
+    for index in 50, 51, 52:
+        change_leader(rig)
+        told.append(told_at(rig, (2, index)))
+    change_leader(rig)
+    told_at(rig, (2, 53))
+    assert all(admits(rig, seen) for seen in told)
+
+
+def test_the_stamps_of_a_folder_that_is_imported_late_raise_no_alarm(rig, tmp_path):
+    told_at(rig, (2, 40))
+    old_copy = shutil.copytree(stamps_of(rig), tmp_path / "old")
+    later = told_at(rig, (2, 50))
+    shutil.rmtree(stamps_of(rig))
+    old_copy.rename(stamps_of(rig))
+    rig.read_record.return_value = GenerationRecord("next", {"new": (2, 50)})
+    change_leader(rig)
+    told_at(rig, (2, 9))
+    assert admits(rig, later)
 
 
 def test_what_was_really_told_is_never_taken_for_forgotten(rig, monkeypatch):
     """By an earlier process, by a rival that has not yet stepped down, or long ago."""
-    monkeypatch.setattr(given_testimony, "_MOST_STAMPS", 4)
+    monkeypatch.setattr(given_testimony, "_PAGE_STAMPS", 2)
+    monkeypatch.setattr(given_testimony, "_KEPT_PAGES", 4)
     told, positions = [told_at(rig, (2, 50))], rig.alarm._positions
     rival, own = (
         Alarm(replace(rig.settings, coordinator=index), rig.ledger, positions, rig.witnesses)
@@ -323,6 +378,7 @@ def test_what_was_really_told_is_never_taken_for_forgotten(rig, monkeypatch):
         rig.alarm = rival if index % 2 else own
         told.append(told_at(rig, (2, index)))
     assert all(admits(rig, seen) for seen in told)
+    assert len([*stamps_of(rig).glob("objects/*")]) == 4
 
 
 def test_a_ledger_that_never_had_a_run_admits_a_node_with_a_position_from_0_4_0(rig, tmp_path):

@@ -105,14 +105,48 @@ def test_a_node_spares_the_files_before_the_clone_has_its_new_token(tmp_path):
     assert replace(ORIGINAL, leader=3, inherited_lease=6).owns(tmp_path, "original")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its lease has passed the note")
-def test_a_clone_is_known_after_a_long_term_in_which_nobody_had_the_mount(tmp_path):
-    (shards := tmp_path / "shards").mkdir()
-    ORIGINAL.note_lease(shards, 1)
-    for number in range(3):
-        (clone := DirectoryLedger(tmp_path / "clone")).cluster_log("leader").append(number, b"")
-    owner = CloneGuard(str(tmp_path / "unmounted"), Timeouts()).owner_of(clone, ORIGINAL)
-    assert not owner.owns(shards, "original")
+class Term:
+    """A leader whose machine lacks the shard folder."""
+
+    def __init__(self, folder):
+        self.ledger, timeouts = DirectoryLedger(folder), Timeouts()
+        self.guard = CloneGuard(str(folder / "unmounted"), timeouts)
+        self.election = LedgerElection(self.ledger.cluster_log("leader"), 0, 0, int, timeouts)
+        self.owner = self.guard.owner_of(self.ledger, ORIGINAL)
+        asyncio.run(self.election.win())
+
+    def begin(self):
+        asyncio.run(self.guard.record_term(self.ledger, self.owner, self.election))
+        return self
+
+    def go_on(self, entries):
+        for _ in range(entries):
+            asyncio.run(self.election.set_queue(()))
+        return self
+
+
+@pytest.mark.parametrize("is_cloned_in_a_term", [False, True])
+def test_a_clone_is_known_after_a_long_term_in_which_nobody_had_the_mount(
+    tmp_path, is_cloned_in_a_term
+):
+    original, clone = tmp_path / "original", tmp_path / "clone"
+    term = Term(original).begin()
+    shutil.copytree(original, clone)
+    term = term.go_on(2) if is_cloned_in_a_term else Term(original).begin()
+    assert term.owner.note_lease(tmp_path, term.election.entry_number)
+    for folder in original, clone:
+        Term(folder).begin().go_on(9)
+        assert Term(folder).owner.owns(tmp_path, "original") == (folder == original)
+    guard = CloneGuard(str(tmp_path), Timeouts())
+    assert guard.owner_of(DirectoryLedger(original), ORIGINAL).token == "original"
+    assert guard.owner_of(DirectoryLedger(clone), ORIGINAL).token != "original"
+
+
+def test_a_leader_whose_term_its_successor_has_not_read_leaves_no_note(tmp_path):
+    slow = Term(tmp_path)
+    Term(tmp_path)
+    with pytest.raises(FencedError):
+        slow.begin()
 
 
 @pytest.mark.parametrize("has_successor", [False, True])
@@ -122,9 +156,10 @@ def test_a_successors_note_gives_the_ledger_no_new_token(tmp_path, has_successor
     async def lead():
         owner = guard.owner_of(ledger, ORIGINAL)
         await (election := elect()).win()
+        writer = ORIGINAL
         if has_successor:
-            await elect().win()
-        assert ORIGINAL.note_lease(tmp_path, 1)
+            writer = (await asyncio.to_thread(lambda: Term(tmp_path / "ledger").begin())).owner
+        assert writer.note_lease(tmp_path, 1)
         await guard.keep_noting(ledger, owner, election, Membership(timeouts))
 
     guard = CloneGuard(str(tmp_path), timeouts)

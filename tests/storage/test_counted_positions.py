@@ -103,13 +103,30 @@ def test_a_backup_from_before_the_positions_were_lost_does_not_hold_later_steps(
     assert not holds(lead(backup), report(lead(folder)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a folder has the note")
-def test_a_sites_etcd_whose_positions_were_deleted_keeps_its_identity(tmp_path):
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_a_sites_etcd_whose_positions_were_deleted_keeps_its_identity(tmp_path, has_new_leader):
     """A folder in a wrapper stands for a ledger of another kind."""
-    before, _ = report(found(tmp_path))
-    shutil.rmtree(tmp_path / "cluster/position")
-    after, _ = CountedPositions(Mock(wraps=DirectoryLedger(tmp_path))).read()
-    assert after.generation[:8] == before[:8]
+
+    def lead_site(folder):
+        (positions := CountedPositions(Mock(wraps=DirectoryLedger(folder)))).found()
+        positions.read()
+        return positions
+
+    leader = lead_site(folder := tmp_path / "ledger")
+    DirectoryLedger(folder).cluster_log("leader").append(0, b"")
+    seen = [report(leader)]
+    snapshot = shutil.copytree(folder, tmp_path / "snapshot")
+    for _ in range(2):
+        leader = lead_site(folder)
+        seen += [report(leader) for _ in range(3)]
+        shutil.rmtree(folder / "cluster/position")
+        leader = lead_site(folder) if has_new_leader else leader
+        seen.append(report(leader))
+        assert all(holds(leader, each) for each in seen)
+    assert len({generation[:8] for generation, _ in seen}) == 1
+    assert [holds(lead_site(snapshot), each) for each in seen] == [True] + [False] * 8
+    shutil.rmtree(snapshot / "cluster/position")
+    assert not any(holds(lead_site(snapshot), each) for each in seen[1:])
 
 
 def lose_positions(folder, how):

@@ -9,10 +9,12 @@ import pytest
 
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.storage.directory import DirectoryLedger
-from qshard.storage.ledger import UnavailableError
+from qshard.storage.ledger import NOWHERE, UnavailableError
+from qshard.storage.manifest import Activity
 from qshard.storage.register import Register
+from qshard.storage.run import Run
 from tests.compat.clusters import call_in_namespaces
-from tests.support.runs import begun_run
+from tests.support.runs import begun_run, delete_run
 
 TERMS = 6
 
@@ -41,9 +43,17 @@ def lead_in_turn(folder):
             ledger.raise_tallies()
             positions.read()
             positions.advance()
+    (disk / "filler").write_bytes(bytes((disk / "filler").stat().st_size - (64 << 10)))
+    run = Run(ledger.run_log("a"))
+    with pytest.raises(UnavailableError, match="once 128 KiB are free"):
+        run.begin_epoch(Activity(state="running"))
+    delete_run(ledger.run_log("a"))
+    assert positions.read()[1] == NOWHERE and not any(disk.glob("reached/*"))
+    (disk / "filler").unlink()
+    assert positions.read()[1] > NOWHERE
+    begun_run(ledger.run_log("b")).begin_epoch(Activity(state="running"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new files take the lease's room")
 def test_it_is_led_term_after_term(tmp_path):
     call_in_namespaces(lead_in_turn, tmp_path)
     assert len([*tmp_path.glob("term*")]) == TERMS

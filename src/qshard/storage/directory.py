@@ -36,6 +36,7 @@ from qshard.storage.ledger import (
     checked_name,
 )
 from qshard.storage.retention import Retention, collect_garbage
+from qshard.storage.spare_room import require_room_for_positions
 from qshard.storage.tally import LogTally
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
@@ -64,6 +65,8 @@ class DirectoryLog:
         with disk_access("write in", self._folder / "log"):
             if not os.access(self._entries, os.W_OK):
                 raise OSError(errno.EACCES, os.strerror(errno.EACCES), self._entries)
+            if self._tally:
+                require_room_for_positions(self._tally.ledger)
 
     def append(self, number: int, data: bytes) -> bool:
         """Write a draft, see that the number is next, then link the draft to it.

@@ -318,6 +318,8 @@ class Run(RunView):
     def _write(
         self, change: str, activity: Activity | None, events: Sequence[StoredEvent], **fields: Any
     ) -> None:
+        if activity and activity.state == "running":
+            self.log.require_right_to_write()
         entry = replace(self.entry, change=change, activity=activity or self.activity, **fields)
         placed = [replace(event, step=self.step, epoch=entry.epoch) for event in events]
         entry = replace(entry, events=extended(self.log, "events", entry.events, placed))

@@ -31,15 +31,22 @@ class ShardOwner(Struct, frozen=True):
     """Drawn by the ledger's leader, to know its own notes of the lease."""
     inherited_lease: int = sys.maxsize
     """The number of the lease's last entry before that leader's first."""
+    earlier_terms: tuple[tuple[int, int], ...] = ()
+    """The `inherited_lease` and `leader` of this ledger's last terms, oldest first."""
 
     def read_note(self, shard_folder: Path) -> tuple[int, int]:
         """Read the number of the lease's entry that was last noted, or -1, and whose it is."""
         return read_signed_tally(self._note_in(shard_folder))
 
     def is_overtaken(self, shard_folder: Path) -> bool:
-        """Tell whether a leader of a later term, or of a later copy of the ledger, left a note."""
-        number, leader = self.read_note(shard_folder)
-        return number > self.inherited_lease and leader != self.leader
+        """Tell whether a leader of a later term, or of another copy of the ledger, left a note."""
+        return self.is_foreign(*self.read_note(shard_folder))
+
+    def is_foreign(self, number: int, leader: int) -> bool:
+        """Tell whether this ledger's entry of that number is known to be another leader's."""
+        terms = *self.earlier_terms, (self.inherited_lease, self.leader)
+        writer = next((own for inherited, own in reversed(terms) if inherited < number), leader)
+        return leader not in (writer, self.leader)
 
     def note_lease(self, shard_folder: Path, number: int) -> bool:
         """Note how far the lease has got. If it `is_overtaken`, return False instead."""

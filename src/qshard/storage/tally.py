@@ -16,6 +16,7 @@ from typing import NoReturn
 from qshard.permissions import FOLDER_MODE, private_opener
 from qshard.storage.disk import disk_access, leave_to_backup
 from qshard.storage.ledger import KEPT_ENTRIES, UnreadableError
+from qshard.storage.spare_room import require_room_for_positions
 
 _RECORD = struct.Struct("<qI")
 """The number, and a CRC-32 of that and the subject."""
@@ -47,6 +48,7 @@ class LogTally:
 
     def __init__(self, path: Path, folder: Path) -> None:
         self._path, self._folder = path, folder
+        self.ledger = path.parents[1]
 
     @classmethod
     def of_name(cls, folder: Path) -> "LogTally":
@@ -64,6 +66,7 @@ class LogTally:
 
     def note(self, number: int) -> None:
         try:
+            require_room_for_positions(self.ledger)
             self._path.parent.mkdir(FOLDER_MODE, exist_ok=True)
             leave_to_backup(self._path)
             record = _record(number, self._subject())
@@ -117,7 +120,7 @@ class LogTally:
 
     def _came_first(self) -> bool:
         """Tell whether it came before the log's folder, or before the name's that holds it."""
-        folders = {self._folder, self._path.parents[1] / "runs" / self._path.stem}
+        folders = {self._folder, self.ledger / "runs" / self._path.stem}
         return max(each.stat().st_ctime_ns for each in folders) > self._path.stat().st_ctime_ns
 
     def _subject(self) -> str:

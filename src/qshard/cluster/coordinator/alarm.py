@@ -29,6 +29,7 @@ from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, Log, UnavailableError
 from qshard.storage.register import Register
+from qshard.storage.spare_room import has_spare_room
 from qshard.wire import clock
 from qshard.wire.cluster_file import OwnEtcd
 
@@ -71,7 +72,7 @@ class Alarm:
         self._objection_file = Path(settings.folder, _OBJECTION_FILE)
         self._checks, self._has_had_run = count(), False
         self._is_wanted, self._next_check = asyncio.Event(), asyncio.Event()
-        self._given = GivenTestimony(settings.coordinator or 0)
+        self._given = GivenTestimony(ledger.cluster_log("stamps"))
         self._has_news = False
         self._recorded: deque[object] = deque(maxlen=_REMEMBERED_FACTS)
 
@@ -91,7 +92,7 @@ class Alarm:
                 self._witnesses.hear(witness, seen)
             self._objection_file.unlink()
 
-    def check(self) -> None:
+    def check(self, is_leading: bool = False) -> None:
         """Read how far the ledger has got, and raise `RolledBackError` if a witness knows better.
 
         Only what was heard before the reading counts, since another leader may be going on.
@@ -119,15 +120,21 @@ class Alarm:
         shown, last = position if self._has_had_run else NOWHERE, self.testimony
         seen = Testimony(shown, record.generation, last.stamp, cluster)
         if seen != last or last.stamp < override:
-            seen = self._given.stamped(seen, max(override, _stamp_now()))
+            is_stored = is_leading and shown != NOWHERE and has_spare_room(self._ledger)
+            stamped = self._given.stamped if is_stored else self._given.unstored
+            seen = stamped(seen, max(override, last.stamp + 1, _stamp_now()))
         self._checked = record, seen, position
 
     async def admits(self, witness: str, seen: Testimony) -> bool:
         """Whether the leader may serve this witness. If its ledger falls short, its term ends."""
-        self._witnesses.hear(witness, seen := self._given.examined(seen))
-        if not self._holds(seen):
-            await self.catch_up()
-        return self._holds(seen)
+        is_held = await self._comes_to_hold(witness, seen)
+        if is_held and self._given.needs_reading(seen):
+            try:
+                seen = await asyncio.to_thread(self._given.examined, seen)
+            except UnavailableError:
+                return False
+            return await self._comes_to_hold(witness, seen)
+        return is_held
 
     async def catch_up(self, fact: object = None) -> bool:
         """Wait until `testimony` covers all that is committed now. False if that takes long.
@@ -180,10 +187,16 @@ class Alarm:
                 await asyncio.to_thread(self._obey)
             await asyncio.sleep(self._timeouts.heartbeat_s)
 
+    async def _comes_to_hold(self, witness: str, seen: Testimony) -> bool:
+        self._witnesses.hear(witness, seen)
+        if not self._holds(seen):
+            await self.catch_up()
+        return self._holds(seen)
+
     def _check_as_leader(self) -> None:
         self._positions.advance()
         try:
-            self.check()
+            self.check(is_leading=True)
         except RolledBackError:
             heard = [each for each in self._witnesses.testimonies() if each[0] != _LEADER]
             with suppress(OSError):

@@ -5,11 +5,12 @@ to which the leader adds an entry at each heartbeat, and before it reports anyth
 """
 
 import secrets
+import sys
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Protocol
 
-from msgspec import field
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard.cluster.etcd.witness import Testimony, recall, remember
@@ -26,6 +27,7 @@ from qshard.storage.ledger import (
     WitnessedLedger,
 )
 from qshard.storage.register import Register
+from qshard.storage.spare_room import has_spare_room
 
 _KEPT_GENERATIONS = 64
 _LEDGER_DIGITS = 8
@@ -98,6 +100,18 @@ class CountedRecord(GenerationRecord, frozen=True):
         )
 
 
+class _GenerationNote(Struct, frozen=True):
+    """The first entry of the newest generation. A second write for each position would be dear."""
+
+    record: CountedRecord = field(name="record")
+    position: Position = field(name="position")
+
+    def successor(self) -> CountedRecord:
+        """Make the record that follows a lost log. All of this generation counts as held."""
+        term = self.record.term
+        return replace(self.record.succeeded_at((term, sys.maxsize)), term=term + 1)
+
+
 class CountedPositions:
     """The `LedgerPositions` of a folder or a site's etcd."""
 
@@ -107,6 +121,8 @@ class CountedPositions:
         self._folder = ledger if isinstance(ledger, DirectoryLedger) else None
         self._ends_at_failure: object = None
         """Where the ledger's other logs ended when `advance` began to fail."""
+        self._noted = ""
+        """The last generation that this object has seen to be in the log `generation`."""
 
     def found(self) -> None:
         """Give a new ledger its identity. Call this before the first lease is written."""
@@ -120,13 +136,15 @@ class CountedPositions:
                 return CountedRecord(""), NOWHERE
             origin = _UPGRADED_WITH_RUNS if self._ledger.run_logs() else _UPGRADED_EMPTY
             record = self._recovered() or _first_record(origin)
+            if register.number < 0 and not has_spare_room(self._ledger):
+                return record, NOWHERE  # Only a leader can delete a run to make room.
             try:
                 with suppress(FencedError):
                     self._store(register, record)
             except UnavailableError as error:
                 if not is_full_disk(error.__cause__):
                     raise
-                return record, NOWHERE  # Only a leader can delete a run to make room.
+                return record, NOWHERE
         return record, _position_of(register)
 
     def peek(self) -> tuple[GenerationRecord, Position]:
@@ -156,18 +174,31 @@ class CountedPositions:
                 return
 
     def _store(self, register: Register[CountedRecord], record: CountedRecord) -> None:
-        """Add an entry, and in a folder also note its position outside the log."""
+        """Add an entry, and note outside the log its position, or in etcd only its generation."""
         register.store(record)
         if self._folder:
             with suppress(OSError):
                 (path := self._folder.position_file).parent.mkdir(exist_ok=True)
                 leave_to_backup(path)
                 remember(path, Testimony(_position_of(register), record.generation))
+        elif self._noted != record.generation:
+            with suppress(FencedError, UnavailableError):
+                notes, position = self._notes(), _position_of(register)
+                if not notes.value or notes.value.position < position:
+                    notes.store(_GenerationNote(record, position))
+                self._noted = record.generation
+
+    def _notes(self) -> Register[_GenerationNote]:
+        notes = Register(self._ledger.cluster_log("generation"), _GenerationNote)
+        with suppress(DamagedError):
+            notes.load()
+        return notes
 
     def _recovered(self) -> CountedRecord | None:
         """Make the record with which a lost log goes on from its last position, if it was noted."""
-        last = recall(self._folder.position_file) if self._folder else Testimony()
-        if not last.generation:
+        if not self._folder:
+            return note.successor() if (note := self._notes().value) else None
+        if not (last := recall(self._folder.position_file)).generation:
             return None
         generation, (term, _) = _generation_after(last.generation), last.position
         return CountedRecord(generation, forgotten=last.position, term=term + 1)
