@@ -14,9 +14,10 @@ from typing import get_args
 import msgspec
 import numpy as np
 
-from qshard.rank.trace import Activity, RequestTrace
+from qshard.rank.trace import RankActivity, RequestTrace
 
-ACTIVITIES = get_args(Activity)
+ACTIVITIES = get_args(RankActivity)
+_PERCENTS = 50, 90, 100
 _SAME_PHASE = {"basis": "hamiltonian", "singles": "hamiltonian"}
 
 
@@ -56,20 +57,27 @@ def seconds_in(trace, start, end):
 
 
 def phase_rows(traces):
-    """Yield, for each phase, when ranks ended it, and what they did until nine tenths had."""
+    """Yield, for each phase, when ranks ended it, and what they did until nine tenths had.
+
+    Ranks wait for each other within a phase, and so end it together. The spread of the seconds
+    that they computed shows the tail that this hides.
+    """
     began, spans = min(each.began for each in traces), [spans_of(each) for each in traces]
-    yield ["Phase", "50%, s", "90%, s", "Last, s", "Tail, s", *ACTIVITIES, "rank's CPU", "idle"]
+    kinds = *ACTIVITIES, "rank's CPU", "idle"
+    yield ["Phase", "Ended by 50%, 90%, all, s", "Tail, s", "Computed: the same, s", *kinds]
     for own in spans:
         own["whole step"] = min(own.values())[0], max(own.values())[1]
     for phase in spans[0]:
-        half, most, last = np.percentile([own[phase][1] for own in spans], [50, 90, 100])
-        spent = Counter()
-        for trace, own in zip(traces, spans, strict=True):
-            spent += seconds_in(trace, own[phase][0], min(own[phase][1], most))
+        stays = [(trace, *own[phase]) for trace, own in zip(traces, spans, strict=True)]
+        ends = np.percentile([end - began for _, _, end in stays], _PERCENTS)
+        computed = np.percentile([seconds_in(*each)["computing"] for each in stays], _PERCENTS)
+        until = began + ends[1]
+        spent = sum((seconds_in(t, start, min(end, until)) for t, start, end in stays), Counter())
         whole = sum(spent[each] for each in ACTIVITIES) or 1
-        shares = [f"{spent[each] / whole:.0%}" for each in (*ACTIVITIES, "rank's CPU", "idle")]
-        times = half - began, most - began, last - began, last - most
-        yield [phase, *(f"{each:.1f}" for each in times), *shares]
+        times = (
+            ", ".join(f"{s:.1f}" for s in each) for each in (ends, np.diff(ends)[1:], computed)
+        )
+        yield [phase, *times, *(f"{spent[each] / whole:.0%}" for each in kinds)]
 
 
 def rank_rows(traces, count):

@@ -27,14 +27,14 @@ from qshard.rank.stopwatch import Stopwatch
 FOLDER_VARIABLE = "QSHARD_TRACE"
 _LOOK_S = 0.05
 
-Activity: TypeAlias = Literal["computing", "sending", "disk", "awaiting data", "awaiting a sum"]
+RankActivity: TypeAlias = Literal["computing", "sending", "disk", "awaiting data", "awaiting a sum"]
 """A rank is sending while it is blocked in an exchange whose bytes move, in either direction."""
 
 
 class Interval(Struct, array_like=True):
     """A stretch of one activity. It begins where the one before it ends."""
 
-    activity: Activity
+    activity: RankActivity
     end: float
     """As Unix time."""
     rank_cpu_s: float
@@ -112,7 +112,7 @@ class _Sampler(threading.Thread):
                 self.awaited_s[peer] += wall_s
             before = now
 
-    def _activity(self, has_moved: bool) -> Activity:
+    def _activity(self, has_moved: bool) -> RankActivity:
         stack = walk_stack(sys._current_frames()[self._subject])
         if any(frame.f_code.co_filename == collectives.__file__ for frame, _ in stack):
             return "awaiting a sum"

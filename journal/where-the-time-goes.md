@@ -1,0 +1,74 @@
+# Where a step's time goes
+
+## The question for separate machines
+
+Every figure of 512 ranks so far was a mean over ranks, which counts waiting as exchange. On one machine, ranks share cores, memory and a kernel, and have no tail of their own.
+So: on 512 ranks of separate machines, are ranks busy, sending or waiting, how long is the tail of each phase, and who causes it?
+
+## What ran
+
+Release 0.4.1 with the tracer, on 512 ranks of one thread, on 258 virtual machines of two EPYC cores and 8 GiB. One more machine led, with a ledger folder. Each row is one step, and all ran in one half hour.
+
+**This is not the brief's full size,** which is 512 machines of 16 vCPUs. Over 500 machines were refused, and at most 2,048 cores can be had.
+`uccsd-38` has the full 38 qubits, in a sector of 64 GiB. The complex full vector has 34 qubits, the most that fit these machines. At 38 its two vectors take 8 TiB, which is all the memory of 2,048 cores.
+A real one would fit on three times our cores. We did not run that, to keep machine time for the comparison with the next release. These steps took 184 core-hours.
+The links are tunnels that use the machines' own cores, with a round trip of 2 ms or more. The job's probe gave 85 MB/s a machine. Plain sockets, eight peers at a time, gave 61 (48 to 109).
+
+## The table
+
+| | `su2-linear-34`, step 1 | step 2 | `uccsd-38`, step 1 |
+| --- | --- | --- | --- |
+| **From commit to commit, s** | **329** | **273** | **298** |
+| **The limit, s:** the busiest machine's bytes at 85 MB/s | **112** | **112** | **137** |
+| Over the limit | 2.9 | 2.4 | 2.2 |
+| The median core's busy time, s: kernels + transport + tunnel and system | 53 + 19 + 60 | 54 + 18 + 61 | 32 + 23 + 68 |
+| `qshard plan` at the probe's rates, s | 137 | 137 | 136 |
+| Forward ended on 50%, 90%, all, s | 18.4, 18.4, 18.5 | 20.8, 20.8, 20.8 | 63.8, 63.8, 63.9 |
+| H psi | 285.6, 286.5, 290.8 | 229.9, 230.4, 232.1 | 216.6, 219.6, 221.6 |
+| Adjoint and update | 328.4, 328.5, 328.7 | 270.6, 270.6, 271.0 | 297.8, 297.8, 297.9 |
+| The longest tail of a phase, s | 4.3 | 1.8 | 2.0 |
+| From the last rank's end to the commit, s | under 0.1 | 1.5, with the new launch | under 0.1 |
+| Seconds that a rank computed: 50%, 90%, most | 69, 91, **248** | 70, 92, **169** | 45, 68, **180** |
+| Until 90% had ended: computing | 22% | 27% | 16% |
+| Sending or receiving | 38% | 40% | 42% |
+| On disk | 0% | 0% | 0% |
+| Waiting for a peer's amplitudes | 15% | 10% | 34% |
+| Waiting for all ranks, in a sum | 25% | 23% | 8% |
+| Cores idle | 58% | 50% | 58% |
+| The most awaited machine's share of all long waits | 28% | 21% | 8% |
+| Its seconds: computing, of those on a core, idle | 248, 145, 11 | 169, 83, 30 | 180, 75, 11 |
+
+By phase, in the same order of computing, sending, waiting for amplitudes and waiting in a sum:
+
+| % | `su2-linear-34`, step 2 | `uccsd-38` |
+| --- | --- | --- |
+| Forward | 16, 32, 3, 48 | 5, 43, 29, 23 |
+| H psi | 28, 44, 12, 16 | 25, 33, 41, 1 |
+| Adjoint | 26, 25, 4, 45 | 8, 57, 26, 9 |
+
+**How the limit is counted.** A step cannot end before the busiest link has carried its bytes, 9.6 and 11.7 GB. Those counts include the little that a machine's two ranks give each other, so the true limit is a little lower.
+The multiply-adds alone would take under 13 s for `su2-linear-34`, at the measured 0.040 ns each. But moving these bytes through the tunnels takes about 80 s of each core, so the cores' limit is not far below the link's.
+The limit takes today's bytes as given. With the fewest vectors that we know of, 6.1 for 8.8, `su2-linear-34`'s would be 78 s.
+
+**Why the last were last.** Slow machines, not more work or faults. Nothing was retried. All ranks of `su2-linear-34` have equal work, and the most awaited one of `uccsd-38` sent only 1.1 times the median.
+Those machines computed for 2.4 to 4 times as long as the median, and were on a core for only about half of that. Each had a normal rate of multiply-adds a few minutes before, so they were disturbed, probably by their hosts, and not slow by make.
+After step 1 the leader set the worst one aside. The second worst was then the worst, and the step took 273 s where the leader had promised 165.
+
+## What follows
+
+1. **Bytes first.** Sending is the largest share, and it also takes more of the cores than the arithmetic does. `uccsd-38` sends 20.5 shards in H psi, because its planner drops the rotated bases on this many ranks.
+2. **The tail is inside the phases.** Phases end within 4 s of each other, only because every remap has already waited for the slowest machine. A third to two fifths of a step is such waiting.
+   The slowest machine's computing and sending add up, and no other machine can work ahead. Work that runs while other rounds travel would hide a part of that. Setting aside one machine a step does not.
+3. **Timing the network is a barrier.** A full vector's sweeps send almost nothing, yet spend nearly half of their time in sums. The only sums inside H psi are those around a remap that is timed to choose the number of links. Both steps were an epoch's first, so a later step may wait less there, or only elsewhere.
+4. **The forecast is half of the truth here,** since it knows one speed for all machines.
+
+## The tracer
+
+We first meant to read the ranks' stopwatches. They charge the waits in sums to the phase, as if the rank computed, and cannot tell a link that is busy from one that is idle.
+Counters at every wait would have touched the exchange's inner loops. So a thread looks at the rank twenty times a second, and only when `QSHARD_TRACE` is set. It counts a trickle of bytes as sending, so waiting is understated.
+
+We expected the ends of the phases to show the tail, and then the arrivals at each phase's last sum. Neither does, for the reason in point 2. The spread of the seconds computed does.
+
+    QSHARD_TRACE=traces qshard node --cluster cluster.toml --slots 2     # on each machine
+    qshard train circuit.qasm FCIDUMP --params params.txt --cluster cluster.toml --run timed --steps 2 --ranks 512 --save-state never
+    python -m benchmarks.step_table traces
