@@ -12,9 +12,10 @@ step_table = pytest.importorskip("benchmarks.step_table")
 def test_the_ranks_of_a_traced_run_record_each_step(tmp_path, monkeypatch):
     monkeypatch.setenv(FOLDER_VARIABLE, str(tmp_path / "traces"))
     problem = workload("ladder", "full")
-    inputs = problem.circuit, problem.hamiltonian, problem.params()
+    inputs = problem.circuit, problem.hamiltonian, problem.params(0)
     qshard.train(*inputs, run=tmp_path / "run", steps=2, ranks=2, transport="tcp")
-    steps, rows = step_table.read_steps(tmp_path / "traces"), qshard.history(tmp_path / "run")
+    steps = step_table.read_steps(tmp_path / "traces")
+    rows = [each for each in qshard.history(tmp_path / "run") if hasattr(each, "bytes_sent")]
     assert [step for _, step in steps] == [1, 2]
     for traces, row in zip(steps.values(), rows, strict=True):
         assert [each.rank for each in traces] == [0, 1]
