@@ -11,9 +11,9 @@ from qshard import chemistry, formats
 from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
 from qshard.chemistry.axial import wanted_momentum
-from qshard.chemistry.basis_sets import Basis
+from qshard.chemistry.basis_sets import BasisSets
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
-from qshard.chemistry.molecule import Averaging, Request, log
+from qshard.chemistry.molecule import Averaging, GeometryRequest, log
 from qshard.chemistry.states.momenta import needs_averaged_orbitals
 from qshard.chemistry.states.pyscf_labels import has_chosen_wfnsym
 from qshard.errors import InputError
@@ -31,7 +31,7 @@ _ALREADY_CHOSEN = (
 def load_molecule(
     source: Any,
     *,
-    basis: Basis | None = None,
+    basis: BasisSets | None = None,
     charge: int | None = None,
     spin: int | None = None,
     unit: str | None = None,
@@ -118,7 +118,7 @@ def load_molecule(
         chosen = molecule.occupied if molecule.target.keeps_reference else None
         asked = mole["charge"], mole["spin"], selection, molecule.electrons, chosen
         state = molecule.target.multiplicity, irrep is not None and str(irrep).strip().lower()
-        return replace(molecule, request=Request(molecule, repr((asked, state))))
+        return replace(molecule, request=GeometryRequest(molecule, repr((asked, state))))
     is_as_loaded = molecule.request and molecule.request.is_of(molecule)
     return molecule if is_as_loaded else replace(molecule, request=None)
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from qshard.errors import InputError
 
-Basis: TypeAlias = str | Mapping[str, Any]
+BasisSets: TypeAlias = str | Mapping[str, Any]
 """One of PySCF's names, or for each element a name or shells."""
 
 _ENTRY = re.compile(r"(?:^|[,;\s])\s*([\w-]+)\s*[:=]")
@@ -33,7 +33,7 @@ _LEAST_CORE_BINDING = 0.8
 """Of a bare nucleus's 1s energy. All-electron sets give over 0.9, even STO-2G."""
 
 
-def basis_by_atom(pyscf: Any, basis: Basis, symbols: list[str]) -> Basis:
+def basis_by_atom(pyscf: Any, basis: BasisSets, symbols: list[str]) -> BasisSets:
     """Give each of these atoms its entry, if the basis has several, as "Li: sto-3g, H: 6-31g" does.
 
     An atom's own label comes first, then its element, and then "default". PySCF would leave an atom
@@ -66,7 +66,7 @@ def _label(pyscf: Any, symbol: str) -> str:
     return (_element(pyscf, symbol) if symbol.isdigit() else symbol).lower()
 
 
-def core_potentials(pyscf: Any, basis: Basis, symbols: list[str]) -> dict[str, Any]:
+def core_potentials(pyscf: Any, basis: BasisSets, symbols: list[str]) -> dict[str, Any]:
     """Find the potentials of the atoms that a basis from `basis_by_atom` leaves without a core."""
     elements = {symbol: _element(pyscf, symbol) for symbol in symbols}
     if isinstance(basis, Mapping):

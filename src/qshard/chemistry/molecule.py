@@ -86,7 +86,7 @@ class Molecule(Struct, frozen=True, eq=False):
     """The determinant of the mean field that has these orbitals, whatever state is wanted."""
     names_atoms: bool = False
     """Whether AVAS chose the orbitals, so that equal atoms may have different roles."""
-    request: "Request | None" = None
+    request: "GeometryRequest | None" = None
     """What was asked of a geometry. Equal requests differ only in where Hartree-Fock has ended."""
 
     @classmethod
@@ -260,7 +260,7 @@ class Averaging(LostInPickling):
 
 
 @dataclass(frozen=True, repr=False)
-class Request(LostInPickling):
+class GeometryRequest(LostInPickling):
     """The choices with which a geometry was `loaded`, apart from its atoms and basis."""
 
     loaded: Molecule

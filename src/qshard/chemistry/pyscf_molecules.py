@@ -14,7 +14,12 @@ from qshard.chemistry.active_space import (
     frozen_and_active_counts,
     selected_space,
 )
-from qshard.chemistry.basis_sets import Basis, atoms_without_core, basis_by_atom, core_potentials
+from qshard.chemistry.basis_sets import (
+    BasisSets,
+    atoms_without_core,
+    basis_by_atom,
+    core_potentials,
+)
 from qshard.chemistry.degenerate_shells import check_whole_shells
 from qshard.chemistry.geometry import parse_geometry
 from qshard.chemistry.molecule import MAX_ORBITALS, Molecule, log
@@ -32,7 +37,7 @@ _OTHER_SPIN = 0.1
 
 def molecule_from_geometry(
     atoms: str,
-    basis: Basis = "sto-3g",
+    basis: BasisSets = "sto-3g",
     charge: int | None = None,
     spin: int | None = None,
     active_space: OrbitalChoice = None,
