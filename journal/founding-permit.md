@@ -19,7 +19,8 @@ A permit in a folder that takes no writes could never be used up, and does not c
 
 The permit is used up by the first answer, and not by the first run. Otherwise a laptop that only asked for the status would keep it for good. The price is one `cluster found` if the folders are changed before any run.
 
-**The notes stay**, since files of earlier releases and hand-written ones do not ask for a permit. They now also stop members whose noted folders are empty, and they outrank a permit.
+**The notes stay**, since files of earlier releases and hand-written ones do not ask for a permit. They outrank a permit.
+At first a note of the present, emptied folder stopped every cluster. That broke 0.4.1's documented way to start afresh, by removing the folders, for files that had not asked for the change. It now counts only with `needs_permit`.
 
 **What is left.** A permit that is copied into an image, or that nobody used because `cluster found` was given elsewhere, allows one more founding where no note objects.
 A file without the line is guarded only by notes and witnesses.

@@ -8,12 +8,12 @@ State: fixed
 
 **Cause.** That looks just like a first start.
 
-**Fix.** Every start finds the cluster file, so each member notes beside it the folder and mount point on which it has served runs. If all members are empty and one has a note, they wait.
-That covers a wrong `--name` or `--data-folder`, and a disk that is not mounted or was emptied.
+**Fix.** Every start finds the cluster file, so each member notes beside it the folder and mount point on which it has served runs. If all members are empty and one's note names another place, they wait.
+That covers a wrong `--name` or `--data-folder`, and a disk that is not mounted.
 A later test made the same mistake twice, first before any run. The files of that first ledger hid the note, so such a folder is now marked `unused` and counts as empty.
 Comparing the ledgers' identities would also have stopped two real ledgers that share a cluster file.
 
-There is no note on a new machine, or where the cluster file's folder is read-only. So since 0.5.0 empty members also need [a permit](../founding-permit.md), if their cluster file asks for one, as those of `cluster init` do.
-Removing every node's folder no longer starts afresh by itself. New coordinators that reach only a copy of a site's etcd still have nothing to compare it with.
+That left out emptied folders, new machines, and those whose cluster file's folder is read-only. So since 0.5.0 empty members also need [a permit](../founding-permit.md), if their cluster file asks for one, as those of `cluster init` do.
+With such a file, removing every node's folder no longer starts afresh by itself. New coordinators that reach only a copy of a site's etcd still have nothing to compare it with.
 
 **Test.** `tests/cluster/test_wrong_folders.py`, and `tests/storage/etcd/test_traceless_faults.py::test_a_start_on_an_empty_folder_with_no_note_founds_no_ledger`.

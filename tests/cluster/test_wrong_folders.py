@@ -15,11 +15,12 @@ import qshard
 from qshard.cluster.admin import standing as admin
 from qshard.cluster.client import Client
 from qshard.cluster.client.trouble import LedgerTrouble
+from qshard.cluster.etcd.former_folder import FormerFolder
 from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import QshardError
-from qshard.wire.cluster_file import as_toml
+from qshard.wire.cluster_file import OwnEtcd, as_toml
 from tests.support.clusters import logged, train
 from tests.support.etcd import eventually, free_ports
 
@@ -72,7 +73,22 @@ def test_a_ledger_that_never_had_a_run_does_not_hide_the_real_one(standing, tmp_
     eventually(lambda: not (wrong / "n0/etcd/unused").exists())
 
 
-def test_emptied_folders_start_afresh_only_when_told_to(stopped, tmp_path, capfd):
+def test_removing_every_nodes_folder_starts_afresh(stopped, tmp_path):
+    shutil.rmtree(tmp_path / "nodes")
+    stopped.start(0)
+    assert not runs_of(stopped)
+
+
+def test_the_same_path_on_another_mount_is_another_folder(stopped, tmp_path, monkeypatch):
+    arguments = stopped.path, stopped.file, 0, tmp_path / "nodes/n0/etcd"
+    assert not FormerFolder(*arguments).elsewhere
+    monkeypatch.setattr(Path, "is_mount", lambda path: path.name == "nodes")
+    assert FormerFolder(*arguments).elsewhere
+
+
+def test_a_note_of_the_emptied_folder_outranks_a_stray_permit(stopped, tmp_path, capfd):
+    stopped.path.write_bytes(as_toml(replace(stopped.file, ledger=OwnEtcd(needs_permit=True))))
+    Permit.beside(stopped.path).give()
     shutil.rmtree(tmp_path / "nodes")
     stopped.start(0)
     word = eventually(lambda: logged(r"To begin an empty ledger, create (\S+)"))

@@ -91,6 +91,7 @@ class EtcdMember:
         self._addresses = peer_urls(cluster)
         self._program = find_member_etcd()
         self._disk, self._former = MemberDisk(folder), former
+        self._needs_permit = cluster.ledger == OwnEtcd(needs_permit=True)
         self._permits = permit or Permit(), Permit.of_member(folder)
         self._client = own_client(cluster)
         self._dialer = PatientDialer()
@@ -494,14 +495,19 @@ class EtcdMember:
             proposal=keeper.proposal,
             failure=". ".join(filter(None, troubles)),
             waiting=self._waiting or keeper.waiting,
-            former_folder=self._former.place if self._former else "",
+            former_folder=self._former_place(),
             is_unused=bool(self._former and self._former.is_unused),
             may_found=not found.folders and await asyncio.to_thread(self._may_found),
         )
 
     def _may_found(self) -> bool:
-        needs_permit = self._cluster.ledger == OwnEtcd(needs_permit=True)
-        return not needs_permit or any(permit.is_given() for permit in self._permits)
+        return not self._needs_permit or any(permit.is_given() for permit in self._permits)
+
+    def _former_place(self) -> str:
+        """Give the note that objects to an empty start. Without permits, emptying starts afresh."""
+        if not self._former:
+            return ""
+        return self._former.place if self._needs_permit else self._former.elsewhere
 
     async def _quorum(self, statuses: Statuses) -> Quorum | None:
         """The members that show that they are up to date in a generation that serves, if any do."""

@@ -81,7 +81,7 @@ class MemberStatus(Struct, frozen=True):
     is_known: bool = True
     """False if its supervisor could not look. It then counts as missing, and says only why."""
     former_folder: str = ""
-    """For people: where it last served runs, if that is noted."""
+    """For people: where it last served runs, if that speaks against an empty start."""
     is_unused: bool = False
     """Its files are of a ledger that has never had a run."""
     may_found: bool = True
