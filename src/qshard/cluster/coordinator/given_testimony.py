@@ -44,6 +44,8 @@ class _Stamps(Struct, frozen=True):
 
 
 class _Page(Struct, frozen=True):
+    """Earlier stamps, in an object whose name a later page takes over."""
+
     number: int = field(name="number")
     stamps: tuple[int, ...] = field(name="stamps")
 
