@@ -13,6 +13,7 @@ from faultlab import checker
 from faultlab.catalogue import LONG, SHORT, Trial, run_trial, sharing_setup, soak_setup
 from faultlab.mutants import MUTANTS
 from faultlab.record import Concluded, Entry, Fired, Observed, Started, only, read_record
+from faultlab.rig.cluster import LedgerKind
 from faultlab.rig.lab import Lab
 from faultlab.rig.sandbox import NoSandbox
 from faultlab.rig.workloads import Storage
@@ -46,7 +47,7 @@ def run(patterns: list[str], folder: Folder = None, storage: Storage = "full") -
 def soak(
     faults: int = 250,
     seed: int = 0,
-    ledger: Literal["directory", "etcd"] = "etcd",
+    ledger: LedgerKind = "etcd",
     folder: Folder = None,
     storage: Storage = "full",
 ) -> None:
@@ -60,7 +61,7 @@ def share(
     faults: int = 100,
     seed: int = 0,
     clients: int = 8,
-    ledger: Literal["directory", "etcd"] = "etcd",
+    ledger: LedgerKind = "etcd",
     folder: Folder = None,
     storage: Storage = "full",
 ) -> None:

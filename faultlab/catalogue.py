@@ -9,7 +9,7 @@ from typing import Literal, TypeAlias, get_args
 from faultlab.faults import lasting, machines, network, processes
 from faultlab.faults.scene import Fault
 from faultlab.record import Entry
-from faultlab.rig.cluster import Setup
+from faultlab.rig.cluster import LedgerKind, Setup
 from faultlab.rig.lab import Lab
 from faultlab.rig.workloads import ELECTRON_WORKLOADS, Storage
 from faultlab.trials import (
@@ -28,6 +28,7 @@ from faultlab.trials import (
     sharing,
     slow_machines,
     soak,
+    stores,
     tapered,
     timings,
     tours,
@@ -37,6 +38,7 @@ from qshard.wire.cluster_file import Timeouts
 Trial: TypeAlias = Callable[[Lab], None]
 
 _LEDGERS: tuple[Literal["directory", "etcd"], ...] = ("directory", "etcd")
+_STORES: tuple[LedgerKind, ...] = ("store", "bucket")
 _TRANSPORTS = ("auto", "tcp")
 _DEFAULTS = Timeouts()
 _PLACES = {
@@ -46,12 +48,12 @@ _PLACES = {
 }
 
 
-def soak_setup(ledger: Literal["directory", "etcd"]) -> Setup:
-    """With etcd nothing is shared, and disks are lost. With a directory the disk fills up."""
-    return Setup(ledger, nodes=4, small_disk="shared" if ledger == "directory" else None)
+def soak_setup(ledger: LedgerKind) -> Setup:
+    """With etcd or a bucket, disks are lost. A shared folder's disk fills up."""
+    return Setup(ledger, nodes=4, small_disk="shared" if ledger in ("directory", "store") else None)
 
 
-def sharing_setup(ledger: Literal["directory", "etcd"]) -> Setup:
+def sharing_setup(ledger: LedgerKind) -> Setup:
     """A node has the memory for two jobs, and the slots for three."""
     return replace(soak_setup(ledger), slots=3, memory_gib=0.75)
 
@@ -147,6 +149,22 @@ def _scripts() -> dict[str, Trial]:
     return found
 
 
+def _outliving(ledger: LedgerKind) -> dict[str, Trial]:
+    """With the default timeouts, and a limit on the time without a commit."""
+    setup, gap_s = Setup(ledger, nodes=6, slots=1, timeouts=_DEFAULTS), stores.LONGEST_GAP_S
+    training = partial(stores.while_training, setup=setup, gap_s=gap_s)
+    return {
+        f"outlive/all/{ledger}": partial(training, faults=(stores.ALL_AT_ONCE,) * 3),
+        f"outlive/in-turn/{ledger}": partial(
+            training, faults=(*(stores.OLDEST,) * setup.nodes, stores.COORDINATORS)
+        ),
+        f"outlive/cut-off/{ledger}": partial(
+            training, faults=(stores.CUT_OFF_COORDINATORS,), setup=replace(setup, nodes=8)
+        ),
+        f"outlive/exact/{ledger}": partial(stores.while_searching, setup=setup, gap_s=gap_s),
+    }
+
+
 SHORT: dict[str, Trial] = {
     **{
         f"soak/{ledger}": partial(soak.soak, setup=soak_setup(ledger), faults=25, seed=0, steps=60)
@@ -170,6 +188,12 @@ SHORT: dict[str, Trial] = {
     "growth/local": growing.around_growth,
     "growth/etcd": partial(growing.around_growth, setup=Setup("etcd", small_disk=None)),
     "exact/wrong-arithmetic": searches.with_wrong_arithmetic,
+    **{
+        f"store/{ledger}": partial(
+            stores.while_training, faults=(stores.ALL_AT_ONCE, stores.OLDEST), setup=Setup(ledger)
+        )
+        for ledger in _STORES
+    },
     "restart/simulation": restarts.in_a_simulation,
     **{
         f"two-commands/{point}": partial(restarts.two_commands, point=point)
@@ -206,6 +230,12 @@ LONG: dict[str, Trial] = {
         for party in get_args(handovers.Party)
         for blow in handovers.BLOWS
     },
+    **{name: trial for ledger in _STORES for name, trial in _outliving(ledger).items()},
+    "outlive/flaky-bucket": partial(
+        stores.while_training,
+        faults=(stores.ALL_AT_ONCE, stores.COORDINATORS, *machines.LOSSES, *machines.FREEZES) * 2,
+        setup=Setup("flaky-bucket", nodes=4),
+    ),
     "crowd/local": timings.crowd,
     "crowd/etcd": partial(timings.crowd, setup=Setup("etcd", 4, 64, _DEFAULTS)),
 }

@@ -1,17 +1,24 @@
 """A standing cluster with one `qshard node` on each machine of the sandbox."""
 
+import shutil
+import signal
 import subprocess
 import sys
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeAlias
 
 import psutil
 from msgspec.structs import replace
 
 from faultlab.record import Demand, Json
+from faultlab.rig.buckets import BucketServer
 from faultlab.rig.lab import DEADLINE_S, QSHARD, Lab
+from faultlab.rig.sandbox import send
 from qshard.wire.cluster_file import Timeouts, read_cluster_file, write_cluster_file
+
+LedgerKind: TypeAlias = Literal["directory", "etcd", "store", "bucket", "flaky-bucket"]
+"""The last three are stores: a folder, MinIO, and MinIO behind a proxy that mistreats requests."""
 
 COORDINATOR_PORT = 7340
 FIRST_RANK_PORT = 8000
@@ -22,12 +29,17 @@ QUICK = Timeouts(
 """Shorter than the defaults, so false alarms are likelier. They may cost only time."""
 
 _COORDINATORS = 3
+_LIST_SEATS = (
+    "import pathlib, sys; from qshard.cluster.protocol.seats import SeatFinder; "
+    "from qshard.wire.cluster_file import read_cluster_file as read; "
+    "print(*(seat.host for seat in SeatFinder(read(pathlib.Path(sys.argv[1]))).find()))"
+)
 _SHARED_DISK_MIB, _NODE_DISK_MIB = 64, 256
 
 
 @dataclass(frozen=True)
 class Setup:
-    ledger: Literal["directory", "etcd"] = "directory"
+    ledger: LedgerKind = "directory"
     nodes: int = 3
     slots: int = 2
     timeouts: Timeouts = QUICK
@@ -42,7 +54,7 @@ class Setup:
 
 
 class Cluster:
-    """Nodes are n0, n1 and so on. The first three are coordinators too."""
+    """Nodes are n0, n1 and so on. The first three are coordinators too, unless it has a store."""
 
     def __init__(self, lab: Lab, setup: Setup) -> None:
         self.lab, self.setup = lab, setup
@@ -52,20 +64,21 @@ class Cluster:
         self._nodes: dict[str, psutil.Popen] = {}
         for name in self.names:
             lab.sandbox.add_machine(name)
-        hosts = ",".join(lab.sandbox.addresses[name] for name in self.coordinators)
-        options = [
-            "--hosts",
-            hosts,
-            "--ledger",
-            setup.ledger,
-            "--data-folder",
-            lab.folder / "nodes",
-        ]
+        self._bucket: BucketServer | None = None
+        options: list[object] = ["--data-folder", lab.folder / "nodes"]
+        if setup.ledger.endswith("bucket"):
+            self._bucket = BucketServer(lab, is_flaky=setup.ledger == "flaky-bucket")
+            options += ["--store", self._bucket.url]
+        elif setup.ledger == "store":
+            options += ["--store", self.disk / "store"]
+        else:
+            hosts = ",".join(lab.sandbox.addresses[name] for name in self.coordinators)
+            options += ["--hosts", hosts, "--ledger", setup.ledger]
+            options += ["--shard-folder", self.disk / "shards"] * (setup.small_disk == "shared")
         if setup.ledger == "directory":
             options += ["--ledger-folder", self.disk / "ledger"]
         if setup.small_disk == "shared":
             lab.sandbox.mount_disk(self.disk, _SHARED_DISK_MIB)
-            options += ["--shard-folder", self.disk / "shards"]
         elif setup.small_disk:
             self.disk = self.folder_of(setup.small_disk)
             lab.sandbox.mount_disk(self.disk, _NODE_DISK_MIB)
@@ -77,6 +90,8 @@ class Cluster:
         )
         self.file.unlink()
         write_cluster_file(self.file, settings)
+        if self._bucket:
+            self._bucket.turn_flaky()
         self.start(*self.names)
         self.await_health()
 
@@ -107,6 +122,26 @@ class Cluster:
             self.lab.kill_all(name)
             self._nodes.pop(name).wait(DEADLINE_S)
 
+    def replace(self, *names: str) -> None:
+        """Have machines vanish with their disks, and start others with new names and addresses."""
+        sandbox = self.lab.sandbox
+        for name in names:
+            sandbox.shell(f"ip link set {name} down")
+        send(signal.SIGSTOP, [each for name in names for each in sandbox.processes(name)])
+        self.kill(*names)
+        for name in names:
+            shutil.rmtree(self.folder_of(name))
+            self.names.remove(name)
+            self.names.append(new := f"n{len(sandbox.addresses)}")
+            sandbox.add_machine(new)
+            self.start(new)
+
+    def seated(self) -> list[str]:
+        """Name the machines of a store's leader and standbys."""
+        hosts = self.lab.sandbox.shell('"$@"', sys.executable, "-c", _LIST_SEATS, self.file).split()
+        names = {address: name for name, address in self.lab.sandbox.addresses.items()}
+        return [names[host] for host in hosts]
+
     def survey(self) -> Json | None:
         """What `cluster status` says, if a leader answers."""
         arguments = "cluster", "status", "--cluster", self.file, "--json"
@@ -134,7 +169,9 @@ class Cluster:
         self.lab.run("cluster", "down", "--cluster", self.file)
         for node in self._nodes.values():
             node.wait(DEADLINE_S)
+        if self._bucket:
+            self._bucket.shut_down()
         self.lab.observe_nothing_left("cluster down")
-        for name in self.names:
+        for name in filter(lambda each: self.log_of(each).exists(), self.lab.sandbox.addresses):
             is_clean = "Traceback" not in self.log_of(name).read_text(errors="replace")
             self.lab.observe(10, f"{self.log_of(name)} holds no traceback", is_clean)

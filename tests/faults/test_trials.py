@@ -45,12 +45,12 @@ def test_promises_hold(name, storage, tmp_path):
         pytest.skip("orbitals cannot be optimised with full storage")
     if "tapered" in name and storage != "full":
         pytest.skip("only the full vector is tapered")
-    if name.startswith("exact") and storage != "sector":
+    if name.startswith(("exact", "store")) and storage != "sector":
         pytest.skip("its faults do not depend on the storage")
     record = kept_promises(SHORT[name], tmp_path, storage)
     is_training = not name.startswith(("restart/simulation", "exact"))
     assert only(Concluded if is_training else Observed, record)
-    if name.startswith("script"):
+    if name.startswith(("script", "store")):
         planned = [fault.name for fault in SHORT[name].keywords["faults"]]
         assert [fault.name for fault in only(Fired, record)] == planned
 
