@@ -11,13 +11,18 @@ from qshard.cluster.client import Client
 from qshard.cluster.node.main import run_node
 from qshard.cluster.protocol.seats import SeatFinder
 from qshard.errors import InputError
+from qshard.storage.backends import shared_shards
 from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
+from tests.cluster.test_saved_positions import ForcedSave, went_on
 from tests.support.clusters import (
     ENDLESS,
+    StandingCluster,
     StoreCluster,
     assert_matches_reference_run,
+    said,
     steps_in,
     train,
+    until,
     until_step,
 )
 from tests.support.etcd import eventually
@@ -44,9 +49,13 @@ def cluster(tmp_path, location, arm, timeouts):
         yield made
 
 
+def attempts_of(cluster, run):
+    return shared_shards(cluster.file, run).names()
+
+
 def test_a_run_outlives_every_machine_and_disk(cluster):
     cluster.start(0, 1, slots=2)
-    events = train(cluster.client, "run", ENDLESS)
+    events = train(cluster.client, "run", ENDLESS, save_state=2)
     seen = until_step(events, step=3)
     cluster.replace_all(2, 3, 4)
     last = cluster.client.status("run").step
@@ -56,10 +65,71 @@ def test_a_run_outlives_every_machine_and_disk(cluster):
     assert [step.step for step in steps_in(seen)] == list(range(1, len(steps_in(seen)) + 1))
     assert_matches_reference_run(cluster.client, "run", seen)
 
+    assert not said(cluster.client.history("run"), "damaged")
+    assert not cluster.client.verify("run").problems
+    assert attempts_of(cluster, "run") and not list(cluster.folder.glob("nodes/*/shards/*"))
+
     qshard.cluster_down(cluster.path)
     assert [cluster.nodes.pop(index).wait(60) for index in (2, 3, 4)] == [0, 0, 0]
     with qshard.Connection(cluster.path, offline=True) as offline:
         assert qshard.status("run", cluster=offline).step == len(steps_in(seen))
+
+
+def test_a_step_goes_on_from_its_position_when_all_machines_are_new(cluster, arm):
+    cluster.start(0, 1)
+    save = ForcedSave(arm, step=2, phase="hamiltonian")
+    events = train(cluster.client, "a", 3, ranks=2, min_ranks=2)
+    save.make()
+    cluster.replace_all(2, 3)
+    assert_matches_reference_run(cluster.client, "a", list(events), planned_ranks=2)
+    assert went_on(cluster.client) == [True]
+    cluster.client.delete("a")
+    assert not attempts_of(cluster, "a")
+
+
+def test_a_full_store_costs_only_the_amplitudes_until_it_has_room(cluster, arm):
+    cluster.start(0, 1, slots=2)
+    full = arm("shard.writing", "disk_full", times=ENDLESS)
+    short = list(train(cluster.client, "short", 5, save_state=1))
+    assert "without amplitudes until there is room" in said(short, "failed")[0]
+    assert cluster.client.status("short").state == "done" and not saved_step(cluster, "short")
+
+    events = train(cluster.client, "long", ENDLESS, save_state=1)
+    seen = until_step(events, step=3)
+    full.disarm()
+    seen += until(events, lambda _: saved_step(cluster, "long"))
+    cluster.client.stop("long")
+    assert len(steps_in(seen)) == steps_in(seen)[-1].step
+    assert not said(seen, "set_aside") and not cluster.client.verify("long").problems
+    list(cluster.client.resume("short"))
+    assert saved_step(cluster, "short") == 5
+    assert_matches_reference_run(cluster.client, "short", short)
+
+
+def test_another_clusters_runs_and_amplitudes_are_imported(cluster, tmp_path):
+    (folder := tmp_path / "old").mkdir()
+    with closing(StandingCluster(folder)) as old:
+        old.start(0, 1, slots=2)
+        done = list(train(old.client, "done", 3))
+        until_step(train(old.client, "waiting", ENDLESS), step=2)
+    files = {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    outcomes = [qshard.cluster_import(old.path, cluster.path).runs for _ in range(2)]
+    assert [[run.outcome for run in runs] for runs in outcomes] == [["copied"] * 2, ["present"] * 2]
+    assert files == {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+    cluster.start(0, 1, slots=2)
+    assert saved_step(cluster, "done") == 3 and not cluster.client.verify("done").problems
+    assert_matches_reference_run(cluster.client, "done", done)
+    reached = outcomes[0][1].step
+    seen = until_step(cluster.client.watch("waiting", reached), step=reached + 2)
+    cluster.client.stop("waiting")
+    seen += cluster.client.watch("waiting", reached + 2)
+    assert_matches_reference_run(cluster.client, "waiting", seen)
+
+
+def saved_step(cluster, run):
+    saved = cluster.client.look_up(run)[1].saved
+    return saved and saved.step
 
 
 def test_the_leader_appoints_two_standbys_and_replaces_them(cluster):

@@ -50,7 +50,7 @@ class Cluster:
             ),
             ledger=SiteEtcd(endpoints=(), ca_file="", cert_file="", key_file="")
             if coordinators
-            else cluster_file.Store(bucket.URL, bucket.IDENTITY),
+            else cluster_file.Store(bucket.URL, bucket.IDENTITY, saves_on_nodes=True),
         )
         self.nodes = [
             Node(

@@ -1,7 +1,6 @@
 """Loads a stored vector into any plan that has room for it, from whichever ranks have its files."""
 
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 
 import numpy as np
 
@@ -11,11 +10,12 @@ from qshard.numerics.bit_tables import extract_bits
 from qshard.placement.moves import moves_between
 from qshard.rank.state import LocalState
 from qshard.storage.file_digests import amplitudes_in_file
+from qshard.storage.places import AnyPlace, place_of
 from qshard.storage.shard_files import ShardsDamagedError, read_grids, read_range, verify_shards
 from qshard.storage.state import StoredState
 
 
-def read_at_rest(state: LocalState, folder: Path, stored: StoredState) -> None:
+def read_at_rest(state: LocalState, folder: AnyPlace, stored: StoredState) -> None:
     """Make psi the stored vector, in the resting layout. The caller checks its digest."""
     resting, shape = state.program.placement.resting_layout, state.program.plan.shape
     state.layout = resting
@@ -34,10 +34,12 @@ def read_at_rest(state: LocalState, folder: Path, stored: StoredState) -> None:
         for part in state.work.ranges():
             read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
         return state.execute(moves_between(stored.layout, resting, state.ownership.shard_bits))
-    return _deal_out(state, _batches(folder, stored, _own_part(state, folder, stored, reach)))
+    return _deal_out(
+        state, _batches(state, folder, stored, _own_part(state, folder, stored, reach))
+    )
 
 
-def read_between_passes(state: LocalState, folder: Path, stored: StoredState) -> None:
+def read_between_passes(state: LocalState, folder: AnyPlace, stored: StoredState) -> None:
     """Make psi a vector that the same plan has stored, in `state.layout`.
 
     Each rank reads what it needs. If some of that is only on other ranks' disks, they send it.
@@ -51,10 +53,10 @@ def read_between_passes(state: LocalState, folder: Path, stored: StoredState) ->
     if any(state.mesh.all_gather(b"lacks" * lacks_files)):
         shards = _own_part(state, folder, stored, _reach(state, folder, stored))
         state.scan(clear, state.work.psi)
-        _deal_out(state, _batches(folder, stored, shards, with_negative_zeros=True))
+        _deal_out(state, _batches(state, folder, stored, shards, with_negative_zeros=True))
 
 
-def _read_own_amplitudes(state: LocalState, folder: Path, stored: StoredState) -> None:
+def _read_own_amplitudes(state: LocalState, folder: AnyPlace, stored: StoredState) -> None:
     if stored.ownership.sector:
         own = (grid for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout))
         grids = [grid.relabelled(state.layout) for grid in own]
@@ -65,14 +67,15 @@ def _read_own_amplitudes(state: LocalState, folder: Path, stored: StoredState) -
             read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
 
 
-def _reach(state: LocalState, folder: Path, stored: StoredState) -> list[bytes]:
+def _reach(state: LocalState, folder: AnyPlace, stored: StoredState) -> list[bytes]:
     """Tell, for each rank and each file, whether the rank has it."""
-    is_here = bytes((folder / str(record.file)).exists() for record in stored.records())
+    here = {f"{stored.attempt}/{name}" for name in (place_of(folder) / f"{stored.attempt}").names()}
+    is_here = bytes(record.file in here for record in stored.records())
     return state.mesh.all_gather(is_here)
 
 
 def _own_part(
-    state: LocalState, folder: Path, stored: StoredState, reach: list[bytes]
+    state: LocalState, folder: AnyPlace, stored: StoredState, reach: list[bytes]
 ) -> list[int]:
     """Choose the shards that this rank reads for all, and check their files."""
     shards = [shard for shard in range(stored.shards) if _reader(reach, shard) == state.mesh.rank]
@@ -88,10 +91,15 @@ def _reader(reach: list[bytes], shard: int) -> int:
 
 
 def _batches(
-    folder: Path, stored: StoredState, shards: Iterable[int], with_negative_zeros: bool = False
+    state: LocalState,
+    folder: AnyPlace,
+    stored: StoredState,
+    shards: Iterable[int],
+    with_negative_zeros: bool = False,
 ) -> Iterator[tuple[Ints, Floats]]:
     for shard in shards:
-        with (folder / str(stored.record(shard).file)).open("rb", buffering=0) as file:
+        path = place_of(folder) / str(stored.record(shard).file)
+        with path.reading(state.note_file_progress) as file:
             for rows, columns, values in amplitudes_in_file(file, stored, shard):
                 is_sent = (values.view(np.int64) if with_negative_zeros else values) != 0
                 yield (rows[:, None] | columns)[is_sent], values[is_sent]

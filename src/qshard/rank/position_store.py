@@ -4,7 +4,7 @@ A disk that fails, or a file that is lost, does not fail the request. The ranks 
 without the position.
 """
 
-from pathlib import Path
+from contextlib import closing
 
 from msgspec import Struct
 
@@ -16,6 +16,7 @@ from qshard.numerics.custody import ValueSeal, hash_on_arrival
 from qshard.rank.position import RankPosition
 from qshard.rank.requests import PositionReply, Request, without_saves
 from qshard.rank.worker import Worker
+from qshard.storage.places import AnyPlace
 from qshard.storage.position_files import PositionReader, write_position
 from qshard.storage.saved_files import position_file_name
 from qshard.storage.saved_position import SavedPosition
@@ -34,7 +35,7 @@ class _Header(Struct, frozen=True):
 class PositionStore:
     """A rank's file of one position, on its machine or in the folder that all share."""
 
-    def __init__(self, worker: Worker, mesh: Mesh, folder: Path) -> None:
+    def __init__(self, worker: Worker, mesh: Mesh, folder: AnyPlace) -> None:
         self._worker, self._mesh, self._rank = worker, mesh, mesh.rank
         self._path = folder / position_file_name(mesh.rank)
 
@@ -61,13 +62,14 @@ class PositionStore:
         self._mesh.step = 0
         fits = saved.arrangement == self._worker.arrangement
         problem = self._first_of_all("" if fits else "another release or placement saved it")
-        if problem := problem or self._first_of_all(self._reader().check(saved.files[self._rank])):
-            return PositionReply(problem)
+        with closing(self._reader()) as checker:
+            if problem := problem or self._first_of_all(checker.check(saved.files[self._rank])):
+                return PositionReply(problem)
         worker, reader = self._worker, self._reader()
         header = codec.decode(reader.read_header(), _Header)
 
         def arrive() -> None:
-            with worker.pausing():
+            with worker.pausing(), closing(reader):
                 fault_point("handover.rank", stage="load")
                 reader.move_all(worker.vectors[: header.position.vectors])
                 reader.require(saved.files[self._rank])

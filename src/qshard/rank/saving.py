@@ -1,7 +1,5 @@
 """Saving a rank's shards, loading a stored state, and running the forward pass in parts."""
 
-from pathlib import Path
-
 from qshard.faults import fault_context
 from qshard.placement.moves import PassRange, moves_between
 from qshard.rank.loading import read_at_rest, read_between_passes
@@ -9,12 +7,13 @@ from qshard.rank.state import LocalState
 from qshard.state.layout import Layout
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import CIRCUIT_END
+from qshard.storage.places import AnyPlace
 from qshard.storage.shard_files import write_shards
 from qshard.storage.state import ShardRecord, StoredState
 
 
 def shard_records(
-    state: LocalState, digests: list[int], folder: Path, save_as: str | None
+    state: LocalState, digests: list[int], folder: AnyPlace, save_as: str | None
 ) -> tuple[ShardRecord, ...]:
     """Describe this rank's shards, and with `save_as` write them to files."""
     shards = zip(state.ownership.shards_of(state.mesh.rank), digests, strict=True)
@@ -28,12 +27,12 @@ def shard_records(
         return state.replay.result_of(tuple[ShardRecord, ...], write_shards, *arguments)
 
 
-def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass: int) -> None:
+def load_state(state: LocalState, folder: AnyPlace, stored: StoredState, start_pass: int) -> None:
     """The state before `start_pass`, from files written by any number of ranks."""
     state.layout = state.replay.result_of(Layout, _load, state, folder, stored, start_pass)
 
 
-def _load(state: LocalState, folder: Path, stored: StoredState, start_pass: int) -> Layout:
+def _load(state: LocalState, folder: AnyPlace, stored: StoredState, start_pass: int) -> Layout:
     fault_context(phase="load")
     if start_pass == CIRCUIT_END:
         read_at_rest(state, folder, stored)

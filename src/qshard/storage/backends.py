@@ -1,18 +1,41 @@
-"""From a cluster file to its ledger."""
+"""From a cluster file to its ledger, and to the amplitudes that its machines share."""
 
 from pathlib import Path
 
 from qshard.errors import InputError
 from qshard.storage.directory import DirectoryLedger
-from qshard.storage.ledger import WitnessedLedger
+from qshard.storage.ledger import Ledger, WitnessedLedger
+from qshard.storage.places import DiskPlace, FilePlace
+from qshard.storage.store.bucket_place import BucketPlace
+from qshard.storage.store.opening import open_bucket, open_store, require_store
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
 
 def require_reachable(cluster: ClusterFile) -> None:
-    """Refuse a ledger that is a folder which this machine does not have."""
+    """Refuse a ledger that is a folder which this machine does not have, or a wrong store."""
+    if cluster.store:
+        require_store(cluster.store, open_store(cluster.store, cluster.timeouts))
     place = cluster.ledger
     if isinstance(place, SharedDirectory) and not Path(place.path).is_dir():
         raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
+
+
+def shards_in_bucket(cluster: ClusterFile, run: str) -> FilePlace | None:
+    """Find a run's amplitudes, or with no name the folder of all runs', if a bucket has them."""
+    if not (cluster.store and cluster.store.has_shards_in_bucket):
+        return None
+    bucket = open_bucket(cluster.store.location, cluster.timeouts.silence_s)
+    return BucketPlace(bucket, "shards") / run
+
+
+def shared_shards(cluster: ClusterFile, run: str) -> FilePlace | None:
+    """Find where all machines reach a run's amplitudes. None if they are on the nodes' disks."""
+    folder = cluster.shard_folder
+    return DiskPlace(Path(folder, run)) if folder else shards_in_bucket(cluster, run)
+
+
+def open_any_ledger(cluster: ClusterFile) -> Ledger:
+    return open_store(cluster.store, cluster.timeouts) if cluster.store else open_ledger(cluster)
 
 
 def open_ledger(cluster: ClusterFile) -> WitnessedLedger:

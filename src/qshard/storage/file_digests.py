@@ -1,8 +1,7 @@
 """A shard's digest from its file, as formats.md defines it. Clients and agents load no kernels."""
 
-import os
 from collections.abc import Callable, Iterator
-from io import FileIO
+from io import RawIOBase
 from itertools import pairwise, product
 
 import numpy as np
@@ -16,7 +15,7 @@ _BATCH_DOUBLES = 1 << 15
 
 
 def digest_of_file(
-    file: FileIO, state: StoredState, shard: int, on_progress: Callable[[], object]
+    file: RawIOBase, state: StoredState, shard: int, on_progress: Callable[[], object]
 ) -> int:
     digest = 0
     for rows, columns, values in amplitudes_in_file(file, state, shard):
@@ -28,7 +27,7 @@ def digest_of_file(
 
 
 def amplitudes_in_file(
-    file: FileIO, state: StoredState, shard: int
+    file: RawIOBase, state: StoredState, shard: int
 ) -> Iterator[tuple[Ints, Ints, Floats]]:
     """Yield a shard in small matrices, each after the logical indices of its rows and columns."""
     for grid in state.ownership.format.grids(shard, state.layout, _BATCH_DOUBLES):
@@ -48,12 +47,13 @@ def _parts_of(grid: Grid) -> Iterator[Grid]:
         yield Grid(grid.starts[rows] + left, grid.rows[rows], grid.columns[columns])
 
 
-def _read_rows(file: FileIO, starts: Ints, width: int) -> Floats:
+def _read_rows(file: RawIOBase, starts: Ints, width: int) -> Floats:
     """Rows that follow each other in the file are read together."""
     values = np.zeros((len(starts), width))
     bounds = [0, *(np.flatnonzero(np.diff(starts) != width) + 1).tolist(), len(starts)]
     for first, stop in pairwise(bounds):
-        os.preadv(file.fileno(), [values[first:stop].data], values.itemsize * int(starts[first]))
+        file.seek(values.itemsize * int(starts[first]))
+        file.readinto(values[first:stop].data)
     return values
 
 

@@ -14,6 +14,8 @@ from qshard.arrays import Bytes, Floats
 from qshard.faults import fault_point
 from qshard.permissions import private_opener
 from qshard.storage.disk import make_folder, sync_folder
+from qshard.storage.ledger import UnavailableError
+from qshard.storage.places import AnyPlace
 from qshard.storage.saved_files import SavedFile
 from qshard.storage.saved_position import PositionFile
 
@@ -24,13 +26,13 @@ _FREE_SHARE, _MOST_FREE_BYTES = 0.05, 1 << 30
 """No position or copy takes the last of a disk, which the ledger may need."""
 
 
-class _HashedFile:
+class HashedFile:
     """A file that is gone through once. After an error it does nothing, and `problem` tells why.
 
     So a rank whose disk fails still makes every exchange that its peers wait for.
     """
 
-    def __init__(self, path: Path, on_progress: Callable[[], None]) -> None:
+    def __init__(self, path: AnyPlace, on_progress: Callable[[], None]) -> None:
         self.path, self.problem, self._on_progress = path, "", on_progress
         self._hasher, self._offset = xxhash.xxh3_128(), 0
 
@@ -47,7 +49,7 @@ class _HashedFile:
         if not self.problem:
             try:
                 count = self._access(piece)
-            except OSError as error:
+            except (OSError, UnavailableError) as error:
                 self._note(error)
             else:
                 self._hasher.update(piece[:count])
@@ -59,20 +61,15 @@ class _HashedFile:
             for at in range(0, len(data), PIECE_BYTES):
                 self.move(data[at : at + PIECE_BYTES])
 
-    def _note(self, error: OSError) -> None:
-        self.problem = f"{self.path}: {error.strerror or error}"
+    def _note(self, error: OSError | UnavailableError) -> None:
+        self.problem = f"{self.path}: {getattr(error, 'strerror', None) or error}"
 
     def _access(self, piece: memoryview) -> int:
         raise NotImplementedError
 
 
-class HashedReader(_HashedFile):
+class HashedSource(HashedFile):
     """Fills buffers from a file."""
-
-    def has_size(self, size_bytes: int) -> bool:
-        with suppress(OSError):
-            return self.path.stat().st_size == size_bytes
-        return False
 
     def check(self, expected: PositionFile | SavedFile) -> str:
         """Read all of the file, and return what is wrong with it."""
@@ -82,15 +79,27 @@ class HashedReader(_HashedFile):
         self.require(expected)
         return self.problem
 
+
+class HashedReader(HashedSource):
+    """Reads a file on a disk, and holds nothing open."""
+
+    path: Path
+
+    def has_size(self, size_bytes: int) -> bool:
+        with suppress(OSError):
+            return self.path.stat().st_size == size_bytes
+        return False
+
     def _access(self, piece: memoryview) -> int:
         with self.path.open("rb") as file:
             file.seek(self._offset)
             return file.readinto(piece)
 
 
-class HashedWriter(_HashedFile):
+class HashedWriter(HashedFile):
     """Writes a file of a known size, which is synced with its last piece."""
 
+    path: Path
     _fault_point = "position.writing"
     _spare_bytes = 0
 

@@ -2,13 +2,12 @@
 
 import re
 import secrets
-import shutil
 import sys
 from collections.abc import Callable
-from contextlib import suppress
-from pathlib import Path
 
 from msgspec import Struct
+
+from qshard.storage.places import AnyPlace, place_of
 
 UNMARKED = ""
 """Stands for the identity in the attempts of a run of format 1 or 2, which end without one."""
@@ -50,33 +49,30 @@ def attempt_order(name: str) -> tuple[int, int] | None:
 
 
 def collect_garbage(
-    folder: Path,
+    folder: AnyPlace,
     retention: Retention,
     owns_unmarked: Callable[[], bool] = lambda: True,
     owns_mark: Callable[[str], bool] = lambda _: True,
-) -> list[Path]:
+) -> list[str]:
     """Tidy one name's shard folder. What cannot be removed now is left for the next call.
 
     `owns_unmarked` is asked after the listing. No attempt's name comes twice, so what was listed
     is that run's however late it is removed. `owns_mark` is asked about an owner's token, or none.
     Returns the attempts that stay only because another cluster may need them.
     """
-    paths, spared = [], []
-    with suppress(OSError):  # Another machine may be removing the folder.
-        paths = list(folder.iterdir())
-    for path in paths:
-        match = _ATTEMPT.fullmatch(path.name.removeprefix(POSITION))
+    place, spared = place_of(folder), []
+    for name in place.names():
+        match = _ATTEMPT.fullmatch(name.removeprefix(POSITION))
         if (
             match
             and (match[3] or UNMARKED) in retention.runs
-            and not retention.keeps(path.name, (int(match[1]), int(match[2])))
+            and not retention.keeps(name, (int(match[1]), int(match[2])))
             and (match[3] or owns_unmarked())
         ):
             if owns_mark(match[4] or ""):
-                shutil.rmtree(path, ignore_errors=True)
+                (place / name).remove()
             else:
-                spared.append(path)
+                spared.append(str(place / name))
     if retention == Retention(retention.runs):
-        with suppress(OSError):
-            folder.rmdir()
+        place.remove_if_empty()
     return spared

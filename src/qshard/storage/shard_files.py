@@ -1,12 +1,11 @@
 """Shard files: raw little-endian doubles, streamed to and from the vector with no copy of it."""
 
+import heapq
 import os
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
-from io import FileIO
 from itertools import product
-from pathlib import Path
+from operator import itemgetter
 from typing import Literal
 
 import numpy as np
@@ -16,17 +15,15 @@ from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
 from qshard.faults import fault_point
-from qshard.permissions import private_opener
 from qshard.state.shard_format import Grid
-from qshard.storage.disk import disk_access, is_full_disk, make_folder, shown, sync_folder
+from qshard.storage.disk import disk_access
 from qshard.storage.file_digests import digest_of_file
 from qshard.storage.ledger import DamagedError, checked_name
+from qshard.storage.places import AnyPlace, Write, place_of
 from qshard.storage.state import ShardRecord, StoredState, file_name
 
 _DOUBLE_BYTES = 8
 _CHUNK_BYTES = 4 << 20
-_UNSYNCED_BYTES = 128 << 20
-"""Bounds the page cache that one writer fills, and the length of its last sync."""
 
 
 class ShardFault(Struct, frozen=True):
@@ -50,7 +47,7 @@ def _ignore() -> None:
 
 
 def write_shards(
-    folder: Path,
+    folder: AnyPlace,
     attempt: str,
     records: Iterable[ShardRecord],
     vector: Floats,
@@ -60,27 +57,23 @@ def write_shards(
 
     Returns the records with their files. Raises `UnavailableError` if the disk is full.
     """
-    data = vector.data.cast("B")
-    saved = []
+    data, place, saved = vector.data.cast("B"), place_of(folder), []
     with (
-        disk_access("write shard files in", shown(folder / attempt)),
-        _room_freed(folder / attempt),
+        disk_access("write shard files in", str(own := place / checked_name(attempt))),
+        own.filling(),
     ):
-        make_folder(folder)
-        make_folder(folder / checked_name(attempt))
         for record in records:
             name = file_name(attempt, record.shard)
             size = (record.stop - record.start) * _DOUBLE_BYTES
-            with open(folder / name, "xb", buffering=0, opener=private_opener) as file:
-                file_hash = _write(file, data[:size], record, on_progress)
+            with (place / name).writing(on_progress) as write:
+                file_hash = _write(write, data[:size], record, on_progress)
             saved.append(replace(record, file=name, file_hash=file_hash))
             data = data[size:]
-        sync_folder(folder / attempt)
     return tuple(saved)
 
 
 def read_range(
-    folder: Path,
+    folder: AnyPlace,
     state: StoredState,
     start: int,
     vector: Floats,
@@ -107,7 +100,7 @@ def read_range(
 
 
 def read_grids(
-    folder: Path,
+    folder: AnyPlace,
     state: StoredState,
     grids: Sequence[Grid],
     vector: Floats,
@@ -133,21 +126,25 @@ def read_grids(
         if fault := _read(folder, state, record, 0, memoryview(bytearray()), on_progress):
             faults.append(fault)
             continue
-        path = folder / str(record.file)
-        with disk_access("read", shown(path)), FileIO(path) as file:
-            for source, target, rows, columns in shared:
-                line = np.empty(len(source.columns))
-                for stored_row, row in rows.T.tolist():
-                    os.preadv(
-                        file.fileno(),
-                        [line.data],
-                        _DOUBLE_BYTES * source.starts[stored_row],
-                    )
-                    vector[target.starts[row] + columns[1]] = line[columns[0]]
-                    on_progress()
-            _drop_cache(file)
+        path = place_of(folder) / str(record.file)
+        with disk_access("read", str(path)), path.reading(on_progress) as file:
+            lines = heapq.merge(*(_lines_of(*each) for each in shared), key=itemgetter(0))
+            for start, width, target_start, columns in lines:
+                file.seek(_DOUBLE_BYTES * start)
+                file.readinto((line := np.empty(width)).data)
+                vector[target_start + columns[1]] = line[columns[0]]
+                on_progress()
     if faults:
         raise ShardsDamagedError(faults)
+
+
+def _lines_of(
+    source: Grid, target: Grid, rows: Ints, columns: Ints
+) -> Iterator[tuple[int, int, int, Ints]]:
+    """Yield the shared rows in the file's order: their start, width, new start and `columns`."""
+    starts, new_starts = source.starts[rows[0]], target.starts[rows[1]]
+    for row in np.argsort(starts):
+        yield int(starts[row]), len(source.columns), int(new_starts[row]), columns
 
 
 def _common(stored: Ints, wanted: Ints) -> Ints:
@@ -156,7 +153,7 @@ def _common(stored: Ints, wanted: Ints) -> Ints:
 
 
 def verify_shards(
-    folder: Path,
+    folder: AnyPlace,
     state: StoredState,
     shards: Iterable[int] | None = None,
     on_progress: Callable[[], object] = _ignore,
@@ -176,63 +173,39 @@ def verify_shards(
 
 
 def _check_digest(
-    folder: Path, state: StoredState, record: ShardRecord, on_progress: Callable[[], object]
+    folder: AnyPlace, state: StoredState, record: ShardRecord, on_progress: Callable[[], object]
 ) -> ShardFault | None:
-    path = folder / str(record.file)
+    path = place_of(folder) / str(record.file)
     try:
-        with FileIO(path) as file:
+        with path.reading(on_progress) as file:
             digest = digest_of_file(file, state, record.shard, on_progress)
-            _drop_cache(file)
     except OSError as error:
-        return ShardFault(record.shard, shown(path), "unreadable", error.strerror or "")
+        return ShardFault(record.shard, str(path), "unreadable", error.strerror or "")
     detail = "its values do not have the manifest's digest"
     return (
-        None
-        if digest == record.digest
-        else ShardFault(record.shard, shown(path), "altered", detail)
+        None if digest == record.digest else ShardFault(record.shard, str(path), "altered", detail)
     )
 
 
-@contextmanager
-def _room_freed(attempt: Path) -> Iterator[None]:
-    """An attempt that filled the disk can never be committed, so all ranks' files go at once.
-
-    Garbage collection would wait for the next epoch, whose entry may need the same disk.
-    """
-    try:
-        yield
-    except OSError as error:
-        if is_full_disk(error):
-            for path in attempt.glob("*.shard"):
-                path.unlink(missing_ok=True)
-        raise
-
-
 def _write(
-    file: FileIO, data: memoryview, record: ShardRecord, on_progress: Callable[[], object]
+    write: Write, data: memoryview, record: ShardRecord, on_progress: Callable[[], object]
 ) -> str:
     hasher = xxhash.xxh3_128()
     size = (record.stop - record.start) * _DOUBLE_BYTES
     if len(data) != size:
         raise IndexError(f"the vector ends inside shard {record.shard}")
-    written = synced = 0
-    while written < size:
-        chunk = data[written : written + min(_CHUNK_BYTES, size // 2)]
-        count = file.write(chunk)
-        hasher.update(chunk[:count])
-        if written < size // 2 <= written + count:
+    chunk_bytes = min(_CHUNK_BYTES, size // 2)
+    for written in range(0, size, chunk_bytes or 1):
+        write(chunk := data[written : written + chunk_bytes])
+        hasher.update(chunk)
+        if written < size // 2 <= written + len(chunk):
             fault_point("shard.writing", rank=record.owner, shard=record.shard)
-        written += count
-        if written - synced >= _UNSYNCED_BYTES or written == size:
-            os.fsync(file.fileno())
-            _drop_cache(file)
-            synced = written
         on_progress()
     return hasher.hexdigest()
 
 
 def _read(
-    folder: Path,
+    folder: AnyPlace,
     state: StoredState,
     record: ShardRecord,
     offset: int,
@@ -242,40 +215,35 @@ def _read(
     """Hash the whole file, and leave the bytes from `offset` on in `into`."""
     if record.file is None:
         raise DamagedError("this state was not saved to files")
-    shard, path = record.shard, shown(folder / record.file)
+    shard, path = record.shard, str(place := place_of(folder) / record.file)
     size = (record.stop - record.start) * _DOUBLE_BYTES
     hasher = xxhash.xxh3_128()
     try:
-        with FileIO(folder / record.file) as file:
+        with place.reading(on_progress) as file:
             # A file of another size is hashed too: it may be that of a shard of that size.
-            if (found := os.fstat(file.fileno()).st_size) != size:
+            if (found := file.seek(0, os.SEEK_END)) != size:
                 offset, into = 0, memoryview(bytearray())
+            file.seek(0)
             scratch = memoryview(bytearray(min(_CHUNK_BYTES, found - len(into))))
             while (position := file.tell()) < found:
                 if position < offset:
                     chunk = scratch[: offset - position]
                 else:
                     chunk = into[position - offset :][:_CHUNK_BYTES] or scratch
-                if not (count := file.readinto(chunk)):
+                if not (count := file.readinto(chunk) or 0):
                     found = position
                 hasher.update(chunk[:count])
                 on_progress()
-            _drop_cache(file)
     except FileNotFoundError:
         return ShardFault(shard, path, "missing")
     except OSError as error:
         return ShardFault(shard, path, "unreadable", error.strerror or "")
     if found == size and hasher.hexdigest() == record.file_hash:
         return None
-    if (place := state.file_hashes.find(hasher.digest())) >= 0:
-        return ShardFault(shard, path, "swapped", f"it holds shard {place // hasher.digest_size}")
+    if (at := state.file_hashes.find(hasher.digest())) >= 0:
+        return ShardFault(shard, path, "swapped", f"it holds shard {at // hasher.digest_size}")
     if found < size:
         return ShardFault(shard, path, "short", f"{found:,} of {size:,} bytes")
     if found > size:
         return ShardFault(shard, path, "altered", f"{found:,} bytes instead of {size:,}")
     return ShardFault(shard, path, "altered", "its bytes do not match the manifest's hash")
-
-
-def _drop_cache(file: FileIO) -> None:
-    """The page cache counts against a job's memory limit, and hides damage on the disk."""
-    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -92,6 +92,12 @@ class Store(_Table, frozen=True, tag_field="kind", tag="store"):
     """The store's label has it too."""
     port: Port = DEFAULT_PORT
     """Each node's coordinator listens on the first free port from this one."""
+    saves_on_nodes: bool = False
+    """Whether amplitudes and positions go to the nodes' own disks instead, each file to two.
+
+    That spares the store their bytes and requests. It is off because they are then lost with the
+    machines. Turn it on if the store is too slow or dear for them (journal/store.md).
+    """
 
     def __post_init__(self) -> None:
         if not self.is_bucket:
@@ -111,7 +117,11 @@ class Store(_Table, frozen=True, tag_field="kind", tag="store"):
 
     @property
     def shard_folder(self) -> str | None:
-        return None if self.is_bucket else f"{self.location}/shards"
+        return None if self.is_bucket or self.saves_on_nodes else f"{self.location}/shards"
+
+    @property
+    def has_shards_in_bucket(self) -> bool:
+        return self.is_bucket and not self.saves_on_nodes
 
 
 LedgerChoice: TypeAlias = SharedDirectory | OwnEtcd | SiteEtcd | Store
@@ -213,6 +223,11 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     @property
     def store(self) -> Store | None:
         return self.ledger if isinstance(self.ledger, Store) else None
+
+    @property
+    def shares_shards(self) -> bool:
+        """Whether every machine reaches the amplitudes that any has saved."""
+        return self.shard_folder is not None or bool(self.store and self.store.has_shards_in_bucket)
 
     @property
     def etcd_members(self) -> str:

@@ -12,7 +12,7 @@ from qshard.cluster.protocol import calls, records
 from qshard.errors import InputError
 from qshard.storage.backends import open_ledger, require_reachable
 from qshard.storage.ledger import Log, checked_name
-from qshard.storage.store.opening import open_store, require_store
+from qshard.storage.store.opening import open_store
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 
 R = TypeVar("R")
@@ -31,7 +31,7 @@ class OfflineBackend(StandingBackend):
         self._file, self._held = cluster, ExitStack()
         self._find: Callable[[str], tuple[Log, str]]
         if cluster.store:
-            require_store(cluster.store, store := open_store(cluster.store, cluster.timeouts))
+            store = open_store(cluster.store, cluster.timeouts)
             self._find = lambda name: (store.run_log(name), "")
         elif isinstance(cluster.ledger, OwnEtcd):
             from qshard.cluster.etcd.offline_copy import StoppedLedger

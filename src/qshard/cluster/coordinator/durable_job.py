@@ -35,6 +35,8 @@ _LONG_STEP_S = 10.0
 """Such a step is committed before the next one loads the network that the ledger needs."""
 _WORK_PER_SAVE = 2.0
 """A save can be afforded once this many times the last one's time has gone into computing."""
+_WORK_PER_FAILED_SAVE = 10.0
+"""After a save has found no room, the next waits for so many times what that has cost."""
 _PRUNING_S = 1.0
 """A save waits so long for the removal of old files, which a hung disk may never confirm."""
 _WORK_PER_REHEARSAL = 100
@@ -62,6 +64,9 @@ class DurableJob(RunJob):
         """What the ranks have been sent, and have not been heard on."""
         self._last_kind: tuple[type, bool] | None = None
         self._next_save_at = 0.0
+        self._saves_again_at = math.inf
+        """Finite while the store has no room for the amplitudes that the goal asks for."""
+        self._last_refused_step = 0
         self._proven: set[str] = set()
         """The nodes that have reproduced a committed state, by instance."""
         self._doubted: set[str] = set()
@@ -102,6 +107,23 @@ class DurableJob(RunJob):
     def failed(self, cause: orders.Cause, message: str) -> None:
         super().failed(cause, message)
         self.positions.note_failure(cause)
+
+    def go_without_saves(self, lost_s: float) -> bool:
+        procedure, goal = self.procedure, self.goal
+        if (
+            procedure.needs_client
+            or goal.reader
+            or goal.repair_only
+            or procedure.save_state == "never"
+        ):
+            return False
+        if procedure.loads_vectors:  # All since its last save is lost.
+            lost_s = clock.now() - self._next_save_at
+        else:
+            procedure.files_are_damaged = False
+        procedure.save_state, self._last_refused_step = "never", self.step
+        self._saves_again_at = clock.now() + _WORK_PER_FAILED_SAVE * lost_s
+        return True
 
     def wanted(self, slots: int) -> int:
         return self._detour.ranks if self._detour else super().wanted(slots)
@@ -151,6 +173,10 @@ class DurableJob(RunJob):
                         reason, is_timed = reason_to_leave(), False
                     rehearses = is_training and not reason and self._should_rehearse(group, reports)
                     ahead = 0 if reason or rehearses else _requests_ahead(group, reports)
+                    if clock.now() >= self._saves_again_at:
+                        ahead = 0  # What is sent ahead must not change afterwards.
+                        if not self._begun:
+                            self._save_again()
                     for ask in islice(action.following, len(self._begun), ahead):
                         if ask.saves and self.entry.attempts:
                             break  # The commits before it make room on the disk.
@@ -166,7 +192,19 @@ class DurableJob(RunJob):
                         reply = await self.read(action.reading)
                 case None:
                     await self._drain(group)
-                    return Reason.DONE
+                    if not self._owes_a_last_save:
+                        return Reason.DONE
+                    self._save_again()
+                    actions, reply = self.procedure.actions(group.placed.stops), None
+
+    @property
+    def _owes_a_last_save(self) -> bool:
+        """Whether the result is unsaved for lack of room, and can cheaply be tried once more."""
+        is_unsaved = self._saves_again_at < math.inf and not self.procedure.loads_vectors
+        return is_unsaved and self._last_refused_step < self.step
+
+    def _save_again(self) -> None:
+        self.procedure.save_state, self._saves_again_at = self.goal.save_state, math.inf
 
     async def _skip_to_position(self, group: RankGroup) -> None:
         """Spare new ranks the work of getting their vectors back, if a position has them."""

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from qshard.cluster.protocol.orders import Cause, Failed
+from qshard.cluster.protocol.orders import Cause, Failed, FileTrouble
 from qshard.errors import AttemptError, QshardError
 
 _ROOT_CAUSES_FIRST: tuple[Cause, ...] = (
@@ -22,10 +22,12 @@ _ROOT_CAUSES_FIRST: tuple[Cause, ...] = (
 class Failure(AttemptError):
     """`culprits` names the machines at fault, as far as that can be told, the likeliest first."""
 
-    def __init__(self, cause: Cause, message: str, culprits: tuple[str, ...] = ()) -> None:
+    def __init__(
+        self, cause: Cause, message: str, culprits: tuple[str, ...] = (), files: FileTrouble = ""
+    ) -> None:
         super().__init__(message)
         self.cause: Cause = cause
-        self.culprits = culprits
+        self.culprits, self.files = culprits, files
 
 
 class DigestMismatchError(Failure):
@@ -56,7 +58,8 @@ def diagnose(reports: Sequence[tuple[str, Failed]], machine_of: Callable[[int], 
         culprits = tuple(sorted(votes))
     if first.cause == "input":
         return Failure("input", first.message)
-    return Failure(first.cause, f"{name}: {first.message}" if culprits else first.message, culprits)
+    message = f"{name}: {first.message}" if culprits else first.message
+    return Failure(first.cause, message, culprits, first.files)
 
 
 def holding_up(waits: dict[int, tuple[int, ...]]) -> set[int]:

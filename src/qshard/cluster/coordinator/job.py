@@ -252,6 +252,10 @@ class Job:
         self.recent_failures.append(message)
         self.announce("failed", message)
 
+    def go_without_saves(self, lost_s: float) -> bool:
+        """Save no amplitudes for a while, if the job can. A save has just cost it `lost_s`."""
+        return False
+
     def announce(self, kind: NoticeKind, message: str) -> Notice:
         notice = Notice(kind, message, self.step, time.time())
         self.publish(notice)

@@ -32,6 +32,8 @@ from qshard.cluster.protocol.events import Notice
 from qshard.errors import AttemptError, InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.forecast.machines import LARGE_STATE_BYTES
+from qshard.storage.disk import is_full_disk
+from qshard.storage.ledger import UnavailableError, is_of_one_file
 from qshard.wire import clock
 from qshard.wire.many_connections import note_large_garbage
 
@@ -45,6 +47,10 @@ _FRESH_HEARTBEATS = 3
 """A machine that was heard within so many is alive, though it may not have joined yet."""
 _SCALE_UP_SETTLES = 30
 """A few more ranks are taken on once the rank group is this many times `settle_s` old."""
+_WITHOUT_SAVES = (
+    "Steps are committed without amplitudes until there is room. If the run ends first, "
+    "qshard resume saves them"
+)
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +77,7 @@ class JobRunner:
         self.key = key
         self.group: RankGroup | None = None
         self._private, self._timeouts = shared.settings.private, shared.settings.cluster.timeouts
+        self._cluster, self._store_failures = shared.settings.cluster, 0
         self._membership, self._health, self._sizer = shared.membership, shared.health, shared.sizer
         self.reservation = Reservation(
             key,
@@ -455,6 +462,8 @@ class JobRunner:
         if isinstance(error, Failure) and cause == "limit":
             self._exclude_limited(job, error)
             return 0.0
+        if self._is_of_store(error):
+            return self._wait_for_store(job, error, names, worked_at)
         job.failed(cause, str(error))
         retries = len(job.causes)
         if isinstance(error, Failure) and not self._private and cause in ("crash", "link"):
@@ -482,6 +491,34 @@ class JobRunner:
         slow = min(retries - job.causes.count("crash"), MAX_RETRIES)
         longest_s = self._timeouts.settle_s * (1 if self._private else 30)
         return min(0.05 * 2.0**slow, longest_s) if cause != "crash" and slow > 1 else 0.0
+
+    def _is_of_store(self, error: AttemptError) -> bool:
+        """Tell whether an attempt has failed because a cluster's store is full or out of reach."""
+        if not self._cluster.store:
+            return False
+        if isinstance(error, UnavailableError):
+            return is_full_disk(error.__cause__) or not is_of_one_file(error)
+        return isinstance(error, Failure) and bool(error.files) and self._cluster.shares_shards
+
+    def _wait_for_store(
+        self, job: Job, error: AttemptError, names: set[str], worked_at: float
+    ) -> float:
+        """Record only the first such failure in a row, so none ends a job. Return the pause."""
+        failure, now = error if isinstance(error, Failure) else None, clock.now()
+        settle_s = self._timeouts.settle_s
+        self._store_failures = self._store_failures + 1 if job.causes else 1
+        is_full = failure is not None and failure.files == "full"
+        if is_full and job.go_without_saves(max(now - worked_at, settle_s / 2)):
+            job.failed("resource", f"{error}. {_WITHOUT_SAVES}")
+            return 0.0
+        if self._store_failures == 1:
+            job.failed("resource", f"{error}. The job waits for the store")
+        if failure and not (is_full or self._membership.is_lease_overdue):  # Others may reach it.
+            for message in self._health.failed(failure, names, now, job.key, worked_at):
+                job.announce("set_aside", message)
+        # Trying the ledger costs nothing, but files are written only after the work is done again.
+        longest_s = settle_s * (30 if failure else 1)
+        return min(0.05 * 2.0 ** min(self._store_failures, MAX_RETRIES), longest_s)
 
     def _exclude_limited(self, job: Job, failure: Failure) -> None:
         """A machine that has met a limit gets no second attempt. Others may have no such limit."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NoReturn
@@ -42,7 +43,8 @@ class ShardStore:
         self._membership = membership
         self._timeouts = settings.cluster.timeouts
         self._is_private = settings.private
-        self.is_shared = settings.private or settings.cluster.shard_folder is not None
+        self.is_shared = settings.private or settings.cluster.shares_shards
+        self._is_bucket = settings.cluster.shares_shards and not settings.cluster.shard_folder
         self._owner, self.mark = owner, owner.token
         self.homes = None if self.is_shared else Homes(membership, self._timeouts)
         """Keeps the files on two machines. A shared folder needs no copies."""
@@ -63,7 +65,8 @@ class ShardStore:
 
         Every machine tidies a shared folder, since one may lack the mount. The mount of an idle one
         may hang, so the wait is only for those that wrote `saved`, or else for the first answer.
-        On their own disks, the machines that take work are waited for too.
+        On their own disks, the machines that take work are waited for too. A bucket is tidied by
+        one machine, since each request costs money.
         """
         machines = self._membership.machines
         is_named = names is not None
@@ -72,7 +75,10 @@ class ShardStore:
         )
         asked = sorted(machines if holders is None else (each.name for each in holders))
         nodes = {*saved.state.nodes} if saved else set()
-        if not self.is_shared:
+        if self._is_bucket:
+            asked = random.sample(asked, min(1, len(asked)))
+            round_ = Round(machines[name] for name in asked)
+        elif not self.is_shared:
             nodes |= {each.name for each in self._membership.having("ready")}
             round_ = Round(machines[name] for name in asked if name in nodes)
         elif writers := [each for each in self._membership.having("ready") if each.name in nodes]:
@@ -95,11 +101,12 @@ class ShardStore:
             tidied.intersection_update(machines)
             if joined := [each for each in machines if each not in tidied]:
                 try:
-                    done = await self._remove_missed(joined, retentions_of)
+                    asked = joined[:1] if self._is_bucket else joined
+                    done = await self._remove_missed(asked, retentions_of)
                 except UnavailableError as error:
                     log.warning("cannot look for the files of deleted runs yet: %s", error)
                 else:
-                    tidied.update(done)
+                    tidied.update(joined if done and self._is_bucket else done)
 
     async def _remove_missed(
         self, machines: list[Machine], retentions_of: Callable[[str], list[Retention]]

@@ -30,9 +30,11 @@ from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
+from qshard.storage.backends import shards_in_bucket
 from qshard.storage.directory import RunFolder
 from qshard.storage.ledger import UnavailableError, is_name
 from qshard.storage.names import RunName
+from qshard.storage.places import AnyPlace, place_of
 from qshard.storage.retention import collect_garbage
 from qshard.storage.shard_files import verify_shards
 from qshard.wire import clock
@@ -391,7 +393,7 @@ class Agent:
             fault_point("shard.collecting")
             self._copier.remember(order)
             spared = await self._collect_in_turn(order)
-            self._tell_leader(orders.Checked(order.ticket, spared=tuple(map(str, spared))))
+            self._tell_leader(orders.Checked(order.ticket, spared=tuple(spared)))
 
     async def _copy(self, order: orders.TakeStock | orders.Fetch) -> None:
         try:
@@ -399,26 +401,27 @@ class Agent:
         except Exception as error:  # Such as a lack of memory. The leader waits for an answer.
             self._tell_leader(failure_of(error, order.ticket, "a copy of stored files"))
 
-    async def _collect_in_turn(self, order: orders.CollectGarbage) -> list[Path]:
+    async def _collect_in_turn(self, order: orders.CollectGarbage) -> list[str]:
         return await self._in_folder(order.run, lambda _: self._collect(order))
 
-    async def _in_folder(self, run: str, work: Callable[[Path], T]) -> T:
+    async def _in_folder(self, run: str, work: Callable[[AnyPlace], T]) -> T:
         """One at a time for each folder, so that a hung mount holds few threads and not all."""
 
         def enter() -> T:
             fault_point("shard.folder")
-            return work(self._settings.shard_folder(run))
+            return work(self._settings.shard_place(run))
 
         async with self._folder_locks.setdefault(run, asyncio.Lock()):
             return await asyncio.get_running_loop().run_in_executor(self._folder_threads, enter)
 
-    def _collect(self, order: orders.CollectGarbage) -> list[Path]:
+    def _collect(self, order: orders.CollectGarbage) -> list[str]:
         """Remove files, but none from another folder that has taken a private run's place."""
         held = self._settings.held_shard_folder(order.run, order.inode)
         with suppress(UnavailableError), held as folder:
             owns_unmarked = partial(self._owns_unmarked, order)
             owns_mark = partial(order.owner.owns, folder.parent)
-            return collect_garbage(folder, order.retention, owns_unmarked, owns_mark)
+            place = shards_in_bucket(self._settings.cluster, order.run) or folder
+            return collect_garbage(place, order.retention, owns_unmarked, owns_mark)
         return []
 
     def _owns_unmarked(self, order: orders.CollectGarbage) -> bool:
@@ -431,8 +434,8 @@ class Agent:
 
     async def _list_runs(self, ticket: int) -> None:
         names = []
-        with suppress(OSError):
-            names = await self._in_folder("", os.listdir)
+        with suppress(OSError, UnavailableError):
+            names = await self._in_folder("", lambda folder: place_of(folder).names())
         self._tell_leader(orders.Listed(ticket, tuple(filter(is_name, names))))
 
     async def _note_lease(self, order: orders.NoteLease) -> None:

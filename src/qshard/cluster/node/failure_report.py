@@ -5,7 +5,8 @@ import logging
 from qshard.cluster.node.limits import KilledForkerError, lasting_cause
 from qshard.cluster.protocol import orders
 from qshard.errors import AttemptError, CorruptionError, InputError, RefusedError
-from qshard.storage.ledger import DamagedError
+from qshard.storage.disk import is_full_disk
+from qshard.storage.ledger import DamagedError, UnavailableError
 
 log = logging.getLogger(__name__)
 
@@ -20,6 +21,9 @@ def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
     if cause_and_remedy := lasting_cause(error):
         message = f"{who}: {str(error) or 'out of memory'}. {cause_and_remedy}"
         return orders.Failed(ticket, "limit", message)
+    if isinstance(error, UnavailableError):
+        files: orders.FileTrouble = "full" if is_full_disk(error.__cause__) else "unreachable"
+        return orders.Failed(ticket, "resource", f"{who}: {error}", files=files)
     if isinstance(error, AttemptError):
         cause: orders.Cause = "link" if error.suspects else "resource"
         cause = "corruption" if isinstance(error, CorruptionError) else cause

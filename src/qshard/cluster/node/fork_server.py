@@ -26,6 +26,7 @@ from qshard.faults import fault_point
 from qshard.lifeline import die_with
 from qshard.numerics.cache import imported_code_set
 from qshard.numerics.jit import lacks_entries, load_a_cached_entry, load_entries
+from qshard.storage.backends import shards_in_bucket
 
 
 def main(settings: NodeSettings, agent: socket.socket) -> None:
@@ -43,6 +44,7 @@ def main(settings: NodeSettings, agent: socket.socket) -> None:
             fetch_kernels(settings.cluster, files, lacks_entries)
         load_entries((), tell_once, settings.most_compilers)
         replies.send(KernelsLoaded(files))
+    shards_in_bucket(settings.cluster, "")  # Its library is then imported once for all ranks.
     agent.settimeout(settings.cluster.timeouts.heartbeat_s / 2)
     requests = select.poll()
     requests.register(agent, select.POLLIN)

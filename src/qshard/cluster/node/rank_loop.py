@@ -40,6 +40,7 @@ from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Operate, PositionReply, Step
 from qshard.rank.trace import tracing
 from qshard.rank.worker import Worker
+from qshard.storage.backends import shards_in_bucket
 from qshard.storage.directory import require_same_run
 from qshard.storage.ledger import checked_name
 
@@ -235,7 +236,9 @@ class Rank:
         held = self._setup.settings.held_shard_folder(self._launch.run, self._launch.inode)
         self._held_folder.close()
         program, folder = self._program, self._held_folder.enter_context(held)
-        self._shard_folder = folder
+        self._shard_folder = (
+            shards_in_bucket(self._setup.settings.cluster, self._launch.run) or folder
+        )
         is_still_the_run = partial(require_same_run, folder.parent, self._launch.inode)
         operations = {kind: procedure.operate for kind, procedure in KINDS.items()}
         settings = self._setup.settings
@@ -244,12 +247,12 @@ class Rank:
             program,
             self._mesh,
             self._team,
-            folder,
+            self._shard_folder,
             is_still_the_run,
             operations,
             self._at_pause_point if may_move else None,
             settings.name,
-            folder_of=settings.shard_folder,
+            folder_of=settings.shard_place,
         )
         self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
 

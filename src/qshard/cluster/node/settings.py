@@ -9,8 +9,10 @@ from msgspec import Struct
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
 from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
+from qshard.storage.backends import shards_in_bucket
 from qshard.storage.directory import require_same_run
 from qshard.storage.disk import held_open
+from qshard.storage.places import AnyPlace
 from qshard.units import COMPILING_BYTES
 from qshard.wire.cluster_file import ClusterFile, Coordinator
 
@@ -63,7 +65,12 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
         by_memory = min(self.memory_bytes or free_bytes, free_bytes) // COMPILING_BYTES
         return max(1, min(self.cores or by_memory, usable_cores(), by_memory))
 
+    def shard_place(self, run: str) -> AnyPlace:
+        """Find where a run's amplitudes are, on a disk or in a bucket."""
+        return shards_in_bucket(self.cluster, run) or self.shard_folder(run)
+
     def shard_folder(self, run: str) -> Path:
+        """Find where a run's amplitudes are, unless a bucket has them."""
         if self.private:
             return local_shard_folder(run)
         return Path(self.cluster.shard_folder or Path(self.folder, "shards"), run)

@@ -43,6 +43,8 @@ Cause: TypeAlias = Literal[
 
 A "resource" such as disk space may come back. A "limit" or permission stays as it is.
 """
+FileTrouble: TypeAlias = Literal["", "full", "unreachable"]
+"""What was wrong with the place of saved amplitudes, if an attempt failed for that."""
 
 
 class _NodeMessage(Struct, frozen=True, eq=False, tag=True):
@@ -606,6 +608,7 @@ class Failed(_NodeMessage, frozen=True):
     message: str
     suspects: tuple[int, ...] = ()
     """Other ranks that may be at fault."""
+    files: FileTrouble = ""
 
 
 IdleStage: TypeAlias = Rehearse | RestorePosition

@@ -3,7 +3,7 @@
 import random
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -69,7 +69,7 @@ class Bucket:
                 raise
         return Stored(reply["Body"], reply["ETag"])
 
-    def put(self, key: str, data: bytes) -> None:
+    def put(self, key: str, data: bytes | bytearray) -> None:
         """Store an object. It may land again later, so a key must always get the same data."""
         with disk_access("write", self.locate(key)):
             self._repeat("put_object", Key=self._prefix + key, Body=data)
@@ -93,19 +93,31 @@ class Bucket:
 
     def listing(self, folder: str) -> dict[str, ObjectInfo]:
         """List all objects under `folder/`, by the rest of their keys."""
-        prefix, found, page = f"{self._prefix}{folder}/", {}, dict[str, str]()
-        with disk_access("list", self.locate(folder)):
-            while True:
-                reply = self._repeat("list_objects_v2", Prefix=prefix, **page)
-                for each in reply.get("Contents", ()):
-                    found[each["Key"].removeprefix(prefix)] = ObjectInfo(each["Size"], each["ETag"])
-                if not reply.get("IsTruncated"):
-                    return found
-                page = {"ContinuationToken": reply["NextContinuationToken"]}
+        prefix = f"{self._prefix}{folder}/"
+        return {
+            each["Key"].removeprefix(prefix): ObjectInfo(each["Size"], each["ETag"])
+            for page in self._pages(folder)
+            for each in page.get("Contents", ())
+        }
+
+    def folders(self, folder: str) -> list[str]:
+        """Name the folders directly under `folder/`."""
+        pages = self._pages(folder, Delimiter="/")
+        found = (each["Prefix"] for page in pages for each in page.get("CommonPrefixes", ()))
+        return [prefix.split("/")[-2] for prefix in found]
 
     def delete(self, key: str) -> None:
         with disk_access("remove", self.locate(key)):
             self._repeat("delete_object", Key=self._prefix + key)
+
+    def delete_all(self, folder: str) -> None:
+        """Remove all objects under `folder/`, with one request for each page of their listing."""
+        for page in self._pages(folder):
+            if keys := [{"Key": each["Key"]} for each in page.get("Contents", ())]:
+                with disk_access("remove", self.locate(folder)):
+                    reply = self._repeat("delete_objects", Delete={"Objects": keys, "Quiet": True})
+                    for error in reply.get("Errors", ()):
+                        raise RequestError(error["Message"])
 
     def locate(self, key: str) -> str:
         return f"{self.url}/{key}"
@@ -147,6 +159,15 @@ class Bucket:
                 "or a shared folder"
             )
         return stored.etag
+
+    def _pages(self, folder: str, **request: str) -> Iterator[dict[str, Any]]:
+        while True:
+            with disk_access("list", self.locate(folder)):
+                page = self._repeat("list_objects_v2", Prefix=f"{self._prefix}{folder}/", **request)
+            yield page
+            if not page.get("IsTruncated"):
+                return
+            request["ContinuationToken"] = page["NextContinuationToken"]
 
     def _repeat(self, method: str, **request: Any) -> dict[str, Any]:
         send = partial(self._send, method, {"Bucket": self._name, **request})

@@ -90,8 +90,7 @@ class BucketLog:
         return any(len(name) == _HASH_DIGITS for name in self._bucket.listing(self._objects))
 
     def discard_objects(self) -> None:
-        for name in self._bucket.listing(self._objects):
-            self._bucket.delete(f"{self._objects}/{name}")
+        self._bucket.delete_all(self._objects)
 
     def drop_copies(self) -> None:
         """Do nothing, since a deletion's entry takes the place of a larger one."""

@@ -17,6 +17,7 @@ from botocore.exceptions import (
     ProfileNotFound,
 )
 
+from qshard.fork_guard import no_fork
 from qshard.storage.store.bucket import RequestError
 
 _CONNECTIONS = 32
@@ -36,7 +37,9 @@ def send(timeout_s: float, method: str, request: dict[str, Any]) -> dict[str, An
     The endpoint and the credentials are found as by every AWS tool.
     """
     try:
-        reply: dict[str, Any] = getattr(_client(os.getpid(), timeout_s), method)(**request)
+        with no_fork:  # Threads that begin together then make one client.
+            client = _client(os.getpid(), timeout_s)
+        reply: dict[str, Any] = getattr(client, method)(**request)
         if "Body" in reply:
             reply["Body"] = reply["Body"].read()
         return reply
