@@ -153,14 +153,20 @@ def cluster_import(
 ) -> "ImportReport":
     """Add the runs in stopped etcd members' folders, such as backups, to a running cluster.
 
+    A cluster with a store need not run, and also takes the file of another cluster. That one's
+    runs, amplitudes and queue are then copied, and it is left as it is.
     A run replaces the cluster's own only if it has all of that one's steps and orders. The report
     lists the `runs` with their `outcome`, and under `unread` what could not be read.
     """
     from qshard.cluster.admin.backups import import_folders, require_clusters_ledger
+    from qshard.cluster.admin.moving import import_cluster
 
     named = [folders] if isinstance(folders, str | PathLike) else folders
     require_clusters_ledger(file := read_cluster_file(Path(local_path(cluster))))
-    return import_folders(file, [Path(local_path(folder)) for folder in named])
+    paths = [Path(local_path(folder)) for folder in named]
+    if len(paths) == 1 and paths[0].is_file() and (file.store or paths[0].suffix == ".toml"):
+        return import_cluster(file, paths[0])
+    return import_folders(file, paths)
 
 
 def _time_until(deadline: float) -> float:

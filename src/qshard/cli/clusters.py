@@ -177,11 +177,15 @@ def down(file: File = None, cluster: FileOption = _DEFAULT_FILE) -> None:
 
 def import_(
     folders: Annotated[
-        list[Path], Argument(metavar="FOLDER...", help="Superseded folders, or backups of nodes.")
+        list[Path],
+        Argument(
+            metavar="FOLDER...",
+            help="Superseded folders, backups of nodes, or for a store another cluster's file.",
+        ),
     ],
     cluster: FileOption = _DEFAULT_FILE,
 ) -> None:
-    """Add the runs in old etcd folders to the running cluster. No step of either is lost."""
+    """Add the runs of old etcd folders or of another cluster. No step of either is lost."""
     report = qshard.cluster_import(folders, cluster)
     for run in report.runs:
         print(f"{run}.")
@@ -189,7 +193,7 @@ def import_(
         reasons = "; ".join(f"{name}: {why}" for name, why in report.unread.items())
         raise QshardError(f"not all could be read, so keep these folders. {reasons}")
     if not report.runs:
-        say("These folders hold no run.")
+        say("These folders hold no run." if folders[0].is_dir() else "That cluster has no run.")
 
 
 def node(

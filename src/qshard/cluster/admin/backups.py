@@ -11,7 +11,7 @@ from qshard.cluster.etcd.sources import Folder, furthest
 from qshard.cluster.etcd.stored_folders import disks_under, in_histories, open_history
 from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.errors import InputError
-from qshard.storage.backends import open_ledger, require_reachable
+from qshard.storage.backends import open_any_ledger, open_ledger, require_reachable
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.gate import GatedClient, serving_key
 from qshard.storage.etcd.generation_record import GenerationRecord, read_record, update_record
@@ -22,8 +22,6 @@ from qshard.wire.cluster_file import ClusterFile, OwnEtcd, SharedDirectory
 
 def require_clusters_ledger(cluster: ClusterFile) -> None:
     """Refuse a ledger folder that is not the coordinators', such as an empty mount point."""
-    if cluster.store:
-        raise InputError("etcd's folders cannot be imported into a cluster with a store")
     require_reachable(cluster)
     if not isinstance(cluster.ledger, SharedDirectory):
         return
@@ -66,7 +64,7 @@ def _shortfall(history: StoredHistory) -> str:
 
 def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger) -> ImportReport:
     """Import one generation. The cluster's own etcd records that, for the nodes that miss it."""
-    with closing(open_ledger(cluster)) as ledger:
+    with closing(open_any_ledger(cluster)) as ledger:
         if isinstance(ledger, DirectoryLedger):
             ledger.forget_lost_names(old.names())
         if not isinstance(cluster.ledger, OwnEtcd):

@@ -118,7 +118,8 @@ class StoreElection(LedgerElection):
             if not self._stands_by(seen):  # Few agents call it, so only the lease's age counts.
                 work_s = 0.0 if own.misses_leader else own.work_s
                 is_due = watch.unchanged_s >= scaled_timeout_s(self._timeouts.lease_s, work_s)
-            if self._may_lead and (is_due or seen.holder in ("", self._settings.instance)):
+            is_vacant = seen.leader == -1 or seen.holder in ("", self._settings.instance)
+            if self._may_lead and (is_due or is_vacant):
                 if await self._take(seen, require_ledger):
                     return True
                 pause_s = 0.0

@@ -21,7 +21,7 @@ from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.etcd.read_back import missing_runs
-from qshard.storage.ledger import DamagedError, FencedError, Ledger
+from qshard.storage.ledger import LEASE_LOG, DamagedError, FencedError, Ledger, Log
 from qshard.storage.manifest import RunEntry
 from qshard.storage.names import deleted_under, has_deleted
 from qshard.storage.register import Register
@@ -105,7 +105,7 @@ def import_ledger(
         missing = find_missing()
     fault_point("import.queueing")
     to_queue = [run for run in report.runs if run.is_change or deletions != "kept by name"]
-    _merge_lease(ledger, old, to_queue, takes_drains=deletions != "undone")
+    merge_lease(ledger, old.agreed.cluster_log(LEASE_LOG), to_queue, deletions != "undone")
     if lacking := ", ".join(dict(missing)):
         raise MissingRunsError(f"the ledger lacks all or part of {lacking} from {old.folder}")
     return report
@@ -147,8 +147,8 @@ def end_term(ledger: Ledger) -> None:
             register.store(replace(lease, leader=_NO_LEADER))
 
 
-def _merge_lease(
-    ledger: Ledger, old: OldLedger, runs: list[ImportedRun], takes_drains: bool
+def merge_lease(
+    ledger: Ledger, old_leases: Log, runs: list[ImportedRun], takes_drains: bool
 ) -> None:
     """Queue the imported runs that were waiting, and go on from the later of the two terms.
 
@@ -157,7 +157,7 @@ def _merge_lease(
     """
     theirs = Lease()
     with suppress(DamagedError, InputError):
-        theirs = Register(old.agreed.cluster_log("leader"), Lease).load() or theirs
+        theirs = Register(old_leases, Lease).load() or theirs
     places = {name: place for place, name in enumerate(theirs.queue)}
     waiting, term = [], theirs.term
     for run in sorted(runs, key=lambda run: places.get(run.name, len(places))):
