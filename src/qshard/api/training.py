@@ -155,6 +155,7 @@ def resume(
     *,
     steps: int | None = None,
     replan: bool = False,
+    from_audit: bool = False,
     save_state: SaveState | None = None,
     on_step: OnStep | None = None,
     detach: bool = False,
@@ -163,10 +164,13 @@ def resume(
     """Go on from the last committed step, to a total of `steps` if that is given.
 
     Whatever is not given stays as the run has stored it. `detach` is as for `train`.
+    With `from_audit`, a run that has failed first gives up the steps since its last audit.
     """
     check_schedule(steps, save_state)
     with started(resources, detach) as (connection, options):
-        events = connection.client.resume(run_ref(run), steps, save_state, options, replan)
+        events = connection.client.resume(
+            run_ref(run), steps, save_state, options, replan, from_audit
+        )
         return detach_from(connection, events) if detach else follow(connection, events, on_step)
 
 

@@ -40,8 +40,13 @@ class StagedSimulation(Procedure):
         return self.entry.spec.initial_params, 0.0  # It has only a few passes.
 
     def proof(self, plan: bytes) -> Ask | None:
-        trial = self._trial
-        return self._ask_trial({PSI: trial.digest}) if trial and not self.is_complete else None
+        if self.is_complete and not self.entry.audit.is_owed:
+            return None
+        if trial := self._trial:
+            return self._ask_trial({PSI: trial.digest})
+        if self.is_complete and (saved := self.entry.saved):  # It has only one stage.
+            return Ask(Prepare(saved.params), (), {PSI: saved.state.digest}, is_interlude=True)
+        return None
 
     def later_asks(self, stops: Sequence[int]) -> list[Ask]:
         done = self._passes_saved(stops)

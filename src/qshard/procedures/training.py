@@ -67,7 +67,8 @@ class Training(Procedure):
         return super().needs_ranks or self._unsaved_result is not None
 
     def proof(self, plan: bytes) -> Ask | None:
-        if not (last := self.entry.manifest) or not (self.has_steps_left or self.makes_plans):
+        is_needed = self.has_steps_left or self.makes_plans or self.entry.audit.is_owed
+        if not ((last := self.entry.manifest) and is_needed):
             return None  # What is left to compute is itself compared with a digest.
         if last.step <= self._plan_step:
             return self._again(Prepare(last.params), last.step, last.state.digest)

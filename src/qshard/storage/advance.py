@@ -4,6 +4,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard import codec
+from qshard.storage.audit import Audit
 from qshard.storage.growth import Growth
 from qshard.storage.history import StoredEvent
 from qshard.storage.manifest import PSI, Manifest, RunEntry, SavedState
@@ -16,6 +17,7 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
     data: bytes | None = None
     manifest: Manifest | None = None
     growth: Growth | None = None
+    audit: Audit | None = None
     vectors: dict[str, SavedState] | None = None
     """All that the run keeps. The files of any other are removed."""
     plan: bytes = b""
@@ -26,7 +28,8 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
 
     def fields_for(self, entry: RunEntry) -> dict[str, object]:
         """List the fields of `entry` that change, with their new values."""
-        given = {name: getattr(self, name) for name in ("position", "data", "manifest", "growth")}
+        names = "position", "data", "manifest", "growth", "audit"
+        given = {name: getattr(self, name) for name in names}
         fields = {name: value for name, value in given.items() if value is not None}
         fields["saved_position"] = None
         if self.vectors is not None:

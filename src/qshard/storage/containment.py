@@ -23,9 +23,10 @@ class RunCopy(RunView):
 
     @property
     def blob_names(self) -> list[str]:
-        """The hashes of the problem and the plans that it needs."""
+        """The hashes of the problem, the plans and the snapshot that it needs."""
         previous_plan = self.entry.growth.previous_plan if self.entry.growth else ""
-        return [*filter(None, [self.spec.problem, self.spec.plan, previous_plan])]
+        names = self.spec.problem, self.spec.plan, previous_plan, self.entry.audit.snapshot
+        return [*filter(None, names)]
 
     def has_blob(self, content_hash: str) -> bool:
         try:

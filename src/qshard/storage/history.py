@@ -15,6 +15,8 @@ from qshard.storage.envelope import seal, unseal_as
 from qshard.storage.ledger import Log
 
 PAGE_ROWS = 64
+REWOUND = "rewound"
+"""The kind of event with which a run gives up its steps since the last audit."""
 
 Row = TypeVar("Row")
 

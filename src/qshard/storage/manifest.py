@@ -12,6 +12,7 @@ from qshard.model.relaxation import RelaxedOrbitals
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.state.layout import Shape
+from qshard.storage.audit import Audit
 from qshard.storage.growth import Growth
 from qshard.storage.history import Receipt, Series, StepRecord, StoredEvent
 from qshard.storage.saved_position import SavedPosition
@@ -162,6 +163,7 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     receipts: Series[Receipt] = field(name="receipts", default_factory=Series)
     saved_position: SavedPosition | None = field(name="saved_position", default=None)
     """How far the ranks have got inside a request since the last commit."""
+    audit: Audit = field(name="audit", default=Audit())
 
     def __post_init__(self) -> None:
         """Work out the position of a run of formats 1 to 4, which do not store it."""

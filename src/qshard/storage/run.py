@@ -12,13 +12,15 @@ from qshard import codec
 from qshard.errors import InputError
 from qshard.faults import fault_point
 from qshard.storage.advance import Advance
+from qshard.storage.audit import Audit
 from qshard.storage.envelope import put_blob
-from qshard.storage.history import Receipt, StepRecord, StoredEvent, extended
+from qshard.storage.history import REWOUND, Receipt, StepRecord, StoredEvent, extended
 from qshard.storage.ledger import KEPT_ENTRIES, FencedError, LaterTermError, Log, UnavailableError
 from qshard.storage.manifest import Activity, Name, RunEntry, RunSpec, first_entry, identity_of
 from qshard.storage.names import RunName, store_name
 from qshard.storage.retention import UNMARKED, Retention, attempt_name, attempt_order
 from qshard.storage.saved_position import SavedPosition
+from qshard.storage.snapshots import fields_at_audit, store_snapshot
 from qshard.storage.view import NoSuchRunError, RunView, entries_in
 
 _TAKEOVER_TRIES = 100
@@ -269,8 +271,23 @@ class Run(RunView):
             f"plan {self.spec.plan[:12]} (arithmetic {self.spec.arithmetic}) "
             f"gave way to {spec.plan[:12]} (arithmetic {arithmetic})"
         )
-        fields = Advance(position=0, vectors={}).fields_for(self.entry) if restart else {}
+        anew = Advance(position=0, vectors={}, audit=Audit())
+        fields = anew.fields_for(self.entry) if restart else {}
         self._write("replan", activity, [StoredEvent("replan", message)], spec=spec, **fields)
+
+    def pass_audit(self, events: Sequence[StoredEvent] = ()) -> None:
+        """Record that other machines have reproduced the last commit."""
+        self._require_epoch()
+        earlier, audit = self.entry.audit.snapshot, Audit(self.step, store_snapshot(self))
+        self._write("note", None, events, audit=audit)
+        if earlier not in ("", audit.snapshot):
+            self.log.discard(earlier)
+
+    def return_to_audit(self, activity: Activity) -> None:
+        """Give up the steps since the last audit, which are then computed again."""
+        self._require_epoch()
+        message = f"the run went back from step {self.step} to {self.entry.audit.step}, on request"
+        self._write("note", activity, [StoredEvent(REWOUND, message)], **fields_at_audit(self))
 
     def retention_without_room(self) -> Retention:
         """After `begin_epoch` has found a folder's disk full. No write of this object is under way,
@@ -321,10 +338,11 @@ class Run(RunView):
         if activity and activity.state == "running":
             self.log.require_right_to_write()
         entry = replace(self.entry, change=change, activity=activity or self.activity, **fields)
-        placed = [replace(event, step=self.step, epoch=entry.epoch) for event in events]
+        step = min(self.step, entry.steps.length)
+        placed = [replace(event, step=step, epoch=entry.epoch) for event in events]
         entry = replace(entry, events=extended(self.log, "events", entry.events, placed))
         if self._request and all(each.request != self._request for each in entry.receipts.recent):
-            added = [Receipt(self._request, self.step, self.entry.events.length)]
+            added = [Receipt(self._request, step, self.entry.events.length)]
             entry = replace(entry, receipts=extended(self.log, "receipts", entry.receipts, added))
         self._in_doubt = True
         self._register.store(entry)

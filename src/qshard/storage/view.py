@@ -4,12 +4,14 @@ import re
 from typing import Any, TypeVar, cast
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.errors import InputError
 from qshard.storage.directory import RunFolder
 from qshard.storage.envelope import format_of, get_blob
 from qshard.storage.history import (
     PAGE_ROWS,
+    REWOUND,
     Receipt,
     Series,
     StepRecord,
@@ -163,8 +165,14 @@ class RunView:
         return self._rows("steps", self.entry.steps, StepRecord, after)
 
     def events(self, after: int = 0) -> list[StoredEvent]:
-        """All but the first `after` events."""
-        return self._rows("events", self.entry.events, StoredEvent, after)
+        """List all but the first `after`. One of a step that was given up gets the last kept."""
+        events, last_kept = self._rows("events", self.entry.events, StoredEvent, after), self.step
+        for place, event in reversed([*enumerate(events)]):
+            if event.step > last_kept:
+                events[place] = replace(event, step=last_kept)
+            elif event.kind == REWOUND:
+                last_kept = event.step
+        return events
 
     def replanned_at(self) -> int:
         """The step of the last `Run.replan`, or 0. With notices lost, the latest that it can be.

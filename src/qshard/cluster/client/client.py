@@ -178,7 +178,10 @@ class Client:
         save_state: SaveState | None = None,
         options: Options = _NONE_GIVEN,
         replan: bool = False,
+        from_audit: bool = False,
     ) -> RunEvents:
+        if replan and from_audit:
+            raise InputError("give --from-audit first, and --replan in a later command")
         goal, new_plan = calls.GivenGoal(*check_schedule(steps, save_state), options), None
         run, entry = self._existing(run)
         records.require_resumable(run.name, entry)
@@ -192,7 +195,8 @@ class Client:
         else:
             submission.require_current_plan(entry, partial(self._stored_object, run), steps)
             submission.require_storage(entry, options)
-        return self._submit(calls.Submit(run, goal, calls.Creation(entry.spec), new_plan))
+        creation = calls.Creation(entry.spec)
+        return self._submit(calls.Submit(run, goal, creation, new_plan, from_audit=from_audit))
 
     def make_states(self, run: RunRef, options: Options) -> RunEvents:
         """Have a finished search make and save its states. It keeps its own length and options."""

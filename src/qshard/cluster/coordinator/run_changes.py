@@ -131,6 +131,8 @@ class RunChanges:
         name, goal = call.run.name, goal_for(run.entry, call.goal, self._context.is_private)
         ref, old = RunRef(name, run.identity), self._runs.job_of(name, run.identity)
         _require_not_ending(old)
+        if call.from_audit:
+            records.require_way_back(name, run.entry, is_at_rest=old is None)
         if old and not call.new_plan:
             if goal.repair_only:
                 raise InputError(f"{name} is {old.state}. Stop it before repairing it")
@@ -141,7 +143,7 @@ class RunChanges:
                 self._scheduler.forget_limits(old)
                 return old
         job = DurableJob(name, goal, run, self._context)
-        accepting = call.request, call.new_plan, call.creation.spec.plan
+        accepting = call.request, call.new_plan, call.creation.spec.plan, call.from_audit
         if old is None:
             await job.accept(*accepting)
             self._scheduler.start(job)

@@ -99,6 +99,10 @@ class RunJob(Job):
         return self.procedure.is_complete
 
     @property
+    def needs_ranks(self) -> bool:
+        return self.procedure.needs_ranks
+
+    @property
     def steps_left(self) -> int:
         """Beyond the one that is about to be committed."""
         return self.procedure.steps - self.step - 1
@@ -251,7 +255,7 @@ class RunJob(Job):
             self._has_checked_files = True
         if self._unread:
             await self._replace_unread_files()
-        return self.procedure.needs_ranks
+        return self.needs_ranks
 
     async def adopt_epoch(
         self, epoch: int, attempts: Iterable[str], machines: Iterable[Machine]
@@ -270,11 +274,19 @@ class RunJob(Job):
         return self.entry.epoch
 
     async def accept(
-        self, request: str, new_plan: tuple[int, bytes] | None, plan_before: str
+        self,
+        request: str,
+        new_plan: tuple[int, bytes] | None,
+        plan_before: str,
+        from_audit: bool = False,
     ) -> None:
         """Queue the run for a client. One write makes the whole change and holds its receipt."""
         queued, stored = self.activity("queued"), records.goal_of(self.entry)
         is_resized = stored and stored.options != self.goal.options
+        if from_audit:
+            await self._take_run(None)
+            await self.acknowledge(request)
+            return await self.write(lambda run, _: run.return_to_audit(queued))
         self._before_change = self.entry if new_plan or is_resized else None
         if new_plan is None:
             await self.acknowledge(request)

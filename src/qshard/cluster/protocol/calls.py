@@ -103,6 +103,8 @@ class Submit(_ClientMessage, frozen=True):
     new_plan: tuple[int, bytes] | None = None
     """Its arithmetic version, and the plan."""
     request: str = field(default_factory=new_token)
+    from_audit: bool = False
+    """Whether the run first goes back to its last audited step."""
 
 
 class Watch(_ClientMessage, frozen=True):

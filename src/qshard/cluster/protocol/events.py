@@ -32,6 +32,7 @@ NoticeKind: TypeAlias = Literal[
     "damaged",  # a stored file is missing or wrong
     "repaired",
     "replanned",
+    "rewound",  # the steps since the last audit were given up, on request
     "imported",  # the run, or its later steps, came from another ledger's files
     "grown",  # ADAPT-VQE has added generators to the circuit, or found none worth adding
     "stationary",  # the start was stationary, so the parameters were moved off it

@@ -236,6 +236,16 @@ def require_resumable(run: str, entry: RunEntry) -> None:
         raise InputError(f"{run} is a simulation. Run the same simulate to resume it")
 
 
+def require_way_back(run: str, entry: RunEntry, is_at_rest: bool) -> None:
+    """Refuse to give up confirmed steps, unless the run has failed and has an audited one."""
+    if not (is_at_rest and (entry.audit.doubt or entry.activity.state == "failed")):
+        raise InputError(f"{run} has not failed, so no step is in doubt. Leave --from-audit out")
+    if not entry.audit.snapshot:
+        raise InputError(
+            f"{run} has no audited step of a training to go back to. Delete it, and begin it again"
+        )
+
+
 def require_kernels(
     entry: RunEntry, fetch_plan: Callable[[], bytes], steps: int | None = None
 ) -> None:

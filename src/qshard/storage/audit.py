@@ -1,0 +1,16 @@
+"""What a run keeps of its audits, in which machines repeat each other's work."""
+
+from msgspec import Struct, field
+
+
+class Audit(Struct, frozen=True, omit_defaults=True):
+    """Where a run stands with them."""
+
+    step: int = field(name="step", default=0)
+    """The last that has passed one."""
+    snapshot: str = field(name="snapshot", default="")
+    """The hash of a blob with a training as it stood then."""
+    is_owed: bool = field(name="is_owed", default=False)
+    """Whether several machines have computed something since."""
+    doubt: str = field(name="doubt", default="")
+    """What an audit has found that failed. The run does not go on while this is set."""

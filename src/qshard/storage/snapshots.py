@@ -1,0 +1,61 @@
+"""A training as it stood at its last audit, and the entry that takes it back there."""
+
+from contextlib import suppress
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.storage.advance import Advance
+from qshard.storage.envelope import put_blob, seal, unseal
+from qshard.storage.growth import Growth
+from qshard.storage.history import Series, StepRecord, page_name
+from qshard.storage.ledger import DamagedError
+from qshard.storage.manifest import Manifest
+from qshard.storage.view import RunView
+
+
+class Snapshot(Struct, frozen=True, eq=False):
+    """The parts of an entry that steps change."""
+
+    manifest: Manifest = field(name="manifest")
+    steps: Series[StepRecord] = field(name="steps")
+    position: int = field(name="position")
+    growth: Growth | None = field(name="growth")
+    plan: bytes = field(name="plan")
+    """Of a circuit that grows, since later rounds discard it."""
+    arithmetic: int = field(name="arithmetic")
+
+
+def store_snapshot(run: RunView) -> str:
+    """Return the blob's hash. Only a training has one, since no other run keeps what it needs."""
+    entry = run.entry
+    if not entry.manifest:
+        return ""
+    growth = entry.growth and replace(entry.growth, previous_plan="")
+    plan = (run.blob(run.spec.plan) if growth else b""), run.spec.arithmetic
+    snapshot = Snapshot(entry.manifest, entry.steps, entry.position, growth, *plan)
+    return put_blob(run.log, codec.encode(snapshot))
+
+
+def fields_at_audit(run: RunView) -> dict[str, object]:
+    """List what changes when the run goes back, and store the objects that it then names.
+
+    The steps' pages get new names, because a page is never written with other rows.
+    """
+    entry, log = run.entry, run.log
+    kept = codec.decode(run.blob(entry.audit.snapshot), Snapshot)
+    steps = replace(kept.steps, suffix=f"-{codec.content_hash(codec.encode(entry))[:16]}")
+    for page in range(steps.pages):
+        old, new = (page_name("steps", series, page) for series in (entry.steps, steps))
+        with suppress(DamagedError):  # The gap stays, and `verify` names it.
+            log.put(new, seal(new, unseal(log, old, log.get(old))), twice=True)
+    audit = replace(entry.audit, is_owed=False, doubt="")
+    back = Advance(
+        position=kept.position, manifest=kept.manifest, growth=kept.growth, vectors={}, audit=audit
+    )
+    fields = back.fields_for(entry) | {"steps": steps}
+    if kept.plan:
+        plan = put_blob(log, kept.plan)
+        fields["spec"] = replace(entry.spec, plan=plan, arithmetic=kept.arithmetic)
+    return fields
