@@ -127,6 +127,15 @@ def test_results_carry_the_order_of_a_molecule_s_terms(order, other, molecule, c
     assert status.params.spin_order == written.spin_order == order
     with pytest.raises(qshard.InputError, match=f"but {other} for the operator"):
         qshard.evaluate(circuit, jordan_wigner(molecule, other), status.params, cluster=cluster)
+    warm = {
+        "warm_start": tmp_path,
+        "run": tmp_path.with_suffix(".2"),
+        "steps": 1,
+        "cluster": cluster,
+    }
+    with pytest.raises(qshard.InputError, match=f"are for {order} spin order"):
+        qshard.train(circuit, molecule, spin_order=other, **warm)
+    assert qshard.train(circuit, molecule, **warm).spin_order == order
 
 
 def test_a_bound_circuit_seems_blocked_unless_it_is_a_product_of_dimers(cluster):

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.api.connection import Connection, log, run_name
 from qshard.api.notes import ChemistryNotes
+from qshard.api.run_states import order_of_results
 from qshard.api.runs import circuit_of
 from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
@@ -90,7 +91,7 @@ def inherited_order(
     from qshard.compiler.circuit_fit import may_have_other_order  # It needs Numba.
 
     run, earlier, _ = warm
-    if (order := ChemistryNotes.order_of(earlier)) is None:
+    if (order := order_of_results(earlier)) is None:
         return None
     old, new = earlier.circuit, circuit_in(order)
     before, now = ({gate.qubits[0] for gate in reference_flips(each)} for each in (old, new))
@@ -130,7 +131,7 @@ def warm_starts(warm: EarlierResult, problem: Problem, cold: Floats) -> list[Flo
 
 def _require_same_order(run: FilePath, earlier: Problem, circuit: Circuit) -> None:
     """Refuse two spin orders, but for one ansatz built in each, whose names speak of orbitals."""
-    before, now = ChemistryNotes.order_of(earlier), circuit.spin_order
+    before, now = order_of_results(earlier), circuit.spin_order
     if not (before and now) or before == now:
         return
     old, new = MolecularCircuit(earlier.circuit, before), MolecularCircuit(circuit, now)
