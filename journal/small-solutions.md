@@ -45,7 +45,7 @@ where ADAPT-VQE needs 230 gradients, so no simulator of this circuit draws level
 
 The solver's runs have no name, so nobody can resume them, and nothing is lost by not writing them. The price is a second way to apply
 an excitation. It shares the optimizer, the pool's model, the selection, the rule that ends a round and each gate's rotation with the ranks. A
-test requires both to grow the same circuit. It has no checks for damaged memory.
+test requires both to grow the same circuit. It had no checks for damaged memory until 0.5.0.
 
 Determinants are sorted, so the k-th one that an excitation acts on is paired with the k-th one that it can give, and no index is needed.
 A fermionic sign swaps the two members of a pair, which then takes 4 bytes. The limit is where ranks catch up: ammonia without

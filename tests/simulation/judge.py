@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from qshard.cluster.client.leader import UnreachableError
 from qshard.cluster.protocol.records import goal_of, is_unfinished
@@ -24,6 +24,7 @@ class _Run:
     created_at: float
     entry: RunEntry
     stops_left: int = 0
+    replanned_at: int = 0
     was_steered: bool = False
     """Whether anybody has stopped it, or given it another goal."""
     may_be_deleted: bool = False
@@ -32,6 +33,8 @@ class _Run:
     """The goal that a new plan or new options have just replaced. Their refusal brings it back."""
     is_under_way: bool = False
     """It has had ranks since it last rested, so it outlives a refusal and keeps a new goal."""
+    seatings: list[tuple[str, ...]] = field(default_factory=list)
+    """The machines of its last step in rank order, and then those of each later entry."""
 
 
 class Judge:
@@ -212,7 +215,8 @@ class Judge:
             self._require(are_tested, f"an untested machine computed step {step.step} of {name}")
             age_s = self._world.now - run.created_at + _MOST_OVERLAP_S
             self._require(0 <= step.seconds <= age_s, f"a step of {name} is older than the run")
-            run.job_before, run.is_under_way = None, True
+            run.job_before, run.is_under_way, run.seatings = None, True, []
+        self._check_audit(run, before, entry)
         if added := entry.events.length - before.events.length:
             run.is_under_way |= any(each.kind == "started" for each in entry.events.recent[-added:])
         run.is_under_way &= now.state not in _AT_REST
@@ -238,6 +242,20 @@ class Judge:
             run.stops_left -= 1
             self._require(run.stops_left >= 0, f"{name} was stopped, and nobody asked for that")
         self._require(now.state != "failed", f"{name} failed: {now.message}")
+
+    def _check_audit(self, run, before, entry):
+        machines, audit, step = entry.activity.machines, entry.audit, entry.steps.length
+        run.seatings += [machines] if machines else []
+        if audit.step > before.audit.step:
+            self._world.counts["passed audit"] += 1
+            is_repeated = audit.step == step and len({*run.seatings}) > 1
+            self._require(is_repeated, f"{run.name} passed an audit in the seats of its step")
+        if entry.activity.state == "done" and run.seatings and len(run.seatings[0]) > 1:
+            has_no_proof = entry.manifest.plan != entry.spec.plan or step <= run.replanned_at
+            is_excused = has_no_proof or len(run.seatings[-1]) == 1
+            self._require(audit.step == step or is_excused, f"{run.name} is done unaudited")
+        if entry.change == "replan":
+            run.replanned_at = step
 
     def _require(self, holds, problem):
         if not holds:

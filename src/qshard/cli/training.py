@@ -84,6 +84,9 @@ def resume(
     replan: Annotated[
         bool, Option("--replan", help="Plan anew. Last bits then differ, and a search starts over.")
     ] = False,
+    from_audit: Annotated[
+        bool, Option("--from-audit", help="Compute the steps since the last audit again.")
+    ] = False,
     save_state: SaveStateOption = None,
     detach: Detach = False,
     json: Json = False,
@@ -99,6 +102,7 @@ def resume(
             run,
             steps=steps,
             replan=replan,
+            from_audit=from_audit,
             save_state=save_state_of(save_state),
             on_step=display,
             detach=detach,

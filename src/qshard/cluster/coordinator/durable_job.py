@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator.audits import Audits
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
@@ -19,6 +20,7 @@ from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
+from qshard.cluster.protocol.events import Notice, NoticeKind
 from qshard.procedures.procedure import Ask, Commit, Read, next_action
 from qshard.rank.requests import Operate, Prepare, Request, Step, points_of, saving_as
 from qshard.storage.advance import Advance
@@ -72,7 +74,7 @@ class DurableJob(RunJob):
         self._doubted: set[str] = set()
         self._rehearsal: KnownRehearsal | None = None
         self._next_rehearsal_at = -math.inf
-        self.positions = Positions(self)
+        self.positions, self._audits = Positions(self), Audits(self)
         self._detour: _Detour | None = None
         self._detoured: set[str] = set()
         """The nodes for which one was made since the plan changed."""
@@ -80,6 +82,15 @@ class DurableJob(RunJob):
     @property
     def chooses_ranks(self) -> bool:
         return super().chooses_ranks and not self._detour
+
+    @property
+    def way_back(self) -> str:
+        is_possible = self.entry.audit.snapshot and self.entry.audit.step < self.step
+        return f". If the stored steps are wrong, {self._audits.way_back}" if is_possible else ""
+
+    @property
+    def needs_ranks(self) -> bool:
+        return super().needs_ranks or self._audits.is_owed or bool(self.entry.audit.doubt)
 
     @property
     def _last_phase_seconds(self) -> dict[str, float]:
@@ -103,6 +114,10 @@ class DurableJob(RunJob):
     def trust(self, spare: Machine) -> None:
         super().trust(spare)
         self._proven.add(spare.hello.instance)
+
+    def announce(self, kind: NoticeKind, message: str) -> Notice:
+        self._audits.note(kind)
+        return super().announce(kind, message)
 
     def failed(self, cause: orders.Cause, message: str) -> None:
         super().failed(cause, message)
@@ -137,17 +152,22 @@ class DurableJob(RunJob):
         return is_adopted
 
     async def prepare(self) -> bool:
-        needs_ranks = await super().prepare()
+        if needs_ranks := await super().prepare():
+            self._audits.require_no_doubt()
         if self._detour:
             self.load = self._detour.load
         return needs_ranks
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
-        self._begun, self.result, group.doubted = deque(), None, self._doubted
+        self._begun, group.doubted, audits = deque(), self._doubted, self._audits
         started = self._next_save_at = clock.now()
         self.positions.begin_anew()
+        await audits.conclude_inquiry(group)
         if not await self._prove(group):
             return Reason.NEW_PLAN
+        if self.former_seats and (after_audit := await audits.carry_out(group)):
+            return after_audit
+        self.result = None
         await self._skip_to_position(group)
         actions, reports, reason = self.procedure.actions(group.placed.stops), Reports([]), None
         reply: object = None
@@ -172,7 +192,9 @@ class DurableJob(RunJob):
                     if is_timed:
                         reason, is_timed = reason_to_leave(), False
                     rehearses = is_training and not reason and self._should_rehearse(group, reports)
-                    ahead = 0 if reason or rehearses else _requests_ahead(group, reports)
+                    is_audited = audits.is_due_after(action, group)
+                    waits = reason or rehearses or (is_audited and _may_end(group))
+                    ahead = 0 if waits else _requests_ahead(group, reports)
                     if clock.now() >= self._saves_again_at:
                         ahead = 0  # What is sent ahead must not change afterwards.
                         if not self._begun:
@@ -185,6 +207,9 @@ class DurableJob(RunJob):
                     if action.advance.plan:
                         self.has_new_plan, self._detoured = True, set()
                         return Reason.NEW_PLAN
+                    may_end = reason or (_may_end(group) and not self._begun)
+                    if is_audited and may_end and audits.begin(group):
+                        return reason or Reason.OTHER_SEATS
                     if rehearses and group.is_idle and not self._begun:
                         await self._rehearse_for_spares(group)
                 case Read():
@@ -193,9 +218,14 @@ class DurableJob(RunJob):
                 case None:
                     await self._drain(group)
                     if not self._owes_a_last_save:
-                        return Reason.DONE
+                        is_audited = audits.begin(group, is_last=True)
+                        return Reason.OTHER_SEATS if is_audited else Reason.DONE
                     self._save_again()
                     actions, reply = self.procedure.actions(group.placed.stops), None
+
+    async def reproduce(self, group: RankGroup, proof: Ask) -> None:
+        """Raise `DigestMismatchError` unless the ranks compute what the ledger holds."""
+        group.checked_answer(proof, await self._ask(group, proof))
 
     @property
     def _owes_a_last_save(self) -> bool:
@@ -280,8 +310,9 @@ class DurableJob(RunJob):
         # Long work waits longer for the ledger than its usual timeout, so as not to be lost.
         is_long, before = group.work_s > self.context.ledger_s, self.entry
         patience_s = scaled_timeout_s(0.0, group.work_s) if is_long else 0.0
+        advance = self._audits.with_debt(commit, group)
         await self.write(
-            lambda run, events: run.commit(commit.advance, record, events, patience_s), patience_s
+            lambda run, events: run.commit(advance, record, events, patience_s), patience_s
         )
         if record:
             self.last_commit_at, self.has_committed, self.has_new_plan = now, True, False
@@ -344,6 +375,8 @@ class DurableJob(RunJob):
         if plan_hash == self.load.plan_hash:
             if (new := instances - self._proven) and (ask := self._proof_for(new, group)):
                 await self._test_new_machines(group, ask)
+            else:
+                await self._audits.repeat_for_leavers(group)
             departed = instances - {machine.hello.instance for machine in _first_machines(group)}
             self._proven |= instances - departed  # Their successors may have done all the work.
         if detour:
@@ -383,7 +416,7 @@ class DurableJob(RunJob):
             if self._rehearsal and await self._rehearsal.is_repeated_by(new, group, plan_hash):
                 return
             rehearsal = await KnownRehearsal.made_by(group, plan_hash, proof.request.params)
-        group.checked_answer(proof, await self._ask(group, proof))
+        await self.reproduce(group, proof)
         if rehearsal and machines == list(group.counts):
             self._rehearsal = rehearsal
 
@@ -402,7 +435,7 @@ class DurableJob(RunJob):
                 if is_in_the_way or self.procedure.proof_plan != self.load.plan_hash:
                     raise RestartOnOtherRanks
                 worked_s = group.worked_s
-                group.checked_answer(ask, await self._ask(group, ask))
+                await self.reproduce(group, ask)
                 group.worked_s = group.last_request_s = worked_s
                 if not untested <= group.counts.keys():  # One has left again.
                     raise RestartOnOtherRanks
@@ -419,6 +452,11 @@ def _starts_of(request: Request) -> list[StoredState]:
 def _rehearsed_s(phase_seconds: dict[str, float]) -> float:
     """Estimate a rehearsal's time from that of a step's phases."""
     return sum(phase_seconds.get(phase, 0.0) for phase in ("forward", "hamiltonian", "backward"))
+
+
+def _may_end(group: RankGroup) -> bool:
+    """Tell whether no handover, save of a position or adopted step needs these very ranks."""
+    return group.is_idle and not (group.has_leavers or group.newcomers)
 
 
 def _first_machines(group: RankGroup) -> set[Machine]:

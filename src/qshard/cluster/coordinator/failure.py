@@ -31,7 +31,20 @@ class Failure(AttemptError):
 
 
 class DigestMismatchError(Failure):
-    """A state was computed again and came out otherwise. The message has both digests."""
+    """A state was computed again and came out otherwise. The `finding` has both digests."""
+
+    def __init__(self, finding: str) -> None:
+        causes = "A CPU is faulty, or the software has changed and the run needs resume --replan"
+        super().__init__("corruption", f"{finding}. {causes}")
+        self.finding = finding
+
+
+class AuditError(QshardError):
+    """Committed work is in doubt. `culprit` names the faulty machine, if that was found."""
+
+    def __init__(self, message: str, culprit: str = "") -> None:
+        super().__init__(message)
+        self.culprit = culprit
 
 
 def root_cause(reports: Sequence[tuple[str, Failed]]) -> tuple[str, Failed]:

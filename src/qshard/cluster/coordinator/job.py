@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, TypeAlias
 from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
-from qshard.cluster.coordinator.seating import Seating
+from qshard.cluster.coordinator.seating import Seating, Seats
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Event, JobState, Notice, NoticeKind, Result
 from qshard.cluster.protocol.options import JobOptions
@@ -44,6 +44,7 @@ class Reason(Enum):
     MACHINE_LEAVES = "a machine is drained, or its node ends"
     MORE_RANKS = "it can have more ranks"
     OTHER_CORES = "its shares were made for a machine with other cores"
+    OTHER_SEATS = "its machines change seats for an audit"
 
 
 ReasonToLeave: TypeAlias = Callable[[], Reason | None]
@@ -80,6 +81,8 @@ class Job:
         """Whether the last leader ran it, so that its ranks may still be at work."""
         self.machines: tuple[str, ...] = ()
         """Those of a standing cluster that last had its ranks, in rank order."""
+        self.former_seats: Seats = {}
+        """During an audit, those that each machine must leave."""
         self.most_wanted = 0
         self.helpful_ranks = 0
         """The most ranks that the forecast has found to be of use."""
@@ -145,6 +148,11 @@ class Job:
     @property
     def chooses_ranks(self) -> bool:
         return self.options.chooses_ranks
+
+    @property
+    def way_back(self) -> str:
+        """Say how to go on if it is the committed work that cannot be reproduced."""
+        return ""
 
     @property
     def saved_position(self) -> SavedPosition | None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections.abc import Callable, Set
 from functools import partial
@@ -14,7 +13,7 @@ from qshard.cluster.coordinator.adoption import Orphans, find_orphans
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.assignment import Offer, room_on
 from qshard.cluster.coordinator.departures import Departures
-from qshard.cluster.coordinator.failure import DigestMismatchError, Failure, root_cause
+from qshard.cluster.coordinator.failure import AuditError, DigestMismatchError, Failure, root_cause
 from qshard.cluster.coordinator.job import Job, Reason
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
@@ -23,6 +22,7 @@ from qshard.cluster.coordinator.reading import ReadingBytes, reading_bytes
 from qshard.cluster.coordinator.ready_spares import ReadySpares
 from qshard.cluster.coordinator.reservation import Reservation
 from qshard.cluster.coordinator.scale_up import ScaleUpPolicy
+from qshard.cluster.coordinator.seating import Seats, moved_on, seats_of
 from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.coordinator.straggler_policy import StragglerPolicy
 from qshard.cluster.node.limits import lasting_cause
@@ -93,6 +93,10 @@ class JobRunner:
         )
         self._is_outdated = False
         """Whether the group is to be replaced before its next request."""
+        self._changing_seats: Seats = {}
+        """Those of ranks that were ended only for an audit. Their next start is no news."""
+        self._dissenters: dict[str, set[str]] = {}
+        """For each result that contradicts the ledger, the first machines that got it."""
         self._room_at_launch: tuple[int, int] | None = None
         """`_free_room` as the sizing saw it. None unless more room would give more ranks."""
         self._quarantined_at_launch: set[str] = set()
@@ -105,9 +109,7 @@ class JobRunner:
 
     @property
     def has_usable_ranks(self) -> bool:
-        if self.group is None or self._is_outdated:
-            return False
-        return min(map(self._membership.deadline_of, self.group.counts)) == math.inf
+        return not (self.group is None or self._is_outdated or self.group.has_leavers)
 
     async def run_to_end(self, job: Job) -> None:
         """Launch ranks for the job to work on, and again after each failure or change of ranks."""
@@ -138,10 +140,16 @@ class JobRunner:
                     self.group.rest()
                     return
                 log.info("%s ends its ranks: %s", job.run, reason.value)
+                if reason is Reason.OTHER_SEATS and not self.reservation.claim.must:
+                    self._changing_seats = seats_of(self.group.counts)
                 self.halt(reason is Reason.NEW_PLAN)
                 await self.reservation.make_room(job)
             except RestartOnOtherRanks:
                 self.halt()
+            except AuditError as error:
+                if error.culprit:
+                    job.announce("set_aside", self._health.miscomputed(error.culprit, clock.now()))
+                raise
             except AttemptError as error:
                 if isinstance(error, Failure) and error.cause == "defect" and not has_ranks:
                     # Placing a plan and building its tables give the same result every time.
@@ -373,6 +381,7 @@ class JobRunner:
     async def _try_launch(self, job: Job) -> bool:
         """False if the ranks served only to measure the cluster."""
         self.halt()
+        announced, self._changing_seats = self._changing_seats, {}
         sizing, counts = await self.reservation.acquire(job)
         found, options = sizing.assignment, job.options
         in_order = self._in_rank_order(job, counts, found.placed)
@@ -388,10 +397,11 @@ class JobRunner:
         job.machines = () if self._private else tuple(machine.name for machine in in_order)
         began_at, epoch = clock.now(), await job.begin_epoch()
         is_trial = self._sizer.speeds.is_trial(job, group)
-        if sizing.notice and not is_trial:
+        by_name, goal = seats_of(in_order), sizing.most_ranks
+        is_news = by_name != announced
+        if sizing.notice and is_news and not is_trial:
             job.announce(*sizing.notice)
         links = self._health.doubtful_links
-        by_name, goal = {m.name: count for m, count in in_order.items()}, sizing.most_ranks
         roster = orders.Roster(
             by_name, replace(found.placed, placement=b""), goal, may_grow, sizing.notice, job.speeds
         )
@@ -405,7 +415,8 @@ class JobRunner:
         if self._scale_up.plan_hash != job.load.plan_hash:
             self._scale_up = ScaleUpPolicy(job.load.plan_hash)
         self._scale_up.launched(ranks, group.placed.cost, began_at, clock.now())
-        self._announce_start(job, group)
+        if is_news:
+            self._announce_start(job, group)
         return True
 
     def _in_rank_order(
@@ -414,7 +425,9 @@ class JobRunner:
         """Order the machines, if possible so that each has the ranks whose files it holds."""
         joined = {m: counts[m] for m in self._membership.machines.values() if m in counts}
         in_order = counts if placed.shares else joined
-        if {machine.name for machine in counts} == set(home := job.home):
+        if job.former_seats:
+            in_order = moved_on(job.former_seats, counts)
+        elif {machine.name for machine in counts} == set(home := job.home):
             in_order = dict(sorted(counts.items(), key=lambda item: home.index(item[0].name)))
         elif job.positions:
             in_order = job.positions.seated(in_order)
@@ -473,14 +486,19 @@ class JobRunner:
         is_hopeless = job.causes.count("defect") > _MAX_DEFECTS or (
             is_stuck and job.repeats_its_failure
         )
+        if isinstance(error, DigestMismatchError) and self._is_confirmed(error, names, retries):
+            self._health.acquit(job.key)
+            raise QshardError(f"two groups of machines contradict the run: {error}{job.way_back}")
         if is_hopeless or retries - len(job.blamed) > MAX_RETRIES:
+            way_back = job.way_back if isinstance(error, DigestMismatchError) else ""
             raise QshardError(
-                f"gave up after {retries} failed attempts in a row. The last: {error}"
+                f"gave up after {retries} failed attempts in a row. The last: {error}{way_back}"
             )
         if (
             isinstance(error, Failure)
             and len(self._membership.machines) > 1
             and self._membership.excused.isdisjoint(error.culprits)
+            and not (error.files == "full" and self._cluster.shares_shards)
             # Agents that miss their leader end their ranks, which breaks those ranks' links.
             and not (cause == "link" and self._membership.is_lease_overdue)
         ):
@@ -519,6 +537,11 @@ class JobRunner:
         # Trying the ledger costs nothing, but files are written only after the work is done again.
         longest_s = settle_s * (30 if failure else 1)
         return min(0.05 * 2.0 ** min(self._store_failures, MAX_RETRIES), longest_s)
+
+    def _is_confirmed(self, error: DigestMismatchError, names: set[str], retries: int) -> bool:
+        """Tell whether wholly other machines have got the same, so that none of them is faulty."""
+        self._dissenters = self._dissenters if retries > 1 else {}
+        return self._dissenters.setdefault(error.finding, names).isdisjoint(names)
 
     def _exclude_limited(self, job: Job, failure: Failure) -> None:
         """A machine that has met a limit gets no second attempt. Others may have no such limit."""

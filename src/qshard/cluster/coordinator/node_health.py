@@ -78,6 +78,11 @@ class NodeHealth:
             return f"{name} is set aside already: {reason}"
         return self._quarantine(name, reason, now, least_s)
 
+    def miscomputed(self, name: str, now: float) -> str:
+        """Set aside a machine that an audit has named. Returns what is to be announced."""
+        reason = "it computes otherwise than the other machines"
+        return self._quarantine(name, reason, now, _CORRUPTION_MEMORY_S)
+
     def strikes(self, name: str) -> float:
         return self._strikes.get(name, 0.0)
 

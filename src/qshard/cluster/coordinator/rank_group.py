@@ -172,6 +172,11 @@ class RankGroup:
         return not (self._adopted or self.staging.locked())
 
     @property
+    def has_leavers(self) -> bool:
+        """Tell whether a machine is drained or has notice."""
+        return min(map(self._membership.deadline_of, self.counts)) < math.inf
+
+    @property
     def can_pause(self) -> bool:
         """Tell whether the ranks are at one request, which has pause points."""
         unfinished = [work for round_, work in self._unfinished.items() if round_.awaited]
@@ -193,6 +198,10 @@ class RankGroup:
     def is_worth_saving(self, seconds: float) -> bool:
         """Tell whether so much work is worth more than simply doing it again."""
         return seconds >= self._timeouts.settle_s
+
+    def is_calm_after(self, seconds: float) -> bool:
+        """Tell whether machines that were lost together so long ago would all have been missed."""
+        return seconds >= self._timeouts.silence_s
 
     def first_rank_of(self, machine: Machine) -> int:
         return self._bounds[self._machines.index(machine)]
@@ -453,9 +462,7 @@ class RankGroup:
         answer = JointAnswer(outcome, vectors, blocks)
         for known, found in ask.mismatches(answer):
             raise DigestMismatchError(
-                "corruption",
-                f"{ask.subject} has {known}, but computing it again gave {found}. "
-                "A CPU is faulty, or the software has changed and the run needs resume --replan",
+                f"{ask.subject} has {known}, but computing it again gave {found}"
             )
         return answer
 

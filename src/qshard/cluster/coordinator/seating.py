@@ -1,9 +1,42 @@
 """How a job's ranks are dealt to the machines that have room for them."""
 
-from collections.abc import Container, Sequence
-from typing import NamedTuple
+from collections.abc import Container, Mapping, Sequence
+from itertools import accumulate, pairwise
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 from qshard.forecast.machines import spread
+
+if TYPE_CHECKING:
+    from qshard.cluster.coordinator.membership import Machine
+
+Seats: TypeAlias = dict[str, int]
+"""The number of ranks on each machine, in rank order."""
+
+
+def seats_of(counts: Mapping["Machine", int]) -> Seats:
+    return {machine.name: count for machine, count in counts.items()}
+
+
+def has_moved(before: Seats, after: Seats) -> bool:
+    """Tell whether no machine has the same part of the state in both."""
+
+    def parts(seats: Seats) -> set[tuple[str, tuple[float, float]]]:
+        ranks = sum(seats.values())
+        bounds = (end / ranks for end in accumulate(seats.values(), initial=0))
+        return set(zip(seats, pairwise(bounds), strict=True))
+
+    return parts(before).isdisjoint(parts(after))
+
+
+def moved_on(before: Seats, counts: dict["Machine", int]) -> dict["Machine", int]:
+    """Put the machines in their order of `before`, and turn that ring until each has moved."""
+    places = {name: place for place, name in enumerate(before)}
+    ring = sorted(counts, key=lambda machine: (places.get(machine.name, len(places)), machine.name))
+    for turn in range(1, len(ring) + 1):
+        turned = {machine: counts[machine] for machine in ring[turn:] + ring[:turn]}
+        if has_moved(before, seats_of(turned)):
+            return turned
+    return counts
 
 
 class Seating(NamedTuple):

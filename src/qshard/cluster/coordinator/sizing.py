@@ -27,6 +27,7 @@ from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import await_setup, listing
 from qshard.cluster.coordinator.reading import growing_bytes, reading_bytes
+from qshard.cluster.coordinator.seating import moved_on
 from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
@@ -150,8 +151,9 @@ class Sizer:
         """
         found, threads = sizing.assignment, job.options.threads
         hosts = {m: Host.of(n, m.hello.cores, AMPLE_BYTES, threads) for m, n in counts.items()}
-        saved = _saved_ownership(job, found.placed, counts)
+        saved = None if job.former_seats else _saved_ownership(job, found.placed, counts)
         gains = _are_worth_weights(hosts.values(), found.placed)
+        gains |= bool(job.former_seats and found.placed.shares)
         if (saved == found.placed.ownership and not found.placed.shares) or not (saved or gains):
             return None
         most_threads = threads or max(host.cores for host in hosts.values())
@@ -161,6 +163,8 @@ class Sizer:
             machines = [machines[index] for index in in_rank_order(list(hosts.values()))]
             if saved:
                 machines.sort(key=lambda machine: job.home.index(machine.name))
+            elif job.former_seats:
+                machines = [*moved_on(job.former_seats, counts)]
             fields = found.placed.ranks, most_threads, tuple(hosts[m] for m in machines), together
             placed = await self._place(job, machines, False, *fields, saved)
             demand, free = Demand.of(placed, sizing.demand.excluded), free_bytes()

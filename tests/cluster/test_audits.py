@@ -1,0 +1,221 @@
+"""Machines repeat each other's work, so one with a lasting defect finishes no run."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from qshard.cluster.client import Client
+from qshard.cluster.coordinator.seating import has_moved
+from qshard.optimizers.settings import OptimizerSettings
+from tests.cluster import test_unequal_machines as unequal
+from tests.cluster.test_handovers import GROWING
+from tests.cluster.test_replacing import Spot
+from tests.cluster.test_saved_stages import simulate
+from tests.support.clusters import (
+    LENIENT,
+    assert_matches_reference_run,
+    descendant,
+    fingerprint,
+    said,
+    steps_in,
+    train,
+)
+from tests.support.etcd import eventually
+
+PATIENT = replace(LENIENT, pause_s=600, refuse_s=600)
+LASTING = 1000
+
+
+@pytest.fixture
+def machines(standing):
+    def start(count):
+        cluster = standing(timeouts=PATIENT)
+        cluster.start(*range(count))
+        return cluster
+
+    return start
+
+
+def on(count):
+    return {"ranks": count, "min_ranks": count, "threads": 1}
+
+
+def audit_of(client, run="a"):
+    return client.look_up(run)[1].audit
+
+
+@contextmanager
+def at(point, change):
+    """Make the change while the first rank to reach the point is held there."""
+
+    def hold():
+        (firing,) = eventually(lambda: point.firings)
+        changed = change()
+        descendant(firing.pid).resume()
+        return changed
+
+    with ThreadPoolExecutor(1) as pool:
+        yield pool.submit(hold)
+
+
+def test_sound_machines_pass_in_silence_and_keep_the_bits(machines, arm):
+    client = machines(2).client
+    repeating = arm("rank.request", "damage", times=9, request="prepare", rank=0)  # It only counts.
+    events = list(train(client, "a", 130, **on(2)))
+    assert_matches_reference_run(client, "a", events, planned_ranks=2)
+    assert len(said(events, "started")) == 1 and not client.status("a").failures
+    assert len({firing.where["node"] for firing in repeating.firings}) == 2
+    assert (audit_of(client).step, audit_of(client).is_owed) == (130, False)
+    assert not client.verify("a").problems
+
+
+def test_a_run_on_one_machine_repeats_nothing(client, run, arm):
+    repeating = arm("rank.request", "damage", request="prepare")
+    list(train(client, run, 101))
+    assert not repeating.firings
+
+
+def test_a_defect_from_the_start_stops_the_run_and_is_named(machines, arm):
+    client = machines(3).client
+    arm("defect.derivative", "damage", times=LASTING, node="n1")
+    with pytest.raises(qshard.QshardError, match=r"Steps 1 to 100 are in doubt\. n1 computes"):
+        list(train(client, "a", 250, **on(3)))
+    assert (client.status("a").state, client.status("a").step) == ("failed", 100)
+    assert [node.name for node in client.cluster_status().nodes if node.set_aside] == ["n1"]
+    with pytest.raises(qshard.QshardError, match="Steps 1 to 100 are in doubt"):
+        list(client.resume("a"))
+    with pytest.raises(qshard.InputError, match="no audited step"):
+        client.resume("a", from_audit=True)
+
+
+@pytest.mark.parametrize("optimizer", ["adam", "lbfgs"])
+def test_the_last_step_is_audited_also_if_the_run_converges(optimizer, machines, arm):
+    client, settings = machines(2).client, OptimizerSettings(optimizer, gradient_tolerance=1e3)
+    settings = settings if optimizer == "lbfgs" else OptimizerSettings()
+    arm("defect.derivative", "damage", times=LASTING, node="n1")
+    with pytest.raises(qshard.QshardError, match=r"in doubt\. One of n0, n1 computes"):
+        list(train(client, "a", 7, settings, **on(2)))
+    status = client.status("a")
+    assert status.state == "failed" and (status.step < 7) == (optimizer == "lbfgs")
+
+
+def test_a_run_goes_on_from_its_last_audited_step_with_the_right_bits(machines, arm):
+    client, breaking = machines(3).client, partial(arm, "defect.derivative", "damage", LASTING)
+    with (
+        at(arm("rank.request", "pause", step=120), partial(breaking, node="n2")) as defect,
+        pytest.raises(qshard.QshardError, match=r"Steps 101 to 140 .* n2 .* from step 100"),
+    ):
+        list(train(client, "a", 140, **on(3)))
+    defect.result().disarm()
+    events = list(client.resume("a", from_audit=True))
+    assert steps_in(events)[0].step == 101 and said(events, "rewound")
+    assert_matches_reference_run(client, "a", events, planned_ranks=3)
+    assert not client.verify("a").problems
+    with pytest.raises(qshard.InputError, match="no step is in doubt"):
+        client.resume("a", from_audit=True)
+    assert client.status("a").step == 140
+
+
+def test_a_circuit_that_has_grown_since_its_audit_goes_back(machines, arm):
+    cluster = machines(2)
+    options = {"ansatz": GROWING, "exact": False, "cluster": cluster.path, **on(2)}
+    for run, steps in ("twin", 16), ("a", 4):
+        qshard.solve("h2o", run=run, steps=steps, **options)
+    audited_round = cluster.client.status("a").round
+    breaking = partial(arm, "defect.derivative", "damage", LASTING, node="n1")
+    with (
+        at(arm("rank.request", "pause", step=15), breaking) as defect,
+        pytest.raises(qshard.QshardError, match="Steps 5 to 16 are in doubt"),
+    ):
+        qshard.resume("a", steps=16, cluster=cluster.path)
+    assert cluster.client.status("a").round > audited_round + 1
+    defect.result().disarm()
+    qshard.resume("a", from_audit=True, cluster=cluster.path)
+    assert fingerprint(cluster.client, "a") == fingerprint(cluster.client, "twin")
+
+
+def test_an_audit_that_is_due_leaves_a_handover_its_ranks(standing, arm):
+    spot = Spot(standing)
+    held = arm("rank.report", "pause", step=100, rank=0)
+    events = spot.moving_at(held, lambda: list(train(spot.client, "a", 105, **on(2))))
+    assert said(events, "handed_over") and len(said(events, "started")) == 1
+    assert audit_of(spot.client).step == 105
+    assert_matches_reference_run(spot.client, "a", events, planned_ranks=2)
+
+
+def test_a_passing_error_in_the_repetition_costs_only_a_retry(machines, arm):
+    client = machines(2).client
+    arm("defect.angle", "damage", request="prepare")
+    events = list(train(client, "a", 3, **on(2)))
+    assert len(said(events, "failed")) == 1 and audit_of(client).step == 3
+    assert_matches_reference_run(client, "a", events, planned_ranks=2)
+
+
+def test_the_next_leader_makes_the_audit_that_is_owed(machines, arm):
+    client = machines(2).client
+    arm("defect.derivative", "damage", times=LASTING, node="n1")
+    killed = arm("commit.after", "kill", step=3)
+    with pytest.raises(qshard.QshardError, match="computing it again gave"):
+        list(train(client, "a", 3, **on(2)))
+    assert killed.firings and client.status("a").state == "failed"
+
+
+def test_a_defective_machine_that_leaves_without_a_successor_is_found_out(machines, arm):
+    cluster = machines(2)
+    arm("defect.derivative", "damage", times=LASTING, node="n1")
+    with (
+        Client(cluster.path) as operator,
+        at(arm("rank.request", "pause", step=3), partial(operator.drain, "n1")),
+        pytest.raises(qshard.QshardError, match="Steps 1 to 3 are in doubt"),
+    ):
+        list(train(cluster.client, "a", 9, ranks=2))
+
+
+def test_successors_that_agree_are_not_blamed_for_a_wrong_step(machines, arm):
+    client = machines(3).client
+    with_defect = arm("defect.derivative", "damage", times=LASTING)
+    list(train(client, "a", 2, **on(1)))
+    with_defect.disarm()
+    with pytest.raises(qshard.QshardError, match="two groups of machines contradict the run"):
+        list(client.resume("a", 4))
+    assert not any(node.set_aside for node in client.cluster_status().nodes)
+    assert client.status("a").failures == 4
+
+
+def test_machines_with_unequal_shares_change_seats(standing, arm):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, memory_bytes=unequal.SMALL)
+    cluster.start(1, memory_bytes=unequal.LARGE)
+    events = unequal.train(cluster.client, "a", 24, 1, **on(2))
+    assert "Machines hold" in said(events, "started")[0] and audit_of(cluster.client).step == 1
+
+
+def test_a_simulation_gives_no_result_of_a_defective_machine(machines, arm):
+    cluster = machines(3)
+    arm("defect.angle", "damage", times=LASTING, node="n2")
+    with pytest.raises(qshard.QshardError, match=r"state is in doubt\. n2 computes"):
+        simulate(cluster, "a", ranks=3)
+
+
+def test_a_search_gives_no_result_of_a_defective_machine(machines, arm):
+    cluster = machines(2)
+    arm("search.applied", "damage", times=LASTING, node="n1")
+    with pytest.raises(qshard.QshardError, match=r"Steps 1 to \d+ are in doubt"):
+        qshard.exact(qshard.hubbard(6), run="a", tolerance=1e-3, cluster=cluster.path, **on(2))
+
+
+@pytest.mark.parametrize(
+    ("after", "moved"),
+    [
+        ({"b": 1, "a": 3}, True),
+        ({"a": 3, "c": 1}, False),
+        ({"a": 6, "b": 2}, False),
+        ({"a": 1}, True),
+    ],
+)
+def test_a_machine_has_moved_if_it_holds_another_part_of_the_state(after, moved):
+    assert has_moved({"a": 3, "b": 1}, after) == moved
