@@ -1,6 +1,6 @@
 # A state of `exact` could not be read while its machine was set aside or restarting
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, which recorded clients under faults. No release had it.
 
@@ -9,17 +9,8 @@ A first fix only waited for the machine. The request still failed if that was dr
 
 **Cause.** The request's ranks started without the machine that held the files.
 
-**Fix.** Such a request takes those machines even if they are set aside, and borrows their slots from other runs. It waits `refuse_s` for one that is away or lends nothing.
-If its ranks then lack files, the leader has the run compute its states again on their machines, and repeats the request.
-A plain repair would not do, since it finds a drained machine's files intact, and may save new ones where the request has no rank.
-The repetition saves nothing before its end, so a failure starts it again.
+**Fix.** At first such a request took those machines even if they were set aside, and waited for one that was away. If its ranks then lacked files, the run computed its states again on their machines, although the files were intact.
+We declined copying between agents then, as a new protocol that needs disk space and cannot help if the machine is away. Copies that are made at the save answer the last point, and [serve three other faults](../two-homes.md).
+Ranks now fetch what they lack, from any machine that has it. The repetition is left for files with no intact copy.
 
 **Test.** `tests/cluster/test_unread_states.py`, and `test_a_request_gets_the_machine_that_holds_its_state_if_that_is_soon_back` in `tests/cluster/test_exact_runs.py`.
-That the search is repeated although its files are intact (K148) is open: `test_intact_files_on_a_drained_machine_are_read_without_a_new_search` is expected to fail.
-We weighed three fixes, and built none.
-
-- Ranks on the drained machine would break the drain, and a full one has no room for them.
-- Agents could copy the files. That is a new protocol, with a second copy of the state on disks that no forecast has made room for, and it cannot help if the machine is away.
-- The repetition could save on the way. But only its last step can be checked against the ledger, and each save would replace intact files by unchecked ones.
-
-It costs time only, the result has the same bits, and a shard folder avoids it.

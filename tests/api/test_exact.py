@@ -214,3 +214,5 @@ def test_a_plan_counts_the_vectors_of_a_search():
     assert (one.vectors, three.vectors, one.storage) == (2, 9, "sector")
     more = three.memory_per_rank_bytes - one.memory_per_rank_bytes
     assert more == pytest.approx(7 * one.disk_per_save_bytes / 2, rel=0.1)
+    two_saves_with_copies = 4 * three.vectors * three.disk_per_save_bytes
+    assert three.disk_per_machine_bytes == pytest.approx(two_saves_with_copies / 2, rel=0.1)

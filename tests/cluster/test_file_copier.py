@@ -59,7 +59,7 @@ class Disks:
             await relay.open_port(serve_files=FileCopier(self.sender, len, AsyncMock()).serve)
             if removal:
                 copier.remember(orders.CollectGarbage(0, "run", removal))
-            order = orders.Fetch(0, "run", files, ("127.0.0.1", relay.port), **choices)
+            order = orders.FetchFiles(0, "run", files, ("127.0.0.1", relay.port), **choices)
             return (await copier.obey(order)).problems
 
         return asyncio.run(fetching())

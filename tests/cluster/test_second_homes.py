@@ -157,6 +157,21 @@ def test_a_full_disk_costs_only_the_copy_and_only_while_it_is_full(standing, arm
     eventually(lambda: len(found_in(cluster.folder, "nodes/*/shards/a/*/*")) == 2)
 
 
+def test_copies_make_way_for_a_save_that_finds_a_disk_full(standing, arm):
+    cluster = started(standing, 2)
+    trained = partial(train, cluster.client, "a", ranks=2, min_ranks=2)
+    list(trained(1))
+    full = arm("shard.writing", "disk_full", node="n1")
+    again = arm("shard.writing", "pause", node="n2", epoch=cluster.client.look_up("a")[1].epoch + 2)
+    events = trained(2)
+    eventually(lambda: full.firings and again.firings)
+    assert [[*map(node_of, paths)] for paths in copies_of(cluster, "a")] == [["n1", "n2"], ["n2"]]
+    rank = descendant(again.firings[0].pid)
+    eventually(lambda: rank.status() == "stopped")
+    rank.resume()
+    assert len(said(list(events), "failed")) == 1 and has_two_homes(cluster, "a")
+
+
 def test_a_machine_whose_disk_hangs_is_passed_over(standing, arm):
     cluster = started(standing, 3, silence_s=3)
     arm("copy.writing", "hang")

@@ -235,6 +235,15 @@ def test_a_request_outlasts_a_leader_that_has_saved_on_the_way_to_its_states(sta
         assert reading.result() == analysis(cluster) == expected
 
 
+def test_states_that_no_machine_can_fetch_are_computed_again_where_they_are_read(standing, arm):
+    cluster = started(standing, 2)
+    arm("copy.writing", "io_error", times=1000)
+    search(cluster, "a")
+    expected = analysis(cluster)
+    cluster.client.drain(homes(cluster, "a")[0])
+    assert analysis(cluster) == expected and repairs(cluster, "a") == 1
+
+
 def test_intact_files_on_a_drained_machine_are_read_without_a_new_search(standing):
     cluster = started(standing, 2)
     search(cluster, "a")

@@ -222,6 +222,7 @@ def _print_forecast(
         ("memory per rank", size(found.memory_per_rank_bytes)),
         ("memory per machine", size(found.memory_per_machine_bytes)),
         ("disk per save", size(found.disk_per_save_bytes)),
+        ("disk per machine", f"{size(found.disk_per_machine_bytes)}, without a shard folder"),
         ("sent per step", f"about {size(found.bytes_sent)} by all ranks"),
         (
             "time per step",

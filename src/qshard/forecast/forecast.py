@@ -22,6 +22,8 @@ _SPARE_START_STEPS = 1.0
 _SLOW_STEPS, _SLOWDOWN = 0.5, 3
 """So many steps run that much slower before a slow machine is replaced."""
 _DAY_S = 86400
+_SAVES_KEPT = 2
+"""The last stays until the next is committed."""
 
 
 class Forecast(Struct, frozen=True):
@@ -50,6 +52,8 @@ class Forecast(Struct, frozen=True):
     """At least what a node needs while it compiles its kernels."""
     fits: bool | None
     disk_per_save_bytes: int
+    disk_per_machine_bytes: int
+    """Without a shard folder: its part of two saves, and on several machines as much in copies."""
     compute_seconds: float
     exchange_seconds: float
     """Between machines, without what is hidden behind computing."""
@@ -123,6 +127,8 @@ def forecast(
     step_s = sum(seconds)
     churn = forecast_churn(step_s, together * rank_bytes, plan.vectors, hardware)
     committed_s = churn.committed_s * _slowdown(step_s, hardware)
+    saved_vectors = plan.vectors if plan.search else 1
+    saves_on_disk = _SAVES_KEPT * (2 if ownership.ranks > together else 1)
     return Forecast(
         qubits=plan.qubits,
         real=plan.shape.real,
@@ -145,6 +151,7 @@ def forecast(
         memory_per_machine_bytes=memory,
         fits=None if hardware.memory_bytes is None else memory <= hardware.memory_bytes,
         disk_per_save_bytes=8 * saved.stored_doubles,
+        disk_per_machine_bytes=saves_on_disk * saved_vectors * 8 * together * saved.most_doubles,
         compute_seconds=seconds.compute_s,
         exchange_seconds=seconds.exchange_s,
         step_seconds=step_s,

@@ -11,6 +11,7 @@ from qshard.storage.ledger import UnavailableError
 
 BAD_DATA = errno.EIO, errno.EBADMSG, errno.EUCLEAN
 """How disks and file systems with checksums report damage."""
+_FULL = errno.ENOSPC, errno.EDQUOT
 _HELD = Path("/proc/self/fd")
 
 
@@ -86,7 +87,12 @@ def shown(path: Path) -> str:
 
 
 def is_full_disk(error: BaseException | None) -> bool:
-    return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return isinstance(error, OSError) and error.errno in _FULL
+
+
+def names_a_full_disk(message: str) -> bool:
+    """Tell whether another process's report is of one."""
+    return any(os.strerror(code) in message for code in _FULL)
 
 
 @contextmanager

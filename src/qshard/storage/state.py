@@ -103,12 +103,6 @@ class StoredState(Struct, frozen=True):
     def records(self) -> list[ShardRecord]:
         return [self.record(shard) for shard in range(self.shards)]
 
-    def shards_by_node(self) -> dict[str, list[int]]:
-        shards: dict[str, list[int]] = {}
-        for owner, node in enumerate(self.nodes):
-            shards.setdefault(node, []).extend(self.ownership.shards_of(owner))
-        return shards
-
     def _digest_of(self, shard: int) -> int:
         start = shard * _DIGEST_BYTES
         return int.from_bytes(self.digests[start : start + _DIGEST_BYTES], "little")

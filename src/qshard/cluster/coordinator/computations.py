@@ -61,27 +61,29 @@ class Computations:
             return await self._runs.result_of(job, tell)
 
     async def _read(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
-        """Answer from stored states. Those without an intact copy are computed again first."""
-        repairs, store = 0, self._context.store
+        """Answer from stored states, which are computed again if ranks can get no intact copy."""
+        repairs, has_tried_copies, store = 0, False, self._context.store
         while True:
             request = await self._with_present_files(call.request)
-            vectors = _vectors_of(request)
-            if all(each.state.attempt for each in vectors):
+            vectors, cause = _vectors_of(request), ""
+            if not (lost := [each for each in vectors if not each.state.attempt]):
                 try:
                     return await self._read_files(replace(call, request=request), load, tell)
                 except QshardError as error:  # Its run may have been deleted or repaired meanwhile.
-                    present = _vectors_of(await self._with_present_files(request))
+                    present, cause = (
+                        _vectors_of(await self._with_present_files(request)),
+                        str(error),
+                    )
                     if codec.encode(present) != codec.encode(vectors):
                         continue
                     if not isinstance(error, UnreadFilesError) or repairs >= _MOST_REPAIRS:
                         raise
-            is_counted = True
-            for vector in vectors:
-                if not (
-                    vector.state.attempt and await store.mend(vector.run, [vector.state], True)
-                ):
-                    is_counted &= await recompute(self._runs, vector, call.options, tell)
-            repairs += is_counted
+                lost = [v for v in vectors if not await store.mend(v.run, [v.state], digests=True)]
+                if has_tried_copies and not lost:  # They are intact, and out of the ranks' reach.
+                    lost = vectors
+            has_tried_copies = not lost
+            done = [await recompute(self._runs, each, cause, call.options, tell) for each in lost]
+            repairs += any(done)
 
     async def _read_files(self, call: calls.Compute, load: orders.Load, tell: Tell) -> Result:
         """Without a shard folder, take a rank for each that wrote files, on its machine if free.
@@ -95,8 +97,7 @@ class Computations:
 
         async def bring_files(seats: list[Machine]) -> str:
             problems = [
-                await homes.bring(each.run, files_of_states(each.state), seats, is_patient=True)
-                for each in vectors
+                await homes.bring(each.run, files_of_states(each.state), seats) for each in vectors
             ]
             return next(filter(None, problems), "")
 

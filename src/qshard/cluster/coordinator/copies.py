@@ -16,7 +16,7 @@ from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 
 Holders: TypeAlias = dict[SavedFile, list[Machine]]
-Routes: TypeAlias = Mapping[tuple[Machine, Machine], list[SavedFile]]
+CopyRoutes: TypeAlias = Mapping[tuple[Machine, Machine], list[SavedFile]]
 """The files that are to go from one machine to another."""
 
 HUNG = "its shard folder does not answer"
@@ -99,8 +99,21 @@ class Copies:
                 damaged.setdefault(file, []).append(machine)
         return damaged
 
+    async def discard(self, run: str, shares: Mapping[Machine, list[SavedFile]]) -> None:
+        """Remove these machines' copies of these files."""
+
+        async def ask(machine: Machine, files: list[SavedFile]) -> None:
+            await self._ask(machine, "", lambda ticket: orders.Discard(ticket, run, (*files,)))
+
+        await asyncio.gather(*(ask(*each) for each in shares.items()))
+
     async def transfer(
-        self, run: str, routes: Routes, holders: Holders, spare_bytes: int = 0, checks: bool = False
+        self,
+        run: str,
+        routes: CopyRoutes,
+        holders: Holders,
+        spare_bytes: int = 0,
+        checks: bool = False,
     ) -> dict[tuple[Machine, Machine], str]:
         """Copy the files, and add the new `holders`. Return why each route failed that did.
 
@@ -141,7 +154,7 @@ class Copies:
         answer = await self._ask(
             target,
             run,
-            lambda ticket: orders.Fetch(ticket, run, (*files,), at, spare_bytes, checks),
+            lambda ticket: orders.FetchFiles(ticket, run, (*files,), at, spare_bytes, checks),
         )
         if isinstance(answer, orders.Failed):
             return dict.fromkeys(files, answer.message)

@@ -7,7 +7,7 @@ import asyncio
 import logging
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence, Set
 from itertools import accumulate
 from typing import NamedTuple, NoReturn
 
@@ -22,6 +22,8 @@ from qshard.wire.cluster_file import Timeouts
 _HOMES = 2
 _TURNS = 4
 """So many routes are tried for a file, one after the other."""
+_MOST_EXTRA_SAVES = 3
+"""A run that saves at every step keeps four saves."""
 
 log = logging.getLogger(__name__)
 
@@ -49,6 +51,8 @@ class Homes:
         """The runs whose files may lack a home, in the order in which they are looked at."""
         self._short: set[str] = set()
         """Those that still did afterwards."""
+        self._extra_saves = Counter[str]()
+        """For each run, the further saves for which copies leave room, since a disk was full."""
         self._mending, self._overdue_at = "", math.inf
 
     def is_home(self, machine: Machine) -> bool:
@@ -75,18 +79,16 @@ class Homes:
             not lone, self._are_at_home(holders), problem if lone else "", tuple(sorted(lost_on))
         )
 
-    async def bring(
-        self, run: str, files: Writers, seats: Sequence[Machine], is_patient: bool = False
-    ) -> str:
+    async def bring(self, run: str, files: Writers, seats: Sequence[Machine]) -> str:
         """Have each file on one of these machines, which are given for each rank.
 
-        If `is_patient`, an absent writer of a file that nobody has is awaited for a while. The
-        result tells why a copy failed. Ranks name the files that nobody has when they load them.
+        An absent writer of a file that nobody has is awaited for a while. The result tells why a
+        copy failed. Ranks name the files that nobody has when they load them.
         """
         if not files:
             return ""
         readers = list(dict.fromkeys(seats))
-        until = clock.now() + is_patient * self._timeouts.refuse_s
+        until = clock.now() + self._timeouts.refuse_s
         found = await self.copies.find(run, files, readers)
         lacking = {file: writer for file, writer in files.items() if not found[file]}
         while lacking:
@@ -126,6 +128,17 @@ class Homes:
             await self._copy(run, holders, targets, checks=True)
             await self._spread(run, files, holders, self.is_home)
         return is_whole
+
+    async def make_room(self, run: str, files: Writers, names: Container[str]) -> None:
+        """Remove the run's copies from these machines, on one of which a save has found no room."""
+        self._extra_saves[run] = min(self._extra_saves[run] + 1, _MOST_EXTRA_SAVES)
+        shares: defaultdict[Machine, list[SavedFile]] = defaultdict(list)
+        for file, own in (await self.copies.find(run, files)).items():
+            copies = [each for each in own if each.name in names and each.name != files[file]]
+            for machine in copies[: len(own) - 1]:
+                shares[machine].append(file)
+        await self.copies.discard(run, shares)
+        self._short.add(run)
 
     def mend_soon(self, runs: Iterable[str]) -> None:
         self._due |= dict.fromkeys(sorted(runs))
@@ -185,6 +198,8 @@ class Homes:
 
     async def _mend(self, run: str, files: Writers) -> bool:
         """Return False if a file that still has a copy is short of homes."""
+        if not files:
+            del self._extra_saves[run]
         holders = await self.copies.find(run, files)
         if problem := await self._spread(run, files, holders, self.is_home):
             log.warning("a file of %s was not copied %s", run, problem)
@@ -214,7 +229,8 @@ class Homes:
                 return ()
             return (each for ring in rings for each in ring.opposite(source) if each not in own)
 
-        return await self._copy(run, holders, targets, leaves_room * _largest_share(files))
+        saves = leaves_room + self._extra_saves[run]
+        return await self._copy(run, holders, targets, saves * _largest_share(files))
 
     async def _copy(
         self,

@@ -1,4 +1,4 @@
-"""Computes a run's stored vectors again, for a request that finds no intact files of them."""
+"""Computes a run's stored vectors again, for a request that can get no intact files of them."""
 
 import asyncio
 from contextlib import suppress
@@ -18,6 +18,7 @@ from qshard.procedures.kinds import procedure_at
 from qshard.progress import Progress
 from qshard.rank.requests import StoredVector
 from qshard.storage.run import Run
+from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
 from qshard.wire import clock
 
@@ -30,18 +31,22 @@ class _Recomputation(DurableJob):
     The ledger has it as a plain repair, so a new leader needs the request again.
     """
 
+    unread: StoredState
+    cause: str
+
     @property
     def is_elastic(self) -> bool:
         return True
 
     async def _check_files(self) -> bool:
-        if is_damaged := await super()._check_files():
-            self.announce("damaged", f"the states of {self.run} are computed again from the start")
-        return is_damaged
+        if all(saved.state != self.unread for saved in self.entry.vectors.values()):
+            return await super()._check_files()
+        self.announce("damaged", f"{self.cause}. The states are computed again from the start")
+        return True
 
 
 async def recompute(
-    runs: LeaderRuns, vector: StoredVector, options: JobOptions, tell: Tell
+    runs: LeaderRuns, vector: StoredVector, cause: str, options: JobOptions, tell: Tell
 ) -> bool:
     """Repair the vector's run with a request's `options`. False if another job had the run."""
     ref, scheduler = calls.RunRef(vector.run, vector.identity), runs.scheduler
@@ -62,7 +67,7 @@ async def recompute(
                 return False
             goal = goal_for(run.entry, calls.GivenGoal(repair_only=True), is_private=False)
             job = _Recomputation(ref.name, goal, run, runs.context)
-            job.options = options
+            job.unread, job.cause, job.options = vector.state, cause, options
             await _finished(asyncio.create_task(_queue(runs, job)))
     await _await_end(runs, job, plan, options.priority, tell)
     if job.state == "stopped":

@@ -1,7 +1,7 @@
 """A job that has a run in the ledger. Clients hear of a step only from here, after its commit."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple, TypeAlias, TypeVar
@@ -22,12 +22,12 @@ from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.procedures.kinds import procedure_of
 from qshard.storage import history
-from qshard.storage.disk import is_full_disk
+from qshard.storage.disk import is_full_disk, names_a_full_disk
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.manifest import Activity, RunEntry, progress_of
 from qshard.storage.retention import POSITION
 from qshard.storage.run import Run
-from qshard.storage.saved_files import Writers, files_of_states
+from qshard.storage.saved_files import Writers, files_of_entry, files_of_states
 from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
 from qshard.units import UNLIMITED_STEPS
@@ -76,6 +76,8 @@ class RunJob(Job):
         self._unread, self._has_tried_copies = "", False
         """Why ranks could not load the vectors, and whether copies have since been put in place."""
         self._lacks_copies = False
+        self._full_disks: Sequence[str] = ()
+        """The machines on which copies must make way for the next save."""
         self._of_last_launch: dict[NoticeKind, Notice] = {}
         self._before_change: RunEntry | None = None
         self._file_holders: set[str] | None = set() if run.entry.change == "create" else None
@@ -178,6 +180,9 @@ class RunJob(Job):
         super().failed(cause, message)
         if cause == "stored" and self.procedure.loads_vectors:
             self._unread = message
+        if cause == "resource" and names_a_full_disk(message):
+            named = [name for name in self.machines if message.startswith(f"{name}: ")]
+            self._full_disks = self.machines if named and self.causes.count(cause) > 1 else named
 
     def launched(self, message: str) -> None:
         super().launched(message)
@@ -255,6 +260,9 @@ class RunJob(Job):
             self._has_checked_files = True
         if self._unread:
             await self._replace_unread_files()
+        if self._full_disks and (homes := self.context.store.homes):
+            await homes.make_room(self.run, files_of_entry(self.entry), self._full_disks)
+            self._full_disks = ()
         return self.needs_ranks
 
     async def adopt_epoch(

@@ -24,7 +24,7 @@ from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.file_copier import FileCopier
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
-from qshard.cluster.node.heap import map_large_buffers
+from qshard.cluster.node.heap import keep_freed_pages, map_large_buffers
 from qshard.cluster.node.hearsay import Hearsay
 from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
@@ -63,6 +63,7 @@ log = logging.getLogger(__name__)
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
     map_large_buffers()
+    keep_freed_pages()
     os._exit(asyncio.new_event_loop().run_until_complete(Agent(settings).run(supervisor)))
 
 
@@ -355,7 +356,7 @@ class Agent:
                 self._has_seen_more.set()
         elif isinstance(order, orders.Check | orders.CollectGarbage):
             self._in_background(self._check_or_collect(order))
-        elif isinstance(order, orders.TakeStock | orders.Fetch):
+        elif isinstance(order, orders.CopyOrder):
             self._in_background(self._copy(order))
         elif isinstance(order, orders.Stay):
             self._stay()
@@ -395,7 +396,7 @@ class Agent:
             spared = await self._collect_in_turn(order)
             self._tell_leader(orders.Checked(order.ticket, spared=tuple(spared)))
 
-    async def _copy(self, order: orders.TakeStock | orders.Fetch) -> None:
+    async def _copy(self, order: orders.CopyOrder) -> None:
         try:
             self._tell_leader(await self._copier.obey(order))
         except Exception as error:  # Such as a lack of memory. The leader waits for an answer.

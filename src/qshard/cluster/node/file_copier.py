@@ -24,13 +24,14 @@ from qshard.wire.channel import Channel, connect
 
 T = TypeVar("T")
 
-PIECE_BYTES = 1 << 20
+PIECE_BYTES = 768 << 10
+"""Just too small for pages of its own, which would have to be cleared for each piece."""
 _THREADS = 16
 _KEPT_REMOVALS = 256
 
 
 class FileCopier:
-    """Obeys `TakeStock` and `Fetch`, and serves other agents.
+    """Obeys each `CopyOrder`, and serves other agents.
 
     `on_progress` is given the run of each piece. `collect` carries out a removal.
     """
@@ -61,15 +62,17 @@ class FileCopier:
         """Drop those of the last leader. The next one's ledger may be a restored backup."""
         self._removals.clear()
 
-    async def obey(self, order: orders.TakeStock | orders.Fetch) -> orders.Stock | orders.Fetched:
-        if isinstance(order, orders.TakeStock):
+    async def obey(self, order: orders.CopyOrder) -> orders.Stock | orders.Fetched:
+        for file in order.files if isinstance(order, orders.Discard) else ():
+            await self._on_disk(partial(self._path_of(order.run, file).unlink, missing_ok=True))
+        if not isinstance(order, orders.FetchFiles):
             return await self._take_stock(order)
         fetched = await self._fetch(order)
         for removal in [each for each in self._removals.values() if each.run == order.run]:
             await self._collect(removal)
         return fetched
 
-    async def _take_stock(self, order: orders.TakeStock) -> orders.Stock:
+    async def _take_stock(self, order: orders.TakeStock | orders.Discard) -> orders.Stock:
         folder = self._settings.shard_folder(checked_name(order.run))
         sizes = await self._on_disk(sizes_in, folder)
         self.has_files |= bool(sizes)
@@ -85,7 +88,7 @@ class FileCopier:
         finally:
             self.callers -= 1
 
-    async def _fetch(self, order: orders.Fetch) -> orders.Fetched:
+    async def _fetch(self, order: orders.FetchFiles) -> orders.Fetched:
         """Get the files that this machine lacks. A full disk or a broken link ends the order."""
         problems, ending, channel, self.has_files = {}, "", None, True
         with ExitStack() as held:
@@ -105,7 +108,7 @@ class FileCopier:
                     problems[file.name] = problem
         return orders.Fetched(order.ticket, problems)
 
-    def _flaw_of(self, order: orders.Fetch, file: SavedFile) -> str:
+    def _flaw_of(self, order: orders.FetchFiles, file: SavedFile) -> str:
         reader = self._reader_of(order.run, file)
         if order.checks:
             return reader.check(file)
@@ -131,7 +134,7 @@ class FileCopier:
         return None
 
     async def _receive(
-        self, channel: Channel[FilePiece], order: orders.Fetch, file: SavedFile
+        self, channel: Channel[FilePiece], order: orders.FetchFiles, file: SavedFile
     ) -> str:
         """Return why the sender has no intact copy, if so. Raise `OSError` for all else."""
         note = partial(self._on_progress, order.run)

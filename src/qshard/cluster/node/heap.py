@@ -2,7 +2,8 @@
 
 import ctypes
 
-_M_MMAP_THRESHOLD = -3
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_KEPT_BYTES = 8 << 20
 _LARGE_BYTES = 1 << 20
 
 
@@ -13,3 +14,8 @@ def map_large_buffers() -> None:
     small blocks that stay, and ever more of their room is too broken up to be used again.
     """
     ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, _LARGE_BYTES)
+
+
+def keep_freed_pages() -> None:
+    """Keep a little free heap, or each piece of a file that is copied would need new pages."""
+    ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, _KEPT_BYTES)

@@ -342,7 +342,7 @@ class TakeStock(_NodeMessage, frozen=True):
     run: str
 
 
-class Fetch(_NodeMessage, frozen=True):
+class FetchFiles(_NodeMessage, frozen=True):
     """Get those of these files that the machine lacks from another, and answer with `Fetched`."""
 
     ticket: int
@@ -354,6 +354,14 @@ class Fetch(_NodeMessage, frozen=True):
     """The disk must keep so many free."""
     checks: bool = False
     """Whether the files that it has are read, and count as lacking if they are damaged."""
+
+
+class Discard(_NodeMessage, frozen=True):
+    """Remove these copies to make room, and answer with the `Stock` that is left."""
+
+    ticket: int
+    run: str
+    files: tuple[SavedFile, ...]
 
 
 class NoteLease(_NodeMessage, frozen=True):
@@ -615,7 +623,8 @@ IdleStage: TypeAlias = Rehearse | RestorePosition
 RankStage: TypeAlias = IdleStage | StandBy | GiveState | TakeState | Relink | SavePosition | GoOn
 HandoverOrder: TypeAlias = DescribeLaunch | Vouch | Hold | PauseAt | RankStage
 JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads | HandoverOrder
-_FileOrder: TypeAlias = Check | CollectGarbage | TakeStock | Fetch | NoteLease | ListRuns | Record
+CopyOrder: TypeAlias = TakeStock | FetchFiles | Discard
+_FileOrder: TypeAlias = Check | CollectGarbage | CopyOrder | NoteLease | ListRuns | Record
 _Departure: TypeAlias = Stay | NoteDrain
 Order: TypeAlias = (
     JobOrder
