@@ -1,0 +1,54 @@
+# Keeping saved files on two machines
+
+## Problem
+
+Without a shard folder, which is the default, a saved vector had one copy, and only ranks on its machine could read it. We measured searches and simulations on four machines and a spare, in network namespaces with links of 20 Mbit/s:
+
+| In release 0.4.1 | Own disks | Shard folder |
+| --- | --- | --- |
+| `exact` loses a disk after 129 s of work: time without a commit | 152 s | 21 s |
+| `exact` loses one a minute | No step in 300 s | |
+| A simulation of 43 s loses one at 80% | 34 s lost | 17 s lost |
+
+Three smaller faults had the same root: a stage that was saved on a machine with notice, another number of ranks, and a state on a drained machine. A run on one machine also had nobody to keep a copy of its position.
+Each had been declined alone, as too small for a protocol between agents.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Ranks copy vectors to partner ranks, as they did positions | It is the quickest path, but needs ranks. A resting run, a drained machine and a run on one machine have none, so lost copies could not be made again. Not built |
+| Agents copy, and the ledger records where | Every loss would need a write to every run, also to resting ones, and an emptied disk would make the record wrong all the same. Not built |
+| Agents copy, and the leader asks the disks | Chosen. The ledger's format is as it was, so old runs get copies once the cluster is upgraded |
+| Parity in place of a copy | [Measured for positions](saved-positions.md): it saves disk and no traffic, and more losses are fatal |
+
+Positions use the same mechanism, and the ranks' own copying is deleted.
+
+## Choices
+
+| Question | Choice, and why |
+| --- | --- |
+| Before or after the commit? | Before. The commit frees the last save, so a copy in the background would need two saves in the record, or leave a gap as long as the copy. With a loss every 36 s, two of four losses fell into a save, and each kept the earlier one |
+| And if no copy can be made? | The run goes on with a notice. A cluster of one worker, a firewall or a small disk must not stop what ran before. For the same reason a reader whose ranks cannot fetch has the states computed again |
+| Do ranks wait while their position is copied? | Yes, as before. Going on would shorten the pause, but the step could end first, and the copy would make links look slow. Not tried |
+| When is a lost copy made again? | Once machines have settled, or at once for a node with notice. A machine that only restarts then leaves a third copy, which stays until the next save. Removing it could race with a reader that has just been told of it |
+| Which machine? | Another writer, almost halfway round |
+| When does a search save while it catches up? | After 5 s, and then at doubling intervals, so that about half of what any ranks have repeated outlives them, for a logarithmic number of saves |
+
+A save on the way cannot be checked, since the ledger has digests only for the last step. That had been the reason to make none. Such a save is now marked as provisional, and a repetition that misses the digests starts again from step 0.
+Without that rule, one unseen error in a repetition would come out "twice alike", and replace confirmed steps.
+
+## What went wrong
+
+- The first ring ran through all machines, idle ones too. A simulated run then lost its position when two spares and one of its machines went together, which the old partners had survived. Writers now come first.
+- We first thought it enough that a copy leaves room for one more save. But `--save-state 1` keeps four, Davidson's basis grows, and a run may shrink to fewer machines. So a save that finds a disk full takes the room of its run's copies, and later copies leave more.
+- Pieces of 1 MiB were just large enough to get pages of their own, and the heap gave freed pages back at once. Over loopback, on crowded cores:
+
+| Piece | Freed heap | Processor seconds for a GB: sender | Receiver |
+| --- | --- | --- | --- |
+| 1 MiB | returned | 5.1 to 5.4 | 5.3 to 5.8 |
+| 256 KiB | returned | 2.6 to 3.1 | 3.9 to 4.6 |
+| 256 KiB | 8 MiB kept | 2.9 | 3.7 |
+| 900 KiB | 8 MiB kept | 2.0 to 2.2 | 2.8 to 2.9 |
+
+An agent has one thread for TLS, so it copies a few hundred MB/s at most, whatever its link. That is about the 500 MB/s that forecasts assume of a disk, and slower than ranks were. Machines with far quicker disks and links should have a shard folder.
