@@ -26,8 +26,8 @@ from benchmarks.workloads.folders import write_workload
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import make_plan
 from qshard.forecast.forecast import forecast
-from qshard.forecast.hardware import NARROWED_SHARE, Hardware
-from qshard.placement.costs import NETWORK_EFFICIENCY
+from qshard.forecast.hardware import Hardware
+from qshard.placement.costs import NARROWED_SHARE, NETWORK_EFFICIENCY
 from qshard.placement.placement import Placement, place
 from qshard.placement.traffic import Traffic
 

@@ -59,7 +59,7 @@ def in_streams(lab: Lab, faults: Sequence[Fault], transport: str) -> None:
 def in_small_pieces(lab: Lab, faults: Sequence[Fault], workload: str = "wide") -> None:
     """A small state overlaps its remaps as a large one does. The reference run does not."""
     edits = {"PIECE_BYTES = 16 << 20": "PIECE_BYTES = 1", "BYTES = 512 << 10": "BYTES = 1"}
-    edit_product(lab, "placement/overlap.py", edits)
+    edit_product(lab, "placement/schedule/phases.py", edits)
     on_one_machine(lab, faults, "tcp", workload)
 
 

@@ -7,9 +7,9 @@ import pytest
 
 from qshard.errors import CorruptionError
 from qshard.exchange.primitive import addresses_of
-from qshard.forecast.hardware import NARROWED_SHARE
 from qshard.kernels.movement.narrowing import GROUP_WORDS, code_words, narrow, widen
 from qshard.kernels.team import Team
+from qshard.placement.costs import NARROWED_SHARE
 from tests.support.meshes import run_through_relay
 
 GUARD = 0x5555

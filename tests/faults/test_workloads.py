@@ -8,12 +8,10 @@ from faultlab.rig.workloads import workload
 from qshard.compiler import full_planner
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
-from qshard.placement import overlap
-from qshard.placement.direct_runs import DirectRun
-from qshard.placement.moves import Remap, SpinSwap
-from qshard.placement.pipeline import PipelinedRemap
+from qshard.placement.moves import PassRange, Remap, SpinSwap
 from qshard.placement.placement import place
 from tests.compat.runs import plan_features, stored_object
+from tests.support.schedules import allow_tiny_pieces, schedule_of, sent_in_pieces
 
 TILES = {"TilePass in gates", "TilePass in adjoint"}
 SECTOR = {"SectorGatePass in gates", "SectorGatePass in adjoint"}
@@ -62,32 +60,28 @@ def test_the_usual_workload_names_its_shards_by_parities(monkeypatch):
 
 @pytest.mark.parametrize("storage", ["full", "sector", "irrep"])
 def test_the_wide_workload_can_overlap_a_remap_in_every_phase(storage, monkeypatch):
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     wide = workload("wide", storage)
     plan = make_plan(Problem(wide.circuit, wide.hamiltonian), Job.ranks, storage=storage)
     placed = place(plan, Job.ranks)
     for phase in "forward", "hamiltonian", "backward":
-        work = overlap.overlapped(plan, phase, placed.phases[phase].actions, placed.ownership)
-        assert any(isinstance(each, PipelinedRemap) for each in work), phase
+        assert sent_in_pieces(schedule_of(plan, placed, phase)), phase
 
 
 def test_the_excitations_overlap_a_direct_exchange(monkeypatch):
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     own = workload("excitations", "sector")
     plan = make_plan(Problem(own.circuit, own.hamiltonian), Job.ranks, storage="sector")
     placed = place(plan, Job.ranks)
-    work = overlap.overlapped(plan, "backward", placed.phases["backward"].actions, placed.ownership)
-    assert any(isinstance(getattr(each, "remap", None), DirectRun) for each in work)
+    sent = sent_in_pieces(schedule_of(plan, placed, "backward"))
+    assert any(isinstance(action, PassRange) for action, _ in sent)
 
 
 def test_lucj_overlaps_a_spin_swap_in_both_sweeps(monkeypatch):
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     own = workload("lucj", "sector")
     plan = make_plan(Problem(own.circuit, own.hamiltonian), Job.ranks, storage="sector")
     placed = place(plan, Job.ranks)
     for phase in "forward", "backward":
-        work = overlap.overlapped(plan, phase, placed.phases[phase].actions, placed.ownership)
-        assert any(isinstance(getattr(each, "remap", None), SpinSwap) for each in work), phase
+        sent = sent_in_pieces(schedule_of(plan, placed, phase))
+        assert any(isinstance(action, SpinSwap) for action, _ in sent), phase

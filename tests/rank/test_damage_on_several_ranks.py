@@ -20,7 +20,6 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics import seals
 from qshard.numerics.seals import arrays_in
-from qshard.placement import overlap
 from qshard.placement.costs import Costs
 from qshard.placement.moves import Remap
 from qshard.placement.passes import sector_rotated
@@ -51,6 +50,7 @@ from tests.support.meshes import run_on_mesh
 from tests.support.operators import random_molecule
 from tests.support.ranks import outcome_of
 from tests.support.rotating import is_rotated, with_narrow_gates
+from tests.support.schedules import allow_tiny_pieces
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 RANKS = 4
@@ -123,8 +123,7 @@ def test_damage_to_what_a_step_computes_from_is_detected_or_harmless(what, strik
 def test_a_sign_that_flips_while_a_remap_overlaps_with_gates_is_detected(
     kind, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     plan, params = planned(kind)
     program, requests = Program(plan, place(plan, RANKS)), [Evaluate(params)]
 
@@ -141,8 +140,7 @@ def test_a_sign_that_flips_while_a_remap_overlaps_with_gates_is_detected(
 
 @pytest.mark.parametrize("gradient", [False, True])
 def test_a_sign_that_flips_between_the_slices_of_stops_is_detected(gradient, tmp_path, monkeypatch):
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     monkeypatch.setattr(sector_rotated, "_LOWEST_SLICED_ROW_BIT", 0)
     plan, params = planned("rotated rows")
     program, requests = Program(plan, place(plan, RANKS)), [Evaluate(params, gradient)]

@@ -359,7 +359,8 @@ def test_damage_to_any_vector_at_any_moment_is_detected_or_harmless(name, vector
             return moments, worker.handle(application(codec.decode(data, SearchProgress))).outcome
 
         monkeypatch.setattr(VectorTrip, "run", struck(VectorTrip.run))
-        monkeypatch.setattr(worker._state, "_carry_out", struck(worker._state._carry_out))
+        executor = worker._state.executor
+        monkeypatch.setattr(executor, "_carry_out", struck(executor._carry_out))
         (moments, clean), detected = next_progress(-1, 0), 0
         for moment, slot in np.ndindex(moments, vectors):
             try:

@@ -158,7 +158,7 @@ def test_the_last_point_s_tables_are_freed_before_the_next_are_made(tmp_path):
         worker = Worker(program, mesh, 1, tmp_path)
         worker.handle(request)
         state, are_freed = worker._state, []
-        tables = weakref.ref(state._sweeps["hamiltonian"])
+        tables = weakref.ref(state.sweeps["hamiltonian"])
 
         def integrals():
             are_freed.append(tables() is None)
@@ -171,7 +171,7 @@ def test_the_last_point_s_tables_are_freed_before_the_next_are_made(tmp_path):
 
 
 def a_refilled_weight(worker):
-    tables = arrays_in(worker._state._sweeps["hamiltonian"])
+    tables = arrays_in(worker._state.sweeps["hamiltonian"])
     max((table for table in tables if table.dtype.kind == "f"), key=np.size)[...] *= 1.001
 
 

@@ -12,13 +12,12 @@ from qshard.codec import decode, encode
 from qshard.compiler.planner import Planner, make_plan
 from qshard.errors import CorruptionError
 from qshard.model.problem import Problem
-from qshard.placement import overlap
 from qshard.placement.costs import PLANNED
 from qshard.placement.dealing import deal, split
 from qshard.placement.moves import Remap, Shuffle
-from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import _place, most_ranks, place
 from qshard.placement.traffic import Traffic
+from qshard.rank.executor import Executor
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
@@ -27,6 +26,7 @@ from tests.compiler.sector.test_subgroups import excitations
 from tests.support.meshes import run_on_mesh
 from tests.support.random_problems import random_pauli_sum
 from tests.support.ranks import outcome_of, run_ranks, state_digest
+from tests.support.schedules import allow_tiny_pieces, schedule_of, sent_in_pieces
 
 IRREPS = 0, 5, 0, 6, 7, 1, 4, 5, 2, 3, 1
 
@@ -61,19 +61,17 @@ def test_any_number_of_ranks(ranks):
 
 @pytest.mark.parametrize("in_hops", [False, True])
 def test_pieces_and_hops_of_spread_rows(in_hops, monkeypatch):
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     plan = planned()[0]
     costs = replace(PLANNED, message_nanoseconds=1e9 * in_hops)
     placement = replace(_place(plan, deal(plan.shape, 16), 0), costs=costs)
     actions = placement.phases["forward"].actions
-    order = overlap.overlapped(plan, "forward", actions, placement.ownership, costs=costs)
-    pipelined = [each for each in order if isinstance(each, PipelinedRemap)]
-    moves = [*order, *(action for each in pipelined for action in each.actions)]
+    schedule = schedule_of(plan, placement, "forward")
+    moves = schedule.actions
     remaps = [sum(isinstance(each, Remap) for each in found) for found in (moves, actions)]
     assert (remaps[0] > remaps[1]) == in_hops
     assert any(isinstance(each, Shuffle) and each.is_spread_after for each in moves)
-    assert any(len(each.pieces) > 1 for each in pipelined)
+    assert sent_in_pieces(schedule)
     assert_same_bits(16, placement=placement, machines=(1,) * 16)
 
 
@@ -97,7 +95,7 @@ def test_a_simulation_is_saved_between_remaps_and_goes_on_with_other_ranks(tmp_p
 @pytest.mark.parametrize(("phase", "vector"), [("forward", 0), ("backward", 0), ("backward", 1)])
 def test_damage_in_a_spread_row_is_found(phase, vector, in_padding, monkeypatch):
     plan, request, _ = planned()
-    placement, compute = _place(plan, deal(plan.shape, 1), 0), LocalState._compute
+    placement, compute = _place(plan, deal(plan.shape, 1), 0), Executor._compute
     actions = placement.phases[phase].actions
     closing = [each for each in actions if isinstance(each, Shuffle) and each.is_spread_before][-1]
     stored = placement.ownership.sector
@@ -109,13 +107,13 @@ def test_damage_in_a_spread_row_is_found(phase, vector, in_padding, monkeypatch)
     row = int(lengths[held].argmin())
     assert 0 < lengths[held[row]] < first_end
 
-    def damaging(state, action, name, part):
+    def damaging(executor, action, name, part):
         if action is closing:
             column = first_end - 1 if in_padding else 0
-            state._vectors[vector][matrix.offset + row * matrix.width + column] += 1e-3
-        compute(state, action, name, part)
+            executor.state.vectors[vector][matrix.offset + row * matrix.width + column] += 1e-3
+        compute(executor, action, name, part)
 
-    monkeypatch.setattr(LocalState, "_compute", damaging)
+    monkeypatch.setattr(Executor, "_compute", damaging)
     with pytest.raises(CorruptionError):
         outcome_of(plan, 1, request, placement=placement)
 

@@ -20,20 +20,24 @@ from qshard.exchange.exchanger import Exchanger
 from qshard.exchange.link_worker import LinkWorker
 from qshard.exchange.mesh import Mesh
 from qshard.model.problem import Problem
-from qshard.placement import hops, overlap
+from qshard.placement import hops
 from qshard.placement.costs import PLANNED
 from qshard.placement.moves import PassRange
 from qshard.placement.passes import sector_rotated
 from qshard.placement.passes.table import TABLE
-from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import place
+from qshard.placement.schedule import phases as scheduling
+from qshard.placement.schedule.tasks import Compute
+from qshard.rank.executor import Executor
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
+from qshard.state.layout import members_of
 from tests.support import random_problems as random
 from tests.support.molecules import random_molecule
 from tests.support.operators import force_rotated_bases
 from tests.support.ranks import DEADLINE_S, run_ranks, state_digest
 from tests.support.rotating import with_narrow_gates
+from tests.support.schedules import allow_tiny_pieces, bridges_in, schedule_of
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 QUBITS = 18
@@ -102,8 +106,7 @@ def plain(kind, seed=0):
 
 @pytest.fixture(autouse=True)
 def tiny_pieces(monkeypatch):
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     monkeypatch.setattr(sector_rotated, "_LOWEST_SLICED_ROW_BIT", 0)
 
 
@@ -111,10 +114,10 @@ def tiny_pieces(monkeypatch):
 def sliced(monkeypatch):
     """Gives the kinds of work that some rank has done on a slice."""
     names = ["Shuffle", "Remap", "SpinSwap", *(kind.__name__ for kind in TABLE)]
-    seen, compute = multiprocessing.RawArray("b", len(names)), LocalState._compute
+    seen, compute = multiprocessing.RawArray("b", len(names)), Executor._compute
 
     def noting(self, action, phase, part):
-        passes = self.program.plan.phases[phase].passes
+        passes = self.state.program.plan.phases[phase].passes
         for each in (
             passes[action.start : action.stop] if isinstance(action, PassRange) else [action]
         ):
@@ -122,7 +125,7 @@ def sliced(monkeypatch):
                 seen[names.index(type(each).__name__)] = 1
         compute(self, action, phase, part)
 
-    monkeypatch.setattr(LocalState, "_compute", noting)
+    monkeypatch.setattr(Executor, "_compute", noting)
     return lambda: {name for name, flag in zip(names, seen, strict=True) if flag}
 
 
@@ -150,12 +153,12 @@ def test_remaps_in_hops_change_no_bit(kind, monkeypatch):
     split, further = hops.HopChooser.split, multiprocessing.RawValue("b")
 
     def noting_split(self, actions):
-        found = list(split(self, actions))
+        found = list(split(self, actions := list(actions)))
         further.value |= len(found) > len(actions)
         return found
 
     chooser, dear_messages = hops.HopChooser, replace(PLANNED, message_nanoseconds=1e12)
-    monkeypatch.setattr(overlap, "HopChooser", lambda *each: chooser(*each[:2], dear_messages))
+    monkeypatch.setattr(scheduling, "HopChooser", lambda *each: chooser(*each[:2], dear_messages))
     monkeypatch.setattr(hops.HopChooser, "split", noting_split)
     assert fingerprint(kind, 0, 8, machines=(2, 2, 2, 2)) == plain(kind)
     assert further.value
@@ -164,11 +167,17 @@ def test_remaps_in_hops_change_no_bit(kind, monkeypatch):
 @pytest.mark.parametrize(("cores", "is_busy"), [(1e-6, True), (1e6, False)])
 @pytest.mark.parametrize("kind", ["complex", "uccsd"])
 def test_remaps_go_whole_once_sending_fills_the_cores(kind, cores, is_busy, monkeypatch):
-    counts, create, run = multiprocessing.RawArray("i", 4), Exchanger.__init__, LocalState._overlap
+    counts, create, run = multiprocessing.RawArray("i", 4), Exchanger.__init__, Executor._send
+    timed = set()  # the ranks that have begun a phase since they timed a remap
 
     def counting(self, *arguments):
-        counts[self.mesh.rank + 2 * bool(self.mesh.exchanger.core_share)] += 1
-        run(self, *arguments)
+        mesh = self.state.mesh
+        counts[mesh.rank + 2 * (mesh.rank in timed)] += 1
+        return run(self, *arguments)
+
+    def noting(self, ask=LocalState._is_busy):
+        timed.update([self.mesh.rank] if self.mesh.exchanger.core_share else [])
+        return ask(self)
 
     # Only one rank is short of cores, and all must still choose alike.
     def creating(self, monitor, *others):
@@ -176,7 +185,8 @@ def test_remaps_go_whole_once_sending_fills_the_cores(kind, cores, is_busy, monk
 
     monkeypatch.setattr(exchanger, "_MEASURED_ROWS", 0)
     monkeypatch.setattr(Exchanger, "__init__", creating)
-    monkeypatch.setattr(LocalState, "_overlap", counting)
+    monkeypatch.setattr(Executor, "_send", counting)
+    monkeypatch.setattr(LocalState, "_is_busy", noting)
     assert fingerprint(kind, 0, 2, transport="tcp") == plain(kind)
     overlapped_after_timing = [count > 0 for count in counts[2:]]
     assert overlapped_after_timing == [not is_busy] * 2
@@ -187,11 +197,9 @@ def test_stops_are_sliced_by_planes_by_shards_and_by_rows_that_lie_apart():
     above_imaginary = set()
     for ranks in 2, 3, 4, 7:
         placement = place(plan, ranks)
-        actions, ownership = placement.phases["hamiltonian"].actions, placement.ownership
-        for found in overlap.overlapped(plan, "hamiltonian", actions, ownership):
-            if isinstance(found, PipelinedRemap):
-                bits = found.before.bits + found.after.bits
-                above_imaginary |= {bit + 1 - ownership.shard_bits for bit in bits}
+        for each in schedule_of(plan, placement, "hamiltonian").instructions:
+            bits = members_of(each.part.fixed) if isinstance(each, Compute) else ()
+            above_imaginary |= {bit + 1 - placement.ownership.shard_bits for bit in bits}
     assert min(above_imaginary) < -1 and 0 in above_imaginary and max(above_imaginary) > 0
 
 
@@ -222,7 +230,7 @@ def test_passes_run_while_a_piece_is_on_the_wire(monkeypatch):
     That is in the first remap of a dense state. Earlier ones have next to nothing to hide.
     """
     started, on_the_wire, computed = (threading.Event() for _ in range(3))
-    start, serve, compute = LocalState._start, LinkWorker.serve, LocalState._compute
+    start, serve, compute = Executor._send, LinkWorker.serve, Executor._compute
     proofs = multiprocessing.RawArray("b", 4)
 
     def noting_start(self, remap, phase, piece, is_middle):
@@ -240,18 +248,18 @@ def test_passes_run_while_a_piece_is_on_the_wire(monkeypatch):
         is_beside = started.is_set() and on_the_wire.wait(DEADLINE_S / 10)
         compute(self, action, phase, part)
         if is_beside:
-            proofs[self.mesh.rank] = 1
+            proofs[self.state.mesh.rank] = 1
             computed.set()
 
-    monkeypatch.setattr(LocalState, "_start", noting_start)
+    monkeypatch.setattr(Executor, "_send", noting_start)
     monkeypatch.setattr(LinkWorker, "serve", held_serve)
-    monkeypatch.setattr(LocalState, "_compute", noting_compute)
+    monkeypatch.setattr(Executor, "_compute", noting_compute)
     assert fingerprint("real", 0, 4, transport="tcp") == plain("real")
     assert list(proofs) == [1] * 4
 
 
 def test_a_link_worker_s_failure_is_raised_before_more_is_computed(monkeypatch):
-    start, compute = Mesh.start_remap, LocalState._compute
+    start, compute = Mesh.start_remap, Executor._compute
     broken, late = threading.Event(), multiprocessing.RawValue("i")
 
     def failing_start(self, vectors, swaps, ownership, team, piece, **options):
@@ -268,7 +276,7 @@ def test_a_link_worker_s_failure_is_raised_before_more_is_computed(monkeypatch):
         compute(*arguments)
 
     monkeypatch.setattr(Mesh, "start_remap", failing_start)
-    monkeypatch.setattr(LocalState, "_compute", noting_compute)
+    monkeypatch.setattr(Executor, "_compute", noting_compute)
     with pytest.raises(AttemptError, match="the link from rank 1"):
         fingerprint("real", 0, 4, transport="tcp")
     assert late.value == 0
@@ -284,27 +292,21 @@ def test_a_simulation_can_stop_between_overlapped_remaps(kind, sliced):
 
 
 def test_ranks_that_would_cut_differently_refuse_to_exchange(monkeypatch):
-    arrange = LocalState._arrange
+    arrange = LocalState.schedule
 
     def odd_one_out(self, *arguments):
         if self.mesh.rank == 2:
-            overlap._MOST_PIECE_BITS = 1
+            scheduling._MOST_DEPTH = 1
         return arrange(self, *arguments)
 
-    monkeypatch.setattr(LocalState, "_arrange", odd_one_out)
+    monkeypatch.setattr(LocalState, "schedule", odd_one_out)
     with pytest.raises(InputError, match="same release"):
         fingerprint("real", 0, 4, transport="tcp")
 
 
-def bridges_in(plan, ranks, phase):
-    placement = place(plan, ranks)
-    order = overlap.overlapped(plan, phase, placement.phases[phase].actions, placement.ownership)
-    return [found for found in order if isinstance(found, PipelinedRemap) and found.before.half]
-
-
-def test_work_that_bridges_two_remaps_is_done_once_if_the_cores_fill_up_between_them(monkeypatch):
+def test_work_that_bridges_two_remaps_is_done_once_if_the_cores_fill_up_now_and_then(monkeypatch):
     kind = "rotated rows"
     assert bridges_in(planned(kind)[0], 4, "hamiltonian")
-    answers = itertools.cycle([False, True])
+    answers = itertools.cycle([False, True, False])
     monkeypatch.setattr(LocalState, "_is_busy", lambda _: next(answers))
     assert fingerprint(kind, 0, 4, transport="tcp") == plain(kind)

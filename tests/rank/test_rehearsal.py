@@ -7,10 +7,10 @@ from qshard import codec
 from qshard.compiler.planner import make_plan
 from qshard.exchange import remap
 from qshard.model.problem import Problem
-from qshard.placement import overlap
 from qshard.placement.placement import place
 from qshard.procedures.procedure import Ask, JointAnswer
 from qshard.rank import state
+from qshard.rank.executor import Executor
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Prepare
@@ -21,6 +21,7 @@ from tests.rank.test_take_over import planned, steps
 from tests.support import damage
 from tests.support.clusters import small_problem
 from tests.support.meshes import run_on_mesh
+from tests.support.schedules import allow_tiny_pieces
 
 PLANS = (
     *("wide rotation", "tapered", "rotated vector", "small irrep", "complex sector", "half"),
@@ -33,8 +34,7 @@ PLANS = (
 def test_a_rehearsal_depends_on_the_rank_and_on_nothing_that_it_did_before(
     name, machines, tmp_path, monkeypatch
 ):
-    for limit in "LEAST_PIECE_BYTES", "LEAST_TRANSFER_BYTES":
-        monkeypatch.setattr(overlap, limit, 1)
+    allow_tiny_pieces(monkeypatch)
     _, plan, params = planned(name)
     program, step = Program(plan, place(plan, 3)), steps(None, params)[0]
 
@@ -54,7 +54,7 @@ def rehearsed_passes(plan, folder):
 
     def rehearse(mesh):
         pytest.MonkeyPatch().setattr(
-            state.LocalState, "_run_passes", lambda *run: passes.extend(range(*run[2:4]))
+            Executor, "_run_passes", lambda *run: passes.extend(range(*run[2:4]))
         )
         Worker(program, mesh, 1, folder).rehearse(np.ones(plan.parameter_count))
         return passes
@@ -205,15 +205,15 @@ def test_a_defect_in_h_psi_or_the_adjoint_fails_the_rehearsal_and_the_proof(
     plan = make_plan(damage.problem(storage), 1, gradient=kind == "gradient", storage=storage)
     program, proof = Program(plan, place(plan, 1)), Prepare(damage.PARAMS, repeats=kind)
 
-    def run_wrongly(own, phase, start, stop, part, run=state.LocalState._run_passes):
-        run(own, phase, start, stop, part)
+    def run_wrongly(own, phase, start, stop, *others, run=Executor._run_passes):
+        run(own, phase, start, stop, *others)
         if phase == spoiled and stop == len(plan.phases[phase].passes):
-            spoil(own.work)
+            spoil(own.state.work)
 
     def work(mesh):
         worker = Worker(program, mesh, 1, tmp_path)
         sound = worker.handle(proof).outcome, worker.rehearse(proof.params)
-        pytest.MonkeyPatch().setattr(state.LocalState, "_run_passes", run_wrongly)
+        pytest.MonkeyPatch().setattr(Executor, "_run_passes", run_wrongly)
         return sound, (worker.handle(proof).outcome, worker.rehearse(proof.params))
 
     (((outcome, rehearsal), (bad_outcome, bad_rehearsal)),) = run_on_mesh(work, [1])

@@ -15,7 +15,6 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
 from qshard.model.gates import IMAGINARY
 from qshard.model.problem import Problem
-from qshard.placement import overlap
 from qshard.placement.costs import Costs
 from qshard.placement.passes import sector_gates
 from qshard.placement.placement import place
@@ -26,10 +25,10 @@ from qshard.rank.requests import Evaluate
 from qshard.rank.worker import Worker
 from qshard.state.layout import conditions_at
 from qshard.sweeps.sector.gates import direct
-from tests.rank.test_overlap import bridges_in
 from tests.support.meshes import run_on_mesh
 from tests.support.random_problems import random_pauli_sum
 from tests.support.ranks import outcome_of, run_ranks
+from tests.support.schedules import allow_tiny_pieces, bridges_in
 from tests.support.sectors import conserving_circuit, logical_indices, spin_qubits
 
 
@@ -94,8 +93,7 @@ def test_answers_are_those_of_the_full_vector_with_the_same_bits_on_any_ranks(ki
 @pytest.mark.parametrize("kind", ["real", "complex"])
 def test_direct_exchanges_in_pieces_beside_passes_change_no_bit(kind, monkeypatch):
     monkeypatch.setattr(sector_gates, "_DIRECT_ROUND_DOUBLES", 1 << 13)
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     rng = np.random.default_rng(1)
     circuit = doubles_then_singles(rng, 11, 5, 100, ("", IMAGINARY * (kind == "complex")))
     plan = make_plan(Problem(circuit, random_pauli_sum(rng, 22, 30)), 16, storage="sector")

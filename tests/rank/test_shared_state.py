@@ -8,6 +8,7 @@ from msgspec import Struct
 from qshard.compiler.planner import make_plan
 from qshard.errors import InputError
 from qshard.placement.placement import place
+from qshard.placement.schedule import phases as scheduling
 from qshard.rank.program import Program
 from qshard.rank.queries import Largest
 from qshard.rank.requests import Evaluate, Prepare
@@ -72,11 +73,11 @@ def test_a_worker_s_arrangement_is_the_same_whichever_program_ran_first():
 
 def test_ranks_compare_the_pieces_of_the_whole_state_s_program_too(monkeypatch):
     plan, params = half_plan()
-    program, arrange = Program(plan, place(plan, 2)), LocalState._arrange
+    program, arrange = Program(plan, place(plan, 2)), LocalState.schedule
 
-    def differing(state, phase, start, stop):
+    def differing(state, phase, *options):
         is_odd = state.mesh.rank and state.program is program.whole and phase == "observable 0"
-        return [] if is_odd else arrange(state, phase, start, stop)
+        return scheduling.one_by_one([]) if is_odd else arrange(state, phase, *options)
 
     def serve(mesh):
         worker = Worker(program, mesh, 1, Path())
@@ -84,5 +85,5 @@ def test_ranks_compare_the_pieces_of_the_whole_state_s_program_too(monkeypatch):
         with pytest.raises(InputError, match="cut remaps differently"):
             worker.handle(Prepare(params, queries=(Largest(1),)))
 
-    monkeypatch.setattr(LocalState, "_arrange", differing)
+    monkeypatch.setattr(LocalState, "schedule", differing)
     assert run_on_mesh(serve, [1, 1]) == [None, None]

@@ -18,12 +18,10 @@ from qshard.compiler.sector.stages import segments
 from qshard.model import reference
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.placement import overlap
 from qshard.placement import placement as placing
 from qshard.placement.costs import Costs
 from qshard.placement.dealing import deal, split
 from qshard.placement.moves import Remap, SpinSwap
-from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import place
 from qshard.placement.traffic import Traffic
 from qshard.rank.program import Program
@@ -36,6 +34,7 @@ from tests.support.meshes import run_on_mesh
 from tests.support.molecules import random_molecule
 from tests.support.random_problems import random_pauli_sum
 from tests.support.ranks import outcome_of, run_ranks, state_digest
+from tests.support.schedules import allow_tiny_pieces, schedule_of, sent_in_pieces
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 HOPS = PauliSum.from_terms([(1 + k / 7, f"X{k} X{k + 2}") for k in range(16)])
@@ -94,15 +93,13 @@ def test_answers_are_those_of_the_full_vector_with_the_same_bits_on_any_ranks(ki
 
 @pytest.mark.parametrize("machines", [(1, 1, 1), (2, 2)])
 def test_swaps_in_pieces_change_no_bit(machines, monkeypatch):
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     problem, params = problem_of("lucj", 9, (4, 4))
     plan, ranks = plan_with_global_rows(Problem(problem.circuit, HOPS), 2), sum(machines)
     placement = place(plan, ranks)
     for name in "forward", "backward":
-        work = overlap.overlapped(plan, name, placement.phases[name].actions, placement.ownership)
-        sliced = [each for each in work if isinstance(each, PipelinedRemap)]
-        assert any(isinstance(each.remap, SpinSwap) and len(each.pieces) > 2 for each in sliced)
+        sent = sent_in_pieces(schedule_of(plan, placement, name))
+        assert any(isinstance(action, SpinSwap) and len(pieces) > 2 for action, pieces in sent)
     found = answers(plan, ranks, params, threads=2, machines=machines)
     assert found[1:].tobytes() == answers(plan, 1, params)[1:].tobytes()
 

@@ -8,7 +8,6 @@ from qshard.arithmetic.sector_gates import SectorStripPass
 from qshard.compiler.planner import make_plan
 from qshard.compiler.sector.stages import segments
 from qshard.model.problem import Problem
-from qshard.placement import overlap
 from qshard.placement.costs import Costs
 from qshard.placement.placement import place
 from qshard.rank.program import Program
@@ -17,6 +16,7 @@ from tests.rank.test_sector_sweeps import doubles_then_singles, kinds_in
 from tests.support.damage import missed, negate_an_amplitude, strike_at_each_moment
 from tests.support.random_problems import random_pauli_sum
 from tests.support.ranks import outcome_of
+from tests.support.schedules import allow_tiny_pieces
 from tests.support.sector_gates import use_strips
 from tests.support.sectors import logical_indices
 
@@ -47,8 +47,7 @@ def test_answers_are_those_of_the_full_vector_with_the_same_bits_on_other_ranks(
     np.testing.assert_allclose(found.gradient, wanted.gradient, atol=1e-11, rtol=0)
     assert np.count_nonzero(found.gradient[params == 0]) > 10
 
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    allow_tiny_pieces(monkeypatch)
     for machines in (1,), (1, 1), (3, 2):
         other = outcome_of(plan, sum(machines), request, threads=3, machines=machines)
         assert (other.energy, other.gradient.tobytes()) == (found.energy, found.gradient.tobytes())

@@ -13,8 +13,8 @@ from qshard.errors import AttemptError, CorruptionError
 from qshard.exchange.window import Window
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
-from qshard.placement import overlap, short_runs
 from qshard.placement.placement import place
+from qshard.placement.schedule import phases as scheduling
 from qshard.rank.position import RankPosition
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes, DensityMatrices
@@ -29,6 +29,7 @@ from tests.rank.test_averaging import averaged_problem
 from tests.rank.test_half_storage import problem_of
 from tests.support.meshes import run_on_mesh
 from tests.support.recurrence import NAMES, Recurrence
+from tests.support.schedules import allow_tiny_pieces, bridges_in
 
 LBFGS, SPSA = OptimizerSettings("lbfgs"), OptimizerSettings("spsa")
 
@@ -49,9 +50,9 @@ class Relay:
             try:
                 return self.worker.handle(request)
             except Left:
-                arranged = self.worker._state.instructions
+                arranged = self.worker._state.schedules
                 self.worker, self.handovers = Worker(*self._arguments), self.handovers + 1
-                self.worker._state.instructions = arranged  # That would be most of the time.
+                self.worker._state.schedules = arranged  # That would be most of the time.
                 self.worker.stand_by()
                 self.worker.take_over(self._position, self._arrive)
 
@@ -148,9 +149,8 @@ def test_a_request_that_moves_at_every_pause_point_has_the_same_bits(
     name, requests, tmp_path, monkeypatch
 ):
     for limit in "LEAST_CORE_S", "FEWEST_DOUBLES":
-        monkeypatch.setattr(short_runs, limit, 0)
-    for limit in "LEAST_PIECE_BYTES", "LEAST_TRANSFER_BYTES":
-        monkeypatch.setattr(overlap, limit, 1)
+        monkeypatch.setattr(scheduling, limit, 0)
+    allow_tiny_pieces(monkeypatch)
     problem, plan, params = planned(name)
     program, asked = Program(plan, place(plan, 3)), requests(problem, params)
 
@@ -225,6 +225,5 @@ def test_a_rank_that_leaves_checks_the_tables_that_it_has_computed_from(tmp_path
 
 
 def test_a_pause_point_lies_between_the_halves_of_a_pass(monkeypatch):
-    for limit in "LEAST_PIECE_BYTES", "LEAST_TRANSFER_BYTES":
-        monkeypatch.setattr(overlap, limit, 1)
-    assert overlapping.bridges_in(planned("bridged")[1], 3, "hamiltonian")
+    allow_tiny_pieces(monkeypatch)
+    assert bridges_in(planned("bridged")[1], 3, "hamiltonian")

@@ -8,6 +8,7 @@ import pytest
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
+from qshard.rank.executor import Executor
 from qshard.rank.program import Program
 from qshard.rank.requests import Prepare
 from qshard.rank.state import LocalState
@@ -71,14 +72,15 @@ def with_a_wrong_first_angle(patch):
 def with_wrong_passes(patch, is_hit=lambda _: True):
     """Each changes the sign of its shards, and keeps up the checksum."""
 
-    def run_wrongly(state, phase, start, stop, part, run=LocalState._run_passes):
-        run(state, phase, start, stop, part)
+    def run_wrongly(executor, phase, start, stop, *others, run=Executor._run_passes):
+        run(executor, phase, start, stop, *others)
+        state = executor.state
         if is_hit(start):
             before = state.digest_sums()[:, -1].sum()
             state.work.psi *= -1
             state.work.checksum += state.digest_sums()[:, -1].sum(keepdims=True) - before
 
-    patch.setattr(LocalState, "_run_passes", run_wrongly)
+    patch.setattr(Executor, "_run_passes", run_wrongly)
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,7 @@ from qshard.optimizers.state import join_blocks
 from qshard.rank import answers, growing, position_store, saving
 from qshard.rank import worker as worker_module
 from qshard.rank.eigen.trips import VectorTrip
+from qshard.rank.executor import Executor
 from qshard.rank.position import RankPosition
 from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
@@ -37,7 +38,7 @@ from tests.support.meshes import run_on_mesh
 from tests.support.searches import OPERATIONS
 
 LONG_CALLS = (
-    (LocalState, "_run_passes"),
+    (Executor, "_run_passes"),
     (LocalState, "digest_sums"),
     (LocalState, "check_copies"),
     (VectorTrip, "run_here"),

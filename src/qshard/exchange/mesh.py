@@ -148,7 +148,9 @@ class Mesh:
         team: Team,
     ) -> None:
         """Exchange pairs of a local and a global bit of the physical index, in place."""
-        self.start_remap(vectors, swaps, ownership, team, EVERYTHING, is_middle=True)()
+        self.start_remap(
+            vectors, swaps, ownership, team, EVERYTHING, is_middle=True, may_block=True
+        )()
 
     def start_remap(
         self,
@@ -159,12 +161,14 @@ class Mesh:
         piece: Piece,
         *,
         is_middle: bool,
+        may_block: bool = False,
         keeps_signs: bool = False,
     ) -> Callable[[], None]:
         """Remap one piece. The team is free again on return, and TCP goes on in the background.
 
         Until the function that is returned has been called, leave the piece alone, and make no
-        call on the mesh but this one.
+        call on the mesh but this one. If it `may_block`, this thread serves links too, which is
+        quicker for a caller that has nothing else to do.
         """
         is_shared = np.count_nonzero(self.exchanger.shared.slots >= 0) > 1
         arena = self._arena if is_shared else None
@@ -177,6 +181,7 @@ class Mesh:
             team,
             piece,
             is_middle,
+            may_block,
             keeps_signs,
         )
 

@@ -32,7 +32,8 @@ def start_remap(
     team: Team,
     piece: Piece,
     is_middle: bool,
-    keeps_signs: bool = False,
+    may_block: bool,
+    keeps_signs: bool,
 ) -> Callable[[], None]:
     """Start to remap one piece, and return the function that finishes it.
 
@@ -66,7 +67,6 @@ def start_remap(
     if is_middle:
         fault_context(spin_swap=int(patches is not None))
         exchanger.hook.expect("remap.halfway", exchange.rows)
-    may_block = is_middle and not piece.fixed
     wait = exchanger.start_remap(exchange, team, may_block=may_block, may_time=is_middle)
     threads = 1 + own_rows // ROWS_PER_TICKET
     if own_rows and ownership.sector:

@@ -124,7 +124,7 @@ class Replay:
                 arrays[at][0], arrays[at][1:] = changed.sum(axis=0), 0
 
     def pause_point(self, phase: str) -> None:
-        """Mark a place that all ranks pass, with nothing on the wire or in scratch memory."""
+        """Mark a place that all ranks pass, with the same sends queued and nothing in scratch."""
         if not (self._is_recording and self.at_pause_point):
             return
         self.phase = phase

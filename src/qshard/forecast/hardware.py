@@ -6,14 +6,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.errors import InputError
-from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
+from qshard.placement.costs import CORE_S_PER_BYTE, PLANNED, PLANNED_BYTES_PER_S, Costs
 
 SMALL_MESSAGE_BYTES = 128 << 10
 """A link loses less on a smaller message, in proportion."""
-CORE_S_PER_BYTE = 0.9e-9
-"""Processor time to send a byte over encrypted TCP and receive one, at a core speed of 1."""
-NARROWED_SHARE = 0.925
-"""What TCP carries of the amplitudes' bytes, without the exponent bits that neighbours share."""
 
 _TOLERATED_LOSS = 0.003
 _QUEUE_S = 0.015

@@ -14,6 +14,10 @@ from qshard.arrays import Floats
 NETWORK_EFFICIENCY = 0.9
 """The share of the plain sockets' rate that a step gets."""
 PLANNED_BYTES_PER_S = 25e9 / 8
+CORE_S_PER_BYTE = 0.9e-9
+"""Processor time to send a byte over encrypted TCP and receive one, at a core speed of 1."""
+NARROWED_SHARE = 0.925
+"""What TCP carries of the amplitudes' bytes, without the exponent bits that neighbours share."""
 MOST_CORE_SHARE = 0.75
 """If sending keeps more of the cores busy, remaps go whole. Passes beside them would find little
 idle time, and lose their cores to the links' threads (journal/busy-links.md)."""
@@ -42,6 +46,12 @@ class Costs(Struct, frozen=True):
         """Its link holds up all its cores, unless they cannot even keep the link busy."""
         core_s = max(cores / (NETWORK_EFFICIENCY * bytes_per_s), core_s_per_byte)
         return cls(8e9 * core_s, bytes_per_s=bytes_per_s)
+
+    @property
+    def idle_nanoseconds(self) -> float:
+        """Return about how much other work the cores can do while one double is sent."""
+        on_the_wire = NARROWED_SHARE * self.sent_nanoseconds
+        return max(on_the_wire - 8e9 * CORE_S_PER_BYTE, (1 - MOST_CORE_SHARE) * on_the_wire)
 
     def remap_nanoseconds(self, vectors: int, swapped_bits: int) -> float:
         """On the wire, for each double of one vector. One part in 2^swapped_bits stays."""

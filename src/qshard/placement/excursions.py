@@ -7,10 +7,8 @@ home groups lead, which hides most. In `detours.py` the overflow shards do, whic
 See journal/excursions.md.
 """
 
-from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,22 +16,9 @@ from qshard.arithmetic.plan import Phase
 from qshard.placement.global_sets import Top, keep_longest
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle, moves_between, remaps_to
 from qshard.placement.passes.row import single_passes
-from qshard.placement.pipeline import PipelinedRemap
-from qshard.placement.timing import Workload
 from qshard.placement.walk import PlacedPhase
 from qshard.state.layout import Layout, Shape, Side, bring_lowest, conditions_at, mask_of
 from qshard.state.ownership import Ownership
-
-_MOST_BESIDE = 3
-"""Actions beside one remap. Ranks cannot pause until it has arrived."""
-
-
-class ExcursionStep(NamedTuple):
-    """One action of the overflow shards."""
-
-    action: Action
-    beside: tuple[Action, ...] = ()
-    """What the home groups do while it is on the wire, if it is a remap."""
 
 
 def allows_excursions(phase: Phase) -> bool:
@@ -119,54 +104,3 @@ class _Excursion:
 def _sent_vectors(actions: Iterable[Action]) -> float:
     remaps = (action for action in actions if isinstance(action, Remap))
     return sum(remap.vectors * (1 - 1 / (1 << len(remap.swaps))) for remap in remaps)
-
-
-def interwoven(
-    order: Iterable[Action | PipelinedRemap],
-    placed: PlacedPhase,
-    part: slice,
-    phase: Phase,
-    workload: Workload,
-) -> Iterator[Action | PipelinedRemap | ExcursionStep]:
-    """Put the excursions of a `part` of the phase's actions into the `order` of that part.
-
-    The swaps that were made so far say where each belongs, also if remaps go in several hops.
-    """
-    if not placed.excursions:
-        yield from order
-        return
-    by_swaps: dict[int, list[Action]] = defaultdict(list)
-    swaps = 0
-    for index, action in list(enumerate(placed.actions))[part]:
-        swaps += len(action.swaps) if isinstance(action, Remap) else 0
-        by_swaps[swaps] += placed.excursions.get(index, ())
-    swaps, at_home = 0, list[Action]()
-    for instruction in order:
-        if isinstance(instruction, PassRange):
-            at_home += single_passes(instruction, phase)
-        elif isinstance(instruction, Shuffle):
-            at_home.append(instruction)
-        else:
-            yield from _side_by_side(by_swaps[swaps], at_home, phase, workload)
-            yield instruction
-            remap = instruction.remap if isinstance(instruction, PipelinedRemap) else instruction
-            swaps, at_home = swaps + len(remap.swaps), []
-    yield from _side_by_side(by_swaps[swaps], at_home, phase, workload)
-
-
-def _side_by_side(
-    excursion: Sequence[Action], at_home: Sequence[Action], phase: Phase, workload: Workload
-) -> Iterator[Action | ExcursionStep]:
-    """Give each remap of an excursion about as much of the home groups' work."""
-    waiting = deque((action, workload.nanoseconds(action, phase)) for action in at_home)
-    remaps = sum(isinstance(action, Remap) for action in excursion)
-    for action in excursion:
-        beside: list[Action] = []
-        if isinstance(action, Remap):
-            due, remaps = sum(nanoseconds for _, nanoseconds in waiting) / remaps, remaps - 1
-            while waiting and due > 0 and len(beside) < _MOST_BESIDE:
-                own, nanoseconds = waiting.popleft()
-                beside.append(own)
-                due = due - nanoseconds if len(waiting) > remaps else 0
-        yield ExcursionStep(action, tuple(beside))
-    yield from (action for action, _ in waiting)

@@ -6,15 +6,14 @@ nearly twice the bytes. A hop over the bits that lie inside a machine sends noth
 rank with one peer on each other machine. A spin swap cannot be made in parts.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 
 from qshard.placement.costs import PLANNED, Costs
-from qshard.placement.direct_runs import Travelling
-from qshard.placement.moves import Action, Remap, SpinSwap
+from qshard.placement.moves import Action, Remap
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import conditions_at, mask_of
 from qshard.state.ownership import Ownership
@@ -42,17 +41,17 @@ class HopChooser:
         self._doubles, self._costs = ownership.most_doubles, costs
         self._unmoved = tuple(range(ownership.shard_bits + ownership.global_bits))
         self._cheapest = cache(self._find_cheapest)
+        self.leaves_a_machine = cache(self._leaves_a_machine)
 
-    def leaves_a_machine(self, remap: Travelling) -> bool:
-        if isinstance(remap, SpinSwap):
-            return bool(self._is_far.any())
-        groups = self._indices & ~mask_of(high for _, high in remap.swaps)
+    def _leaves_a_machine(self, bits: int) -> bool:
+        """Tell whether shards that differ only in these bits lie on different machines."""
+        groups = self._indices & ~bits
         _, firsts, group_of = np.unique(groups, return_index=True, return_inverse=True)
         return bool((self._homes != self._homes[firsts][group_of]).any())
 
-    def split(self, actions: Sequence[Action]) -> Iterator[Action]:
+    def split(self, actions: Iterable[Action]) -> Iterator[Action]:
         for action in actions:
-            if not isinstance(action, Remap) or isinstance(action, SpinSwap):
+            if type(action) is not Remap or action.scope != "all":
                 yield action
                 continue
             bits = tuple(sorted(high for _, high in action.swaps))

@@ -8,7 +8,7 @@ from msgspec import Struct
 from qshard.state.layout import Layout, Parities
 
 Scope: TypeAlias = Literal["all", "home", "overflow"]
-"""The shards that a move is made in. Only phases with excursions tell the last two apart."""
+"""The shards that an action is made in. Only phases with excursions tell the last two apart."""
 
 
 class Remap(Struct, frozen=True, tag=True):
@@ -52,6 +52,7 @@ class PassRange(Struct, frozen=True, tag=True):
     start: int
     stop: int
     layout: Layout
+    scope: Scope = "all"
 
 
 Action: TypeAlias = Remap | SpinSwap | Shuffle | PassRange

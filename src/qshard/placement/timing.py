@@ -9,12 +9,14 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.arrays import Floats
 from qshard.placement.costs import Rates, WorkCounts
-from qshard.placement.moves import Action, PassRange, Remap, SpinSwap
+from qshard.placement.moves import Action, PassRange, Remap, Scope, SpinSwap
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.walk import PlacedPhase
+from qshard.state.layout import Parities
 from qshard.state.ownership import Ownership
 
 _PLAIN_TRIPS = {1: 4, 2: 5}
@@ -71,7 +73,17 @@ class Workload:
             doubles = action.vectors * self._doubles_in[action.scope]
             return [(sector_kind if self._sector else "moves", doubles)]
         sites = sites_of(action, phase, self.holdings)
-        return [counts for each, site in sites for counts in row_of(each).work(each, site)]
+        work = [counts for each, site in sites for counts in row_of(each).work(each, site)]
+        if action.scope == "all":
+            return work
+        shares = self._doubles_in[action.scope] / self._doubles
+        return [(kind, shares * counts) for kind, counts in work]
+
+    def doubles_in(self, scope: Scope, reached: Parities) -> Floats:
+        """Count each rank's doubles of one vector that are in the scope and may not be zero."""
+        doubles = self.holdings.reached(reached) if reached else self._doubles
+        counts: Floats = doubles * (self._doubles_in[scope] / self._doubles)
+        return counts
 
     def _longest(self, work: WorkCounts) -> float:
         """Return the last rank's nanoseconds, times the cores of the rank that has most."""

@@ -36,6 +36,14 @@ class PlacedPhase(Struct, frozen=True):
         own = (action for excursion in self.excursions.values() for action in excursion)
         return *self.actions, *(action for action in own if not isinstance(action, PassRange))
 
+    def in_order(self, part: slice = slice(None)) -> Iterator[Action]:
+        """Yield `part` of the actions with their excursions, each with the scope that it has."""
+        for index in range(len(self.actions))[part]:
+            yield from (replace(own, scope="overflow") for own in self.excursions.get(index, ()))
+            action = self.actions[index]
+            is_at_home = self.excursions and isinstance(action, PassRange)
+            yield replace(action, scope="home") if is_at_home else action
+
 
 class LayoutWalk:
     """Goes once through a chain of phases, from `layout`.

@@ -9,7 +9,7 @@ from itertools import chain
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_context
 from qshard.kernels.team import Team, allocate
-from qshard.placement.direct_runs import DirectRun
+from qshard.placement.moves import PassRange
 from qshard.state.slices import Piece, Slice
 from qshard.sweeps.sector.borrowing import RoundMemory, Stage, Transfer, buffer_doubles, swap_parts
 from qshard.sweeps.workspace import Sweep, Workspace
@@ -35,8 +35,8 @@ class BackgroundPasses:
         self._on_arrival: list[_Call] = []
         self._last_piece: Piece | None = None
 
-    def start(self, sweep: Sweep, work: Workspace, run: DirectRun, piece: Piece) -> _Call:
-        """Queue one piece, and return the function that waits for it once all are queued."""
+    def start(self, sweep: Sweep, work: Workspace, run: PassRange, piece: Piece) -> _Call:
+        """Queue one piece, and return the function that waits for it."""
         self._team.limit, monitor = work.team.limit, self._mesh.exchanger.monitor
         exchange = partial(self._mesh.exchange_buffers, self._team)
         self._last_piece, ends = piece, [futures.Future[None]() for _ in piece.values]

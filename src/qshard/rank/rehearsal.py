@@ -20,10 +20,12 @@ from qshard.numerics.seals import hash_of
 from qshard.optimizers.method import alone
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.passes.row import single_passes
+from qshard.placement.schedule.phases import one_by_one
+from qshard.placement.schedule.tasks import Schedule
 from qshard.rank.eigen.starts import rest
 from qshard.rank.eigen.trips import LAM, PSI, VectorTrip
 from qshard.rank.evaluation import chain_rule_terms
-from qshard.rank.state import AnyInstruction, LocalState
+from qshard.rank.state import LocalState
 from qshard.rank.trial_stage import kinds_in, trial_stage
 
 
@@ -45,9 +47,9 @@ def rehearse(state: LocalState, params: Floats) -> int:
         if plan.search:
             start = (_rehearse_trip(state),)
         work.is_rehearsal = True
-        for phase, instructions in sweeps:
-            state.execute(instructions, phase)
-            if instructions:  # The adjoint undoes the circuit, and might undo its mistakes too.
+        for phase, schedule in sweeps:
+            state.executor.run(schedule, phase)
+            if schedule.tasks:  # The adjoint undoes the circuit, and might undo its mistakes too.
                 hashes.append(hash_of([*vectors, work.checksum]))
         work.is_rehearsal, work.copies[:] = False, 0  # Made-up copies match no original.
         memory_fault_point("handover.rehearsed", work.psi)
@@ -61,23 +63,23 @@ def rehearse(state: LocalState, params: Floats) -> int:
     return hash_of([*found, np.array([_flushes_subnormals()])])
 
 
-def _sweeps(state: LocalState) -> Iterator[tuple[str, Sequence[AnyInstruction]]]:
-    """Yield the phases that are rehearsed, in order, each with its instructions."""
+def _sweeps(state: LocalState) -> Iterator[tuple[str, Schedule[Action]]]:
+    """Yield the phases that are rehearsed, in order, each with its schedule."""
     plan, placed = state.program.plan, state.program.placement.phases
     if plan.search:
-        yield "hamiltonian", state.instructions("hamiltonian", None, None)
+        yield "hamiltonian", state.schedule("hamiltonian")
         return
     if "hamiltonian" not in plan.phases:
-        yield "forward", _sample_of(plan.phases["forward"], placed["forward"].actions)
+        yield "forward", one_by_one(_sample_of(plan.phases["forward"], placed["forward"].actions))
         return
     for phase in "forward", "basis":
-        yield phase, state.instructions(phase, None, None)
-    yield "singles", state.moves_of("singles")
+        yield phase, state.schedule(phase)
+    yield "singles", one_by_one(state.moves_of("singles"))
     if "backward" in plan.phases:
-        yield "hamiltonian", state.instructions("hamiltonian", None, plan.before_adjoint.stop)
-        yield "backward", state.instructions("backward", None, None)
+        yield "hamiltonian", state.schedule("hamiltonian", plan.before_adjoint)
+        yield "backward", state.schedule("backward")
     else:
-        yield "hamiltonian", state.instructions("hamiltonian", None, None)
+        yield "hamiltonian", state.schedule("hamiltonian")
 
 
 def _sample_of(phase: Phase, actions: Sequence[Action]) -> list[Action]:

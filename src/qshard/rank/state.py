@@ -2,21 +2,19 @@
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from functools import cache, cached_property, partial
+from functools import cache, partial
 from hashlib import sha256
-from itertools import groupby
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple
 
 import numpy as np
 
+from qshard import codec
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError, InputError
-from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.replay import Replay
-from qshard.exchange.shuffle import shuffle
-from qshard.faults import INJECTED_DAMAGE, fault_context, fault_point, memory_fault_point
+from qshard.faults import INJECTED_DAMAGE, fault_context, fault_point
 from qshard.kernels.state import lookup  # noqa: F401  It must be loaded before ranks are forked.
 from qshard.kernels.state.digest import (
     COARSE_BITS,
@@ -32,15 +30,10 @@ from qshard.numerics.custody import Custody, ValueSeal
 from qshard.numerics.exact import zero_sums
 from qshard.numerics.seals import Seal, arrays_in, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
-from qshard.placement.direct_runs import Travelling
-from qshard.placement.excursions import ExcursionStep, interwoven
-from qshard.placement.moves import Action, PassRange, Remap, Shuffle
-from qshard.placement.overlap import Instruction, overlapped
-from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, Wait
-from qshard.placement.short_runs import in_short_runs
-from qshard.placement.timing import Workload
-from qshard.rank.background import BackgroundPasses
-from qshard.rank.excursions import start_on_overflow
+from qshard.placement.moves import Action, PassRange
+from qshard.placement.schedule.phases import Scheduler, one_by_one
+from qshard.placement.schedule.tasks import Schedule
+from qshard.rank.executor import Executor
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
@@ -48,15 +41,10 @@ from qshard.rank.refilling import refilled
 from qshard.rank.stopwatch import Stopwatch
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
-from qshard.state.slices import WHOLE, Piece, Slice
 from qshard.sweeps.workspace import Workspace
 
 _DOUBLES_PER_THREAD = 1 << 17
 """A plain trip through fewer than this is over before another thread could start."""
-_DENSITY_PARTS = 16
-"""Density passes have no good forecast, so they run in parts whose pace shows the time left."""
-
-AnyInstruction: TypeAlias = Instruction | ExcursionStep
 
 
 class Digest(NamedTuple):
@@ -93,6 +81,7 @@ class LocalState:
         )
         self.team = threads if isinstance(threads, Team) else Team(threads)
         self.replay = mesh.replay = Replay(lambda: self.team.progress)
+        self.executor = Executor(self)
         self._set_up(program)
 
     def _set_up(self, program: Program) -> None:
@@ -101,7 +90,10 @@ class LocalState:
         self.layout = program.placement.start_layout
         self.drop_integrals()
         self.team.scratch(program.scratch_doubles)
-        self.instructions = cache(self._arrange)
+        self._scheduler = Scheduler(
+            program.plan, self.ownership, mesh.machines, program.placement.costs
+        )
+        self.schedules: dict[tuple[str, int | None, int | None, bool], Schedule[Action]] = {}
         self._compare_pieces_once = cache(self._compare_pieces)
         self._offsets = sealed_cache()(self._find_offsets)
         self.digest_keys = sealed_cache(2)(self._make_digest_keys)
@@ -200,13 +192,13 @@ class LocalState:
         assert not self.program.plan.has_late_terms
         for seal in self._integral_seals:
             seal.check()
-        self._sweeps, self._integral_seals = self.program.sweeps, []  # Free the last tables first.
+        self.sweeps, self._integral_seals = self.program.sweeps, []  # Free the last tables first.
         self.integrals, sweep, self._integral_seals = refilled(self.program, compute)
-        self._sweeps = self.program.sweeps | {"hamiltonian": sweep}
+        self.sweeps = self.program.sweeps | {"hamiltonian": sweep}
 
     def drop_integrals(self) -> None:
         """Go back to the plan's own tables."""
-        self._sweeps, self._integral_seals, self.integrals = self.program.sweeps, [], None
+        self.sweeps, self._integral_seals, self.integrals = self.program.sweeps, [], None
 
     def check_seals(self) -> None:
         """Check the point's angles and integrals, after their last use."""
@@ -257,11 +249,12 @@ class LocalState:
         """Run a phase, or `part` of its actions, and charge the time to `label`."""
         fault_context(phase=label or phase)
         self.timeline.enter(phase)
+        in_pieces = True
         if self.mesh.exchanger.tcp:
             self.replay.result_of(None, self._compare_pieces_once)
+            in_pieces = not self.replay.result_of(bool, self._is_busy)
         with self.stopwatch.timing(label or phase), self.custody.resting():
-            instructions = self.instructions(phase, part.start, part.stop)
-            self.execute(self._overlapping_if_it_pays(instructions), phase)
+            self.executor.run(self.schedule(phase, part, in_pieces), phase)
 
     def skip(self, phase: str) -> None:
         """Make only the moves of a phase that just measures, if the plan has it."""
@@ -272,69 +265,33 @@ class LocalState:
         actions = placed.actions if placed else ()
         return [action for action in actions if not isinstance(action, PassRange)]
 
-    def _overlapping_if_it_pays(
-        self, instructions: Iterable[AnyInstruction]
-    ) -> Iterator[AnyInstruction]:
-        """Yield plain actions in place of pipelines, if sending keeps the cores busy.
+    def execute(self, actions: Iterable[Action], phase: str = "forward") -> None:
+        """Do the actions one after another."""
+        self.executor.run(one_by_one(actions), phase)
 
-        Any remap may time the network anew, but those that share halves of a pass must go alike.
-        """
-        is_busy = False
-        for instruction in instructions:
-            if not isinstance(instruction, PipelinedRemap):
-                yield instruction
-                continue
-            if instruction.before.half is None:
-                is_busy = self.replay.result_of(bool, self._is_busy)
-            yield from instruction.actions if is_busy else [instruction]
+    def schedule(
+        self, phase: str, part: slice = slice(None), in_pieces: bool = True
+    ) -> Schedule[Action]:
+        """Return the schedule of a phase, or of `part` of its actions. It is made once."""
+        if (key := (phase, part.start, part.stop, in_pieces)) not in self.schedules:
+            placed, may_pause = self.program.placement.phases[phase], self.replay.at_pause_point
+            self.schedules[key] = self._scheduler.schedule(
+                phase, placed, part, in_pieces=in_pieces, may_pause=bool(may_pause)
+            )
+        return self.schedules[key]
 
     def _is_busy(self) -> bool:
+        """Tell whether sending keeps the cores so busy that exchanges had better go whole."""
         return self.mesh.exchanger.core_share > MOST_CORE_SHARE
-
-    def execute(self, instructions: Iterable[AnyInstruction], phase: str = "forward") -> None:
-        for instruction in instructions:
-            self.replay.pause_point(phase)
-            self.layout = self.replay.result_of(Layout, self._carry_out, instruction, phase)
-
-    def _carry_out(self, instruction: AnyInstruction, phase: str) -> Layout:
-        fault_context(overlapped=int(isinstance(instruction, PipelinedRemap)))
-        if isinstance(instruction, PipelinedRemap):
-            self._overlap(instruction, phase)
-            for action in instruction.actions:
-                self._note(action, phase)
-        elif isinstance(instruction, ExcursionStep):
-            finish = start_on_overflow(self, instruction.action, self._sweeps[phase], phase)
-            for action in instruction.beside:
-                self._carry_out(action, phase)
-            finish()
-        else:
-            self._compute(instruction, phase, WHOLE)
-            self._note(instruction, phase)
-        return self.layout
-
-    def _arrange(self, phase: str, start: int | None, stop: int | None) -> Sequence[AnyInstruction]:
-        placed = self.program.placement.phases[phase]
-        actions, has_excursions = placed.actions[start:stop], bool(placed.excursions)
-        plan, machines, costs = self.program.plan, self.mesh.machines, self.program.placement.costs
-        order: Sequence[Instruction] = actions
-        if self.mesh.exchanger.tcp:
-            order = overlapped(
-                plan, phase, actions, self.ownership, machines, costs, has_excursions
-            )
-        if self.replay.at_pause_point:
-            order = list(in_short_runs(plan, phase, order, self.ownership))
-        if not has_excursions:
-            return order
-        workload = Workload(plan, self.ownership)
-        return list(interwoven(order, placed, slice(start, stop), plan.phases[phase], workload))
 
     @property
     def hash_of_pieces(self) -> bytes:
         """Of the program that is running. It is worked out once for each."""
         if self.program not in self._piece_hashes:
-            orders = (self.instructions(phase, None, None) for phase in self.program.plan.phases)
-            pieces = [[getattr(each, "pieces", None) for each in order] for order in orders]
-            found = sha256(repr(pieces).encode()).digest()
+            schedules = map(self.schedule, self.program.plan.phases)
+            found = sha256(
+                codec.encode([(own.actions, own.stretches) for own in schedules])
+            ).digest()
             self._piece_hashes[self.program] = found, ValueSeal("remaps' pieces", found)
         found, seal = self._piece_hashes[self.program]
         seal.check()
@@ -352,22 +309,6 @@ class LocalState:
         """
         if len(set(self.mesh.all_gather(self.hash_of_pieces))) > 1:
             raise InputError("the machines cut remaps differently. Install the same release on all")
-
-    def _overlap(self, overlap: PipelinedRemap, phase: str) -> None:
-        middle, finishers, finished = overlap.pieces[len(overlap.pieces) // 2], [], 0
-        for event in overlap.events:
-            self.mesh.exchanger.monitor.raise_failure()
-            match event:
-                case ComputeSlice(task, part):
-                    self._compute(task.action, phase, part)
-                case Piece():
-                    with self.stopwatch.timing("exchange"):
-                        finishers.append(self._send(overlap.remap, phase, event, event is middle))
-                case Wait(pieces):
-                    with self.stopwatch.timing("exchange"):
-                        for finish in finishers[finished:pieces]:
-                            finish()
-                    finished = max(finished, pieces)
 
     def _stream(
         self,
@@ -393,85 +334,6 @@ class LocalState:
         timed = self.stopwatch.timing("exchange")
         start = timed(self.mesh.exchange_buffers)
         return timed(start(self.team, sends, receives, in_background=in_background))
-
-    @property
-    def _live(self) -> list[Floats]:
-        return [self.work.psi] if self.work.lam is None else [self.work.psi, self.work.lam]
-
-    @cached_property
-    def _background(self) -> BackgroundPasses:
-        return BackgroundPasses(self.mesh, self.team.size)
-
-    def _send(
-        self, exchange: Travelling, phase: str, piece: Piece, is_middle: bool
-    ) -> Callable[[], None]:
-        if isinstance(exchange, Remap):
-            return self._start(exchange, phase, piece, is_middle)
-        return self._background.start(self._sweeps[phase], self.work, exchange, piece)
-
-    def _start(self, remap: Remap, phase: str, piece: Piece, is_middle: bool) -> Callable[[], None]:
-        # Between the passes of a visit, the check for damage counts the sign of a zero too.
-        keeps_signs = not self.ownership.sector and self.program.plan.phases[phase].turns_psi
-        vectors = self._live[: remap.vectors]
-        return self.mesh.start_remap(
-            vectors,
-            remap.swaps,
-            self.ownership,
-            self.team,
-            piece,
-            is_middle=is_middle,
-            keeps_signs=keeps_signs,
-        )
-
-    def _compute(self, action: Action, phase: str, part: Slice) -> None:
-        match action:
-            case Remap():
-                with self.stopwatch.timing("exchange"):
-                    self._start(action, phase, Piece(part.fixed, (part.value,)), part == WHOLE)()
-            case Shuffle(vectors=vectors) if self.ownership.sector:
-                live, rank = self._live[:vectors], self.mesh.rank
-                shuffle_columns(live, action, self.ownership, rank, self.team, part)
-            case Shuffle(before, after, vectors, scope="home"):
-                bits = self.ownership.of_home_groups.shard_bits
-                groups = [vector[: 1 << bits] for vector in self._live[:vectors]]
-                shuffle(groups, before, after, bits, self.team, part)
-            case Shuffle(before, after, vectors):
-                bits = self.ownership.shard_bits
-                shuffle(self._live[:vectors], before, after, bits, self.team, part)
-            case PassRange(start, stop) if self.program.plan.phases[phase].kind == "density":
-                count = len(self.program.plan.phases[phase].passes)
-                for first in range(start, stop, length := -(-count // _DENSITY_PARTS)):
-                    self._run_passes(phase, first, last := min(first + length, stop), part)
-                    self.timeline.mark(last / count)
-            case PassRange(start, stop):
-                with self.timeline.computing(phase, action, part):
-                    self._run_passes(phase, start, stop, part)
-
-    def _run_passes(self, phase: str, start: int, stop: int, part: Slice) -> None:
-        sweep = self._sweeps[phase]
-        if not self.work.overflow or self.program.placement.phases[phase].excursions:
-            sweep.run(self.work, slice(start, stop), part)
-            return
-        passes = self.program.plan.phases[phase].passes[start:stop]
-        for has_partner, group in groupby(each.partner > 0 for each in passes):
-            stop = start + len(list(group))
-            for work in [self.work] if has_partner else self.work.ranges():
-                sweep.run(work, slice(start, stop), part)
-            start = stop
-
-    def _note(self, action: Action, phase: str) -> None:
-        """The action is done on all slices, and nothing is on the wire."""
-        match action:
-            case Remap():
-                self.layout = action.layout_after(self.layout)
-            case Shuffle():
-                self.layout = action.after
-            case PassRange():
-                self.layout = self.program.layouts_after[phase][action.stop - 1]
-                with_data = self.program.plan.phases[phase].vectors_before(action.stop)
-                for name, vector in zip(("psi", "lam")[:with_data], self._live, strict=False):
-                    shards = vector[: len(vector) - self.ownership.format.padded(0)]
-                    memory_fault_point("memory.amplitude", shards, vector=name)
 
     def scan(
         self, kernel: Any, values: Floats, *arguments: Any, threads: int | None = None

@@ -170,11 +170,13 @@ class Worker:
     def pausing(self) -> Iterator[None]:
         """Enclose a stay at a pause point, which all ranks make at the same one."""
         with self._state.stopwatch.timing("exchange"):
+            self._state.executor.settle()
             yield
             self._state.meet_new_ranks()
 
     def position(self) -> RankPosition:
-        """Describe the pause point at which the rank stands."""
+        """Describe the pause point at which the rank stands, once its sends have arrived."""
+        self._state.executor.settle()
         state, now = self._state, self.timeline.now()
         needs_lam = state.work.lam is not None and self._replay.phase != "forward"
         position = RankPosition(

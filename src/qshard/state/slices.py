@@ -23,5 +23,9 @@ class Piece(NamedTuple):
     fixed: int = 0
     values: tuple[int, ...] = (0,)
 
+    @property
+    def share(self) -> float:
+        return len(self.values) / (1 << self.fixed.bit_count())
+
 
 EVERYTHING = Piece()

@@ -141,7 +141,7 @@ class Sweep(Protocol):
     """In passes."""
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
-        """Run some passes on a slice whose bits they leave alone; see `placement.overlap`.
+        """Run some passes on a slice whose bits they leave alone; see `placement.schedule`.
 
         A slice must get every pass in order. Only after the last is it sure to be in the layout.
         """

@@ -15,16 +15,18 @@ from qshard.compiler.sector.molecular import blocks
 from qshard.compiler.sector.molecular.costs import SectorCostModel
 from qshard.exchange.mesh import Mesh
 from qshard.numerics.exact import to_float
-from qshard.placement import overlap, streaming
+from qshard.placement import streaming
 from qshard.placement.dealing import deal, split
 from qshard.placement.moves import PassRange
 from qshard.placement.passes.table import TABLE
 from qshard.placement.placement import _place
-from qshard.rank.state import LocalState
+from qshard.placement.schedule import phases as scheduling
+from qshard.rank.executor import Executor
 from qshard.state.layout import members_of
 from qshard.sweeps.sector import pauli_rounds
 from qshard.sweeps.sector.molecular import opposite_spins, same_spin
 from tests.support.integrals import expected_lam, molecular_plan, random_operator, sector_shape
+from tests.support.schedules import allow_tiny_pieces
 from tests.support.sector_operators import global_mask_of, heisenberg, pauli_plan
 from tests.support.sectors import in_sector, random_sector_state, run_phase
 from tests.sweeps.sector.test_molecular import bits_of, choose_kernel
@@ -49,9 +51,8 @@ def small_work_counts(monkeypatch):
     monkeypatch.setattr(streaming, "_SHARED_DOUBLES_A_THREAD", 1000)
     monkeypatch.setattr(streaming, "LEAST_MESSAGE_DOUBLES", 1)
     monkeypatch.setattr(pauli_rounds, "PAULI_ROUND_DOUBLES", 100)
-    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
-    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
-    monkeypatch.setattr(overlap, "_LOWEST_SLICE_COLUMN_BIT", 0)
+    allow_tiny_pieces(monkeypatch)
+    monkeypatch.setattr(scheduling, "_LOWEST_SLICE_COLUMN_BIT", 0)
     for kind, row in TABLE.items():
         monkeypatch.setitem(TABLE, kind, dataclasses.replace(row, lane_bits=0))
 
@@ -124,18 +125,18 @@ def wire(request, monkeypatch):
 @pytest.mark.parametrize("name", ["complex", "long columns", "rows only"])
 def test_passes_run_in_slices_beside_the_remaps(name, wire, monkeypatch):
     (plan, _, psi), names = planned(name), ["Shuffle", "OppositeSpinPass", "SpinPass"]
-    fixed, compute = multiprocessing.RawArray("q", 3), LocalState._compute
+    fixed, compute = multiprocessing.RawArray("q", 3), Executor._compute
 
     def noting(self, action, phase, part):
         passes, is_run = plan.phases[phase].passes, isinstance(action, PassRange)
         for each in passes[action.start : action.stop] if is_run else [action]:
             kind = [type(each).__name__.endswith(name) for name in names]
-            if self.mesh.rank == 0 and any(kind):
+            if self.state.mesh.rank == 0 and any(kind):
                 fixed[kind.index(True)] |= part.fixed
         compute(self, action, phase, part)
 
     wanted = bits_of(run(plan, psi, (0, 0), 1))
-    monkeypatch.setattr(LocalState, "_compute", noting)
+    monkeypatch.setattr(Executor, "_compute", noting)
     assert bits_of(run(plan, psi, CASES[name][2], 3, threads=3, transport="tcp")) == wanted
     columns = (1 << plan.shape.sides[0].local_bits) - 1
     assert all(fixed)

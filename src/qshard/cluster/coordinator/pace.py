@@ -16,7 +16,7 @@ from qshard.cluster.protocol.peer_figures import (
     PeerFigures,
     unpack_figures,
 )
-from qshard.forecast.hardware import CORE_S_PER_BYTE
+from qshard.placement.costs import CORE_S_PER_BYTE
 
 _LEAST_BUSY_S = 0.02
 """In a sample."""

@@ -1,0 +1,90 @@
+"""What a schedule is made of: tasks, and the instructions that do their parts."""
+
+from collections.abc import Iterator
+from itertools import chain
+from typing import Generic, NamedTuple, TypeAlias, TypeVar
+
+from msgspec import Struct
+
+from qshard.state.slices import WHOLE, Piece, Slice
+
+A = TypeVar("A")
+
+
+class Buffer(NamedTuple):
+    """Memory, or anything else that two tasks must not use at once if one of them writes it."""
+
+    name: str
+    is_sliced: bool = True
+    """Whether a slice of a task uses only that slice of it."""
+
+
+class Task(Struct, Generic[A], frozen=True):
+    """One action for the cores or for the link, with all that decides its place in a schedule."""
+
+    action: A
+    writes: tuple[Buffer, ...]
+    """It may read them too. The work that is cut for an exchange is that on its first."""
+    reads: tuple[Buffer, ...] = ()
+    nanoseconds: float = 0.0
+    """Of the cores, for each double of the fullest rank's vector, as all times of a schedule."""
+    link_nanoseconds: float | None = None
+    """If it is an exchange, which the link takes in pieces while the cores go on."""
+    free: int = 0
+    """The bits that may cut it."""
+    depth: int = 0
+    """So many of them may cut it at once. An exchange goes in up to 2^depth pieces."""
+    swaps: tuple[tuple[int, int], ...] = ()
+    """The pairs of bits that an exchange swaps. If one of a pair cuts it, both do."""
+    finest: int = 1
+    """The first and last pieces of an exchange may be as small as one of so many."""
+
+    @property
+    def is_exchange(self) -> bool:
+        return self.link_nanoseconds is not None
+
+
+class Compute(NamedTuple):
+    """Do a slice of the task with this number."""
+
+    task: int
+    part: Slice = WHOLE
+    is_last: bool = True
+    """Of its task's slices."""
+
+
+class Send(NamedTuple):
+    """Queue a piece of an exchange. The link takes one after another."""
+
+    task: int
+    piece: Piece
+    number: int
+    """Among the schedule's sends, from 1."""
+    is_middle: bool
+    is_last: bool
+    """Of its task's pieces."""
+
+
+class Wait(NamedTuple):
+    """Wait until the sends up to this number have arrived."""
+
+    number: int
+
+
+Instruction: TypeAlias = Compute | Send | Wait
+
+
+class Schedule(Struct, Generic[A], frozen=True):
+    """Has the effect of its tasks, done one after another."""
+
+    tasks: list[Task[A]]
+    stretches: list[list[Instruction]]
+    """The instructions. Each task begins a stretch, and ranks can pause before any."""
+
+    @property
+    def actions(self) -> list[A]:
+        return [task.action for task in self.tasks]
+
+    @property
+    def instructions(self) -> Iterator[Instruction]:
+        return chain.from_iterable(self.stretches)

@@ -1,0 +1,219 @@
+"""The order of slices and pieces, checked at sizes that no test could run."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from qshard.compiler.planner import make_plan
+from qshard.model.problem import Problem
+from qshard.placement.costs import Costs
+from qshard.placement.moves import PassRange, Remap, Shuffle
+from qshard.placement.placement import place
+from qshard.placement.schedule.phases import LEAST_PIECE_BYTES, LEAST_TRANSFER_BYTES
+from qshard.placement.schedule.prices import waiting_nanoseconds
+from qshard.placement.schedule.queues import schedule
+from qshard.placement.schedule.tasks import Buffer, Send, Task, Wait
+from qshard.state.layout import bits_of, mask_of
+from tests.support import random_problems as random
+from tests.support.schedules import computed_beside, schedule_of, sent_in_pieces
+
+
+@cache
+def plan_of(qubits, ranks):
+    rng = np.random.default_rng(qubits)
+    circuit = random.random_circuit(rng, qubits, 300, 9, names=["ry", "rz", "cx", "cry"])
+    hamiltonian = random.random_pauli_sum(rng, qubits, 100, max_weight=4)
+    return make_plan(Problem(circuit, hamiltonian), ranks)
+
+
+PSI, LAM, COPY = map(Buffer, ["psi", "lam", "copy"])
+
+
+def work(nanoseconds, bits=(), writes=(PSI,), reads=()):
+    return Task("work", writes, reads, nanoseconds, free=mask_of(bits), depth=4)
+
+
+def exchange(nanoseconds, bits=range(6), writes=(PSI,), depth=4, **options):
+    return Task("exchange", writes, (), 0.0, nanoseconds, mask_of(bits), depth, **options)
+
+
+def duration(found, slowness=1):
+    """Return the time of a schedule, on a link that may be slower than it was made for."""
+    idle = [slowness * (task.link_nanoseconds or 0) for task in found.tasks]
+    return sum(task.nanoseconds for task in found.tasks) + waiting_nanoseconds(found, idle)
+
+
+def check_every_double(found):
+    """Each double gets each task once, after all that write its buffers or read what it writes."""
+    indices = np.random.default_rng(0).integers(1 << 62, size=1 << 12)
+    begins, ends = np.full((2, len(found.tasks), len(indices)), -1)
+    travelling, shares = {}, np.zeros(len(found.tasks))
+    for moment, instruction in enumerate(found.instructions):
+        if isinstance(instruction, Wait):
+            assert instruction.number in travelling
+            for number in [number for number in travelling if number <= instruction.number]:
+                ends[travelling.pop(number)] = moment
+            continue
+        at, (fixed, values) = instruction[:2]
+        covered = at, np.isin(indices & fixed, values)
+        assert (begins[covered] < 0).all()
+        begins[covered] = moment
+        shares[at] += np.size(values) / (1 << fixed.bit_count())
+        assert instruction.is_last == (shares[at] == 1)
+        if isinstance(instruction, Send):
+            travelling[instruction.number] = covered
+        else:
+            ends[covered] = moment
+    assert not travelling and (shares == 1).all()
+    for at, task in enumerate(found.tasks):
+        for other, earlier in enumerate(found.tasks[:at]):
+            shared = {*task.writes} & {*earlier.writes, *earlier.reads}
+            shared |= {*task.reads} & {*earlier.writes}
+            if any(not buffer.is_sliced for buffer in shared):
+                assert ends[other].max() < begins[at].min()
+            elif shared:
+                assert (ends[other] < begins[at]).all()
+
+
+def touched_by(action, phase):
+    if isinstance(action, Remap):
+        return mask_of(bit for swap in action.swaps for bit in swap)
+    if isinstance(action, Shuffle):
+        return mask_of(bit for bit, axis in enumerate(action.before) if action.after[bit] != axis)
+    layout, touched = action.layout, 0
+    for stored in phase.passes[action.start : action.stop]:
+        touched, layout = touched | bits_of(stored.tile, layout), stored.layout_after(layout)
+    return touched
+
+
+def one_by_one(actions):
+    for each in actions:
+        is_run = isinstance(each, PassRange)
+        yield from ((n, each.scope) for n in range(each.start, each.stop)) if is_run else [each]
+
+
+def exchanges_of(plan, placement, machines=None):
+    schedules = (schedule_of(plan, placement, name, machines) for name in placement.phases)
+    return [each for found in schedules for each in sent_in_pieces(found)]
+
+
+@pytest.mark.parametrize(
+    ("qubits", "planned", "ranks"), [(38, 512, 512), (38, 512, 511), (30, 8, 7), (26, 4, 2)]
+)
+def test_all_work_is_done_once_and_in_order(qubits, planned, ranks):
+    plan = plan_of(qubits, planned)
+    placement = place(plan, ranks)
+    assert exchanges_of(plan, placement)
+    assert ranks != 511 or placement.phases["backward"].excursions
+    for name, placed in placement.phases.items():
+        found = schedule_of(plan, placement, name, may_pause=True)
+        assert [*one_by_one(found.actions)] == [*one_by_one(placed.in_order())]
+        check_every_double(found)
+        for at, (fixed, _), *_ in (k for k in found.instructions if not isinstance(k, Wait)):
+            assert not fixed & touched_by(found.tasks[at].action, plan.phases[name])
+
+
+def test_pieces_and_transfers_stay_large():
+    plan = plan_of(34, 256)
+    placement = place(plan, 256)
+    exchanges = exchanges_of(plan, placement)
+    assert len({len(pieces) for _, pieces in exchanges}) > 1
+    for remap, pieces in exchanges:
+        for piece in pieces:
+            size = piece.share * (8 * remap.vectors << placement.ownership.shard_bits)
+            assert size >= LEAST_PIECE_BYTES
+            assert size / 2 ** len(remap.swaps) >= LEAST_TRANSFER_BYTES
+
+
+def test_a_slow_link_gets_smaller_pieces():
+    plan = plan_of(24, 8)
+
+    def most_pieces(gbit_s):
+        placement = replace(place(plan, 8), costs=Costs.of_machine(1, gbit_s * 1e9 / 8))
+        sent = sent_in_pieces(schedule_of(plan, placement, "backward"))
+        return max((len(pieces) for _, pieces in sent), default=1)
+
+    assert most_pieces(100) == most_pieces(25) < most_pieces(10) < most_pieces(1) == 16
+
+
+def test_small_remaps_and_those_inside_a_machine_go_whole():
+    small, large = plan_of(20, 4), plan_of(30, 8)
+    assert not exchanges_of(small, place(small, 4))
+    placement = place(large, 8)
+    assert not exchanges_of(large, placement, [0] * 8)
+    assert not sent_in_pieces(schedule_of(large, placement, "backward", in_pieces=False))
+    on_two = exchanges_of(large, placement, [0] * 4 + [1] * 4)
+    top = large.shape.axes - 1
+    assert on_two
+    assert all(top in dict(remap.swaps).values() for remap, _ in on_two)
+
+
+def test_ranks_that_may_pause_get_short_runs_of_passes():
+    plan = plan_of(34, 4)
+    placement = place(plan, 4)
+    short, long = (
+        schedule_of(plan, placement, "backward", [0] * 4, may_pause=may) for may in (True, False)
+    )
+    assert long.actions == list(placement.phases["backward"].actions)
+    assert len(short.stretches) > len(long.stretches)
+    assert [*one_by_one(short.actions)] == [*one_by_one(long.actions)]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_any_tasks_on_any_buffers_keep_their_order_and_take_no_longer_than_in_turn(seed):
+    rng, tasks = np.random.default_rng(seed), []
+    buffers = [PSI, LAM, COPY, Buffer("links", is_sliced=False)]
+    for _ in range(12):
+        first, second, third = (buffers[at] for at in rng.permutation(4)[:3])
+        bits = rng.permutation(7)[: rng.integers(8)].tolist()
+        task = (exchange if rng.random() < 0.4 else work)(rng.uniform(), bits)
+        writes, reads = (first, second)[: rng.integers(1, 3)], (third,)[: rng.integers(2)]
+        tasks.append(replace(task, writes=writes, reads=reads, depth=int(rng.integers(5))))
+    found = schedule(tasks)
+    check_every_double(found)
+    for at, (fixed, _), *_ in (k for k in found.instructions if not isinstance(k, Wait)):
+        assert not fixed & ~tasks[at].free
+        assert tasks[at].is_exchange or fixed.bit_count() <= tasks[at].depth
+    cores = sum(task.nanoseconds for task in tasks)
+    for slowness in 0.1, 1, 10:
+        link = slowness * sum(task.link_nanoseconds or 0 for task in tasks)
+        assert max(cores, link) - 1e-9 <= duration(found, slowness) <= cores + link + 1e-9
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_piece_of_a_spin_swap_is_its_own_transposition(seed):
+    rng = np.random.default_rng(seed)
+    before, after = (work(1, (4 + rng.permutation(4))[: rng.integers(1, 5)].tolist()) for _ in "ab")
+    swaps, depth = tuple((bit, bit + 4) for bit in range(4)), int(rng.integers(1, 5))
+    swap = exchange(1, range(4, 8), depth=depth, swaps=swaps, finest=int(rng.integers(1, 200)))
+    check_every_double(found := schedule([before, swap, after]))
+    ((_, pieces),) = sent_in_pieces(found)
+    for fixed, values in pieces:
+        assert fixed >> 4 == fixed & 15
+        assert {each >> 4 | (each & 15) << 4 for each in values} == set(values)
+
+
+def test_a_slow_link_hides_all_but_the_first_and_the_last_slice():
+    found = schedule([work(10, [3]), work(4, [3, 2]), exchange(1000), work(8, [1, 0])])
+    assert duration(found) == pytest.approx(10 / 2 + 4 / 4 + 1000 + 8 / 4)
+
+
+def test_a_slow_link_hides_all_of_the_work_that_one_bit_cuts_between_two_exchanges():
+    found = schedule([exchange(1000), work(8, [5]), exchange(1000)])
+    assert duration(found) == 2000
+    assert computed_beside(found) == {1: {0, 2}}
+
+
+def test_a_vector_is_computed_again_from_its_copy_while_the_other_travels():
+    keep = work(1, writes=(COPY,), reads=(PSI,))
+    again, adjoint = work(50, writes=(PSI,), reads=(COPY,)), work(5, writes=(PSI, LAM))
+    found = schedule([keep, adjoint, exchange(60, writes=(LAM,)), again, adjoint])
+    assert duration(found) == 1 + 5 + 60 + 5
+
+
+def test_the_cores_leave_a_long_task_for_later_rather_than_hold_up_the_link():
+    excursion = [exchange(10, writes=(LAM,)), work(1, writes=(LAM,))] * 4
+    found = schedule([*excursion, work(9), work(9), exchange(10, writes=(PSI, LAM))])
+    assert duration(found) == 4 * 11 + 10
