@@ -14,7 +14,9 @@ from qshard.placement.placement import place
 from qshard.placement.schedule.phases import LEAST_PIECE_BYTES, LEAST_TRANSFER_BYTES
 from qshard.placement.schedule.prices import waiting_nanoseconds
 from qshard.placement.schedule.queues import schedule
+from qshard.placement.schedule.rounds import in_rounds
 from qshard.placement.schedule.tasks import Buffer, Send, Task, Wait
+from qshard.placement.streaming import Results
 from qshard.state.layout import bits_of, mask_of
 from tests.support import random_problems as random
 from tests.support.schedules import computed_beside, schedule_of, sent_in_pieces
@@ -217,3 +219,14 @@ def test_the_cores_leave_a_long_task_for_later_rather_than_hold_up_the_link():
     excursion = [exchange(10, writes=(LAM,)), work(1, writes=(LAM,))] * 4
     found = schedule([*excursion, work(9), work(9), exchange(10, writes=(PSI, LAM))])
     assert duration(found) == 4 * 11 + 10
+
+
+@pytest.mark.parametrize("results", Results)
+@pytest.mark.parametrize("rounds", [1, 2, 3, 12])
+def test_all_rounds_but_one_hide_behind_the_link_or_hide_it(results, rounds):
+    found, alone = (in_rounds(rounds, results.buffers(rounds, k), results) for k in (True, False))
+    check_every_double(found)
+    for slowness in 0.2, 1, 5:
+        shorter, longer = sorted([2, 2 * slowness])
+        assert duration(found, slowness) <= rounds * longer + shorter + 1e-9
+        assert duration(alone, slowness) == pytest.approx(rounds * (longer + shorter))

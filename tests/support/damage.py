@@ -119,16 +119,16 @@ def attempt(program, requests, damage, folder, due, mesh):
 
         patch.setattr(owner, name, wrapped)
 
-    def one_at_a_time(phase, start, stop, part, run_passes=state._run_passes):
+    def one_at_a_time(phase, start, stop, *others, run_passes=state.executor._run_passes):
         for number in range(start, stop):
             moment(f"in {phase}")
-            run_passes(phase, number, number + 1, part)
+            run_passes(phase, number, number + 1, *others)
 
     try:
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(state, "_run_passes", one_at_a_time)
+            patch.setattr(state.executor, "_run_passes", one_at_a_time)
             between(state, "run", lambda phase, *_: phase)
-            between(state, "_start", lambda *_: "remap")
+            between(state.executor, "_start_remap", lambda *_: "remap")
             between(saving, "write_shards")
             between(answers, "_read")
             between(worker_module, "update")

@@ -5,14 +5,14 @@ borrows, and computes. If there are results, they return the same way. What a ro
 which order results are added, is up to the pass.
 """
 
-from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
 from typing import NamedTuple
 
 from qshard.arrays import Floats
 from qshard.kernels.team import Team
 from qshard.kernels.vector import LANES
+from qshard.placement.schedule.rounds import in_rounds
+from qshard.placement.schedule.tasks import Send, Wait
 from qshard.placement.streaming import Results
 from qshard.state.sector_format import PADDING_DOUBLES
 from qshard.sweeps.workspace import Workspace
@@ -70,31 +70,31 @@ def borrow(
 
     `lend` fills the lent parts, and `compute` finds the borrowed ones. With `take_back`, `compute`
     leaves a result for each borrowed double, and `take_back` finds one for each lent double.
-    Each stage gets the rounds in order. Between machines it runs a round ahead of the next stage,
-    so that both exchanges travel while a round is computed.
+    Each stage gets the rounds in order. Between machines there are several buffers, so that both
+    exchanges travel while a round is computed.
     """
     doubles = buffer_doubles(transfers)
     apart = doubles * (results is Results.APART)
     count = results.buffers(len(transfers), work.overlaps)
     scratches, buffers = team_memory(work.team, scratch_doubles, count, results.parts * doubles)
     rounds = [RoundMemory(k, scratches, buffers[k % count], apart) for k in range(len(transfers))]
-    lead = int(count > 1)
-    exchange = partial(swap_parts, work, in_background=lead > 0)
-    arrivals, returns = deque[Callable[[], None]](), deque[Callable[[], None]]()
-    for number in range(-lead, len(rounds) + lead):
-        if (coming := number + lead) < len(rounds):
-            lend(rounds[coming])
-            lent, borrowed, _ = transfers[coming]
-            arrivals.append(exchange(rounds[coming].buffer, lent, borrowed))
-        if 0 <= number < len(rounds):
-            arrivals.popleft()()
-            compute(rounds[number])
-            if take_back:
-                lent, borrowed, _ = transfers[number]
-                returns.append(exchange(rounds[number].buffer[apart:], borrowed, lent))
-        if take_back and number >= lead:
-            returns.popleft()()
-            take_back(rounds[number - lead])
+    schedule = in_rounds(len(rounds), count, results if take_back else Results.NONE)
+    stages = {"lend": lend, "compute": compute, "take back": take_back}
+    arrivals: dict[int, Callable[[], None]] = {}
+    for instruction in schedule.instructions:
+        if isinstance(instruction, Wait):
+            for sent in [sent for sent in arrivals if sent <= instruction.number]:
+                arrivals.pop(sent)()
+            continue
+        stage, number = schedule.tasks[instruction.task].action
+        (lent, borrowed, _), buffer = transfers[number], rounds[number].buffer
+        if isinstance(instruction, Send):
+            if stage == "return":
+                buffer, lent, borrowed = buffer[apart:], borrowed, lent
+            arrival = swap_parts(work, buffer, lent, borrowed, in_background=count > 1)
+            arrivals[instruction.number] = arrival
+        elif run := stages[stage]:
+            run(rounds[number])
 
 
 def buffer_doubles(transfers: Sequence[Transfer]) -> int:

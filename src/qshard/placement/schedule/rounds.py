@@ -1,0 +1,31 @@
+"""The schedule inside a pass that borrows amplitudes from other ranks, a round at a time."""
+
+from functools import lru_cache
+from typing import Literal
+
+from qshard.placement.schedule.queues import schedule
+from qshard.placement.schedule.tasks import Buffer, Schedule, Task
+from qshard.placement.streaming import Results
+
+Stage = Literal["lend", "send", "compute", "return", "take back"]
+
+
+@lru_cache(64)
+def in_rounds(rounds: int, buffers: int, results: Results) -> Schedule[tuple[Stage, int]]:
+    """Schedule the stages of each round, for a link that takes as long as the cores.
+
+    The rounds use the buffers in turn. Each stage of the cores gets the rounds in order.
+    """
+    tasks, returns = list[Task[tuple[Stage, int]]](), results is not Results.NONE
+    is_apart = results is Results.APART and buffers > 1
+    for number in range(rounds):
+        lent = Buffer(f"amplitudes {number % buffers}")
+        found = Buffer(f"results {number % buffers}") if is_apart else lent
+        tasks += [
+            Task(("lend", number), (lent, Buffer("lending"))),
+            Task(("send", number), (lent,), link_nanoseconds=2 - returns),
+            Task(("compute", number), (lent, found, Buffer("computing")), nanoseconds=2),
+            Task(("return", number), (found,), link_nanoseconds=1),
+            Task(("take back", number), (found, Buffer("taking back"))),
+        ][: 5 if returns else 3]
+    return schedule(tasks)
