@@ -21,11 +21,12 @@ def in_rounds(rounds: int, buffers: int, results: Results) -> Schedule[tuple[Sta
     for number in range(rounds):
         lent = Buffer(f"amplitudes {number % buffers}")
         found = Buffer(f"results {number % buffers}") if is_apart else lent
-        tasks += [
+        stages: list[Task[tuple[Stage, int]]] = [
             Task(("lend", number), (lent, Buffer("lending"))),
             Task(("send", number), (lent,), link_nanoseconds=2 - returns),
             Task(("compute", number), (lent, found, Buffer("computing")), nanoseconds=2),
             Task(("return", number), (found,), link_nanoseconds=1),
             Task(("take back", number), (found, Buffer("taking back"))),
-        ][: 5 if returns else 3]
+        ]
+        tasks += stages if returns else stages[:3]
     return schedule(tasks)
