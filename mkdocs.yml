@@ -79,6 +79,7 @@ nav:
       - internals/adapt.md
       - internals/remapping.md
       - internals/sector-sweeps.md
+      - internals/schedule.md
       - internals/exchange.md
       - internals/protocol.md
       - internals/jobs.md
