@@ -15,7 +15,7 @@ from qshard.placement.schedule.phases import LEAST_PIECE_BYTES, LEAST_TRANSFER_B
 from qshard.placement.schedule.prices import waiting_nanoseconds
 from qshard.placement.schedule.queues import schedule
 from qshard.placement.schedule.rounds import in_rounds
-from qshard.placement.schedule.tasks import Buffer, Send, Task, Wait
+from qshard.placement.schedule.tasks import Buffer, SendPiece, Task, Wait
 from qshard.placement.streaming import Results
 from qshard.state.layout import bits_of, mask_of
 from tests.support import random_problems as random
@@ -64,7 +64,7 @@ def check_every_double(found):
         begins[covered] = moment
         shares[at] += np.size(values) / (1 << fixed.bit_count())
         assert instruction.is_last == (shares[at] == 1)
-        if isinstance(instruction, Send):
+        if isinstance(instruction, SendPiece):
             travelling[instruction.number] = covered
         else:
             ends[covered] = moment

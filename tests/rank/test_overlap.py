@@ -27,7 +27,7 @@ from qshard.placement.passes import sector_rotated
 from qshard.placement.passes.table import TABLE
 from qshard.placement.placement import place
 from qshard.placement.schedule import phases as scheduling
-from qshard.placement.schedule.tasks import Compute
+from qshard.placement.schedule.tasks import ComputeSlice
 from qshard.rank.executor import Executor
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
@@ -198,7 +198,7 @@ def test_stops_are_sliced_by_planes_by_shards_and_by_rows_that_lie_apart():
     for ranks in 2, 3, 4, 7:
         placement = place(plan, ranks)
         for each in schedule_of(plan, placement, "hamiltonian").instructions:
-            bits = members_of(each.part.fixed) if isinstance(each, Compute) else ()
+            bits = members_of(each.part.fixed) if isinstance(each, ComputeSlice) else ()
             above_imaginary |= {bit + 1 - placement.ownership.shard_bits for bit in bits}
     assert min(above_imaginary) < -1 and 0 in above_imaginary and max(above_imaginary) > 0
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from qshard.placement.placement import place
 from qshard.placement.schedule import phases
-from qshard.placement.schedule.tasks import Compute, Send, Wait
+from qshard.placement.schedule.tasks import ComputeSlice, SendPiece, Wait
 
 
 def allow_tiny_pieces(monkeypatch):
@@ -13,14 +13,14 @@ def allow_tiny_pieces(monkeypatch):
 
 
 def schedule_of(plan, placement, phase, machines=None, **options):
-    scheduler = phases.Scheduler(plan, placement.ownership, machines, placement.costs)
+    scheduler = phases.PhaseScheduler(plan, placement.ownership, machines, placement.costs)
     return scheduler.schedule(phase, placement.phases[phase], **options)
 
 
 def sent_in_pieces(schedule):
     """List the exchanges that do not go whole, each as its action and its pieces."""
     pieces = defaultdict(list)
-    for send in (each for each in schedule.instructions if isinstance(each, Send)):
+    for send in (each for each in schedule.instructions if isinstance(each, SendPiece)):
         pieces[send.task].append(send.piece)
     return [(schedule.tasks[at].action, own) for at, own in pieces.items() if len(own) > 1]
 
@@ -30,11 +30,11 @@ def computed_beside(schedule):
     beside, travelling = defaultdict(set), {}
     for instruction in schedule.instructions:
         match instruction:
-            case Send(task, _, number):
+            case SendPiece(task, _, number):
                 travelling[number] = task
             case Wait(last):
                 travelling = {number: task for number, task in travelling.items() if number > last}
-            case Compute(task):
+            case ComputeSlice(task):
                 beside[task] |= set(travelling.values())
     return beside
 

@@ -9,7 +9,7 @@ from qshard.placement.moves import Action, Remap
 from qshard.placement.placement import Placement
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.routes import Transmission
-from qshard.placement.schedule.phases import Scheduler
+from qshard.placement.schedule.phases import PhaseScheduler
 from qshard.placement.schedule.prices import LinkTime, exchange_nanoseconds
 from qshard.placement.traffic import Traffic
 from qshard.state.ownership import Ownership
@@ -33,7 +33,7 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
     plan, ownership = plan.on(placement.ownership), placement.ownership
     machines = [rank // hardware.ranks_per_machine for rank in range(ownership.ranks)]
     wire, traffic = _Wire(ownership, hardware), Traffic(ownership, hardware.ranks_per_machine)
-    scheduler = Scheduler(plan, ownership, machines, placement.costs)
+    scheduler = PhaseScheduler(plan, ownership, machines, placement.costs)
     placed, exchange = placement.in_a_step(plan), 0.0
     for name in plan.chains[0] if machines[-1] else ():
         phase = plan.phases[name]

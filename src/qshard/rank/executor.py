@@ -11,7 +11,7 @@ from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import fault_context, memory_fault_point
 from qshard.placement.moves import Action, PassRange, Remap, Scope, Shuffle
-from qshard.placement.schedule.tasks import Compute, Instruction, Schedule, Send, Wait
+from qshard.placement.schedule.tasks import ComputeSlice, Instruction, SendPiece, Wait, WorkSchedule
 from qshard.rank.background import BackgroundPasses
 from qshard.state.slices import EVERYTHING, WHOLE, Piece, Slice
 
@@ -30,7 +30,7 @@ class Executor:
         self._travelling = deque[tuple[int, Callable[[], None]]]()
         """The sends that have not been awaited: each one's number, and what finishes it."""
 
-    def run(self, schedule: Schedule[Action], phase: str) -> None:
+    def run(self, schedule: WorkSchedule[Action], phase: str) -> None:
         """Run a schedule of the phase's actions. All ranks must do so alike."""
         state, actions, finished = self.state, schedule.actions, list[Action]()
         for stretch in schedule.stretches:
@@ -67,11 +67,11 @@ class Executor:
             match instruction:
                 case Wait(number):
                     self.settle(number)
-                case Compute(at, part, is_last):
+                case ComputeSlice(at, part, is_last):
                     fault_context(overlapped=int(bool(self._travelling or part.fixed)))
                     self._compute(actions[at], phase, part)
                     finished += [actions[at]] * is_last
-                case Send(at, piece, number, is_middle, is_last):
+                case SendPiece(at, piece, number, is_middle, is_last):
                     if piece == EVERYTHING and following == Wait(number) and not self._travelling:
                         fault_context(overlapped=0)
                         self._compute(actions[at], phase, WHOLE)

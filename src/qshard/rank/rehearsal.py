@@ -21,7 +21,7 @@ from qshard.optimizers.method import alone
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.passes.row import single_passes
 from qshard.placement.schedule.phases import one_by_one
-from qshard.placement.schedule.tasks import Schedule
+from qshard.placement.schedule.tasks import WorkSchedule
 from qshard.rank.eigen.starts import rest
 from qshard.rank.eigen.trips import LAM, PSI, VectorTrip
 from qshard.rank.evaluation import chain_rule_terms
@@ -63,7 +63,7 @@ def rehearse(state: LocalState, params: Floats) -> int:
     return hash_of([*found, np.array([_flushes_subnormals()])])
 
 
-def _sweeps(state: LocalState) -> Iterator[tuple[str, Schedule[Action]]]:
+def _sweeps(state: LocalState) -> Iterator[tuple[str, WorkSchedule[Action]]]:
     """Yield the phases that are rehearsed, in order, each with its schedule."""
     plan, placed = state.program.plan, state.program.placement.phases
     if plan.search:

@@ -31,8 +31,8 @@ from qshard.numerics.exact import zero_sums
 from qshard.numerics.seals import Seal, arrays_in, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.moves import Action, PassRange
-from qshard.placement.schedule.phases import Scheduler, one_by_one
-from qshard.placement.schedule.tasks import Schedule
+from qshard.placement.schedule.phases import PhaseScheduler, one_by_one
+from qshard.placement.schedule.tasks import WorkSchedule
 from qshard.rank.executor import Executor
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
@@ -90,10 +90,10 @@ class LocalState:
         self.layout = program.placement.start_layout
         self.drop_integrals()
         self.team.scratch(program.scratch_doubles)
-        self._scheduler = Scheduler(
+        self._scheduler = PhaseScheduler(
             program.plan, self.ownership, mesh.machines, program.placement.costs
         )
-        self.schedules: dict[tuple[str, int | None, int | None, bool], Schedule[Action]] = {}
+        self.schedules: dict[tuple[str, int | None, int | None, bool], WorkSchedule[Action]] = {}
         self._compare_pieces_once = cache(self._compare_pieces)
         self._offsets = sealed_cache()(self._find_offsets)
         self.digest_keys = sealed_cache(2)(self._make_digest_keys)
@@ -271,7 +271,7 @@ class LocalState:
 
     def schedule(
         self, phase: str, part: slice = slice(None), in_pieces: bool = True
-    ) -> Schedule[Action]:
+    ) -> WorkSchedule[Action]:
         """Return the schedule of a phase, or of `part` of its actions. It is made once."""
         if (key := (phase, part.start, part.stop, in_pieces)) not in self.schedules:
             placed, may_pause = self.program.placement.phases[phase], self.replay.at_pause_point

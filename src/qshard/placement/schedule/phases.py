@@ -18,7 +18,7 @@ from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.schedule.cuts import cuts_of
 from qshard.placement.schedule.queues import schedule
-from qshard.placement.schedule.tasks import Buffer, Schedule, Task
+from qshard.placement.schedule.tasks import Buffer, Task, WorkSchedule
 from qshard.placement.timing import Workload
 from qshard.placement.walk import PlacedPhase
 from qshard.state.layout import bits_of, mask_of
@@ -48,7 +48,7 @@ _LINKS = Buffer("links", is_sliced=False)
 this, and direct passes write it, since they start theirs on another thread."""
 
 
-class Scheduler:
+class PhaseScheduler:
     """Schedules a plan's phases. `machines` has each rank's, and by default each has its own."""
 
     def __init__(
@@ -70,7 +70,7 @@ class Scheduler:
         *,
         in_pieces: bool = True,
         may_pause: bool = False,
-    ) -> Schedule[Action]:
+    ) -> WorkSchedule[Action]:
         """Schedule a phase, or `part` of its actions. Unless `in_pieces`, exchanges go whole."""
         phase, actions = self._plan.phases[name], placed.in_order(part)
         has_links = len(set(self._machines)) > 1
@@ -196,7 +196,7 @@ class Scheduler:
         return inside << self._ownership.shard_bits
 
 
-def one_by_one(actions: Iterable[Action]) -> Schedule[Action]:
+def one_by_one(actions: Iterable[Action]) -> WorkSchedule[Action]:
     """Return the schedule in which each action ends before the next begins."""
     return schedule([Task(action, ()) for action in actions])
 

@@ -8,7 +8,7 @@ from qshard.arithmetic.plan import Phase
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.passes.row import single_passes
 from qshard.placement.routes import Transmission
-from qshard.placement.schedule.tasks import Compute, Schedule, Send, Wait
+from qshard.placement.schedule.tasks import ComputeSlice, SendPiece, Wait, WorkSchedule
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
 
@@ -21,17 +21,21 @@ class LinkTime(NamedTuple):
     busy: float = 0.0
 
 
-Link: TypeAlias = Callable[[Action, Transmission], LinkTime]
+LinkModel: TypeAlias = Callable[[Action, Transmission], LinkTime]
 
 
 def exchange_nanoseconds(
-    schedule: Schedule[Action], phase: Phase, workload: Workload, traffic: Traffic, link: Link
+    schedule: WorkSchedule[Action],
+    phase: Phase,
+    workload: Workload,
+    traffic: Traffic,
+    link: LinkModel,
 ) -> float:
     """Return what the exchanges add to the time of computing.
 
     The clock runs only while the cores are free for the schedule. What sending takes is added.
     """
-    pieces = Counter(each.task for each in schedule.instructions if isinstance(each, Send))
+    pieces = Counter(each.task for each in schedule.instructions if isinstance(each, SendPiece))
     busy, idle = 0.0, [0.0] * len(schedule.tasks)
     for at, task in enumerate(schedule.tasks):
         for action, sent in _transmissions(task.action, phase, traffic):
@@ -44,15 +48,15 @@ def exchange_nanoseconds(
     return busy + waiting_nanoseconds(schedule, idle)
 
 
-def waiting_nanoseconds(schedule: Schedule[Any], idle: Sequence[float]) -> float:
+def waiting_nanoseconds(schedule: WorkSchedule[Any], idle: Sequence[float]) -> float:
     """Return how long the cores wait, if each task keeps the link so long without needing them."""
     now, waited, arrivals = 0.0, 0.0, [0.0]
     for instruction in schedule.instructions:
         match instruction:
-            case Compute(at, part):
+            case ComputeSlice(at, part):
                 now += (schedule.tasks[at].nanoseconds + idle[at]) / (1 << part.bits)
                 waited += idle[at] / (1 << part.bits)
-            case Send(at, piece):
+            case SendPiece(at, piece):
                 now += piece.share * schedule.tasks[at].nanoseconds
                 start = max(now, arrivals[-1] + piece.share * schedule.tasks[at].nanoseconds)
                 arrivals.append(start + piece.share * idle[at])

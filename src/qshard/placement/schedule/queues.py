@@ -11,21 +11,29 @@ from heapq import heappop, heappush
 from typing import Any
 
 from qshard.placement.schedule.cells import CORES, LINK, Cell, cells_of, piece_of
-from qshard.placement.schedule.tasks import A, Compute, Instruction, Schedule, Send, Task, Wait
+from qshard.placement.schedule.tasks import (
+    A,
+    ComputeSlice,
+    Instruction,
+    SendPiece,
+    Task,
+    Wait,
+    WorkSchedule,
+)
 from qshard.state.slices import Slice
 
 
-def schedule(tasks: list[Task[A]]) -> Schedule[A]:
+def schedule(tasks: list[Task[A]]) -> WorkSchedule[A]:
     """Schedule tasks that are listed in an order in which they could be done one by one."""
     if not any(task.is_exchange for task in tasks):
-        return Schedule(tasks, [[Compute(at)] for at in range(len(tasks))])
+        return WorkSchedule(tasks, [[ComputeSlice(at)] for at in range(len(tasks))])
     stretches, begun = list[list[Instruction]](), set[int]()
     for instruction in _instructions(tasks, list(_Queues(tasks).simulate())):
         if not isinstance(instruction, Wait) and instruction.task not in begun:
             begun.add(instruction.task)
             stretches.append([])
         stretches[-1].append(instruction)
-    return Schedule(tasks, stretches)
+    return WorkSchedule(tasks, stretches)
 
 
 class _Queues:
@@ -108,10 +116,12 @@ def _instructions(tasks: Sequence[Task[Any]], begun: list[list[Cell]]) -> Iterat
             yield Wait(arrived := awaited)
         if not tasks[at := cells[0].task].is_exchange:
             left[at], done = left[at] - 1, done + 1
-            yield Compute(at, Slice(cells[0].fixed, *cells[0].values), is_last=not left[at])
+            yield ComputeSlice(at, Slice(cells[0].fixed, *cells[0].values), is_last=not left[at])
         while sent < len(pieces) and needs[sent][CORES] <= done and needs[sent][LINK] <= arrived:
             at, piece, sent = pieces[sent][0].task, piece_of(pieces[sent]), sent + 1
             left[at] -= 1
-            yield Send(at, piece, sent, left[at] == (totals[at] - 1) // 2, is_last=not left[at])
+            yield SendPiece(
+                at, piece, sent, left[at] == (totals[at] - 1) // 2, is_last=not left[at]
+            )
     if arrived < sent:
         yield Wait(sent)

@@ -44,7 +44,7 @@ class Task(Struct, Generic[A], frozen=True):
         return self.link_nanoseconds is not None
 
 
-class Compute(NamedTuple):
+class ComputeSlice(NamedTuple):
     """Do a slice of the task with this number."""
 
     task: int
@@ -53,7 +53,7 @@ class Compute(NamedTuple):
     """Of its task's slices."""
 
 
-class Send(NamedTuple):
+class SendPiece(NamedTuple):
     """Queue a piece of an exchange. The link takes one after another."""
 
     task: int
@@ -71,10 +71,10 @@ class Wait(NamedTuple):
     number: int
 
 
-Instruction: TypeAlias = Compute | Send | Wait
+Instruction: TypeAlias = ComputeSlice | SendPiece | Wait
 
 
-class Schedule(Struct, Generic[A], frozen=True):
+class WorkSchedule(Struct, Generic[A], frozen=True):
     """Has the effect of its tasks, done one after another."""
 
     tasks: list[Task[A]]

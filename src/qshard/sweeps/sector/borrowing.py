@@ -12,7 +12,7 @@ from qshard.arrays import Floats
 from qshard.kernels.team import Team
 from qshard.kernels.vector import LANES
 from qshard.placement.schedule.rounds import in_rounds
-from qshard.placement.schedule.tasks import Send, Wait
+from qshard.placement.schedule.tasks import SendPiece, Wait
 from qshard.placement.streaming import Results
 from qshard.state.sector_format import PADDING_DOUBLES
 from qshard.sweeps.workspace import Workspace
@@ -88,7 +88,7 @@ def borrow(
             continue
         stage, number = schedule.tasks[instruction.task].action
         (lent, borrowed, _), buffer = transfers[number], rounds[number].buffer
-        if isinstance(instruction, Send):
+        if isinstance(instruction, SendPiece):
             if stage == "return":
                 buffer, lent, borrowed = buffer[apart:], borrowed, lent
             arrival = swap_parts(work, buffer, lent, borrowed, in_background=count > 1)
