@@ -45,10 +45,10 @@ def layered_hydrogen():
 
 
 @pytest.mark.parametrize("optimizer", OPTIMIZERS)
-def test_a_training_from_a_maximum_does_not_stop_there(optimizer, where):
+def test_a_training_from_a_maximum_does_not_stop_there(optimizer, where, caplog):
     found = qshard.train(circuit_of("ry(a) q;"), Z, optimizer=optimizer, steps=45, **where)
     assert found.energy == pytest.approx(-1, abs=1e-4)
-    assert len(notices(where)) == 1
+    assert len(notices(where)) == caplog.text.count("The start is stationary") == 1
 
 
 @pytest.mark.parametrize(("gates", "start"), [("ry(a - 0.3) q;", 0.3), ("ry(a + 1e-8) q;", 0.0)])

@@ -234,7 +234,7 @@ class Run(RunView):
                 fields["steps"] = extended(self.log, "steps", self.entry.steps, rows)
             if labels:
                 fault_point(f"{change}.before", **labels, epoch=self.epoch)
-            self._write(change, activity, [*events, *advance.events], **fields)
+            self._write(change, activity, events, advance.events, **fields)
 
         _keep_trying(write, started, patience_s)
         self._first_live_position = self.epoch, self._saves + 1
@@ -273,7 +273,7 @@ class Run(RunView):
         )
         anew = Advance(position=0, vectors={}, audit=Audit())
         fields = anew.fields_for(self.entry) if restart else {}
-        self._write("replan", activity, [StoredEvent("replan", message)], spec=spec, **fields)
+        self._write("replan", activity, [StoredEvent("replan", message)], (), spec=spec, **fields)
 
     def pass_audit(self, events: Sequence[StoredEvent] = ()) -> None:
         """Record that other machines have reproduced the last commit."""
@@ -333,13 +333,20 @@ class Run(RunView):
             raise UnavailableError("the last write to the ledger failed, so a new epoch must begin")
 
     def _write(
-        self, change: str, activity: Activity | None, events: Sequence[StoredEvent], **fields: Any
+        self,
+        change: str,
+        activity: Activity | None,
+        events: Sequence[StoredEvent],
+        consequences: Sequence[StoredEvent] = (),
+        **fields: Any,
     ) -> None:
+        """Store the entry. The `events` stand before any step that it adds, and the rest after."""
         if activity and activity.state == "running":
             self.log.require_right_to_write()
         entry = replace(self.entry, change=change, activity=activity or self.activity, **fields)
         step = min(self.step, entry.steps.length)
         placed = [replace(event, step=step, epoch=entry.epoch) for event in events]
+        placed += [replace(x, step=entry.steps.length, epoch=entry.epoch) for x in consequences]
         entry = replace(entry, events=extended(self.log, "events", entry.events, placed))
         if self._request and all(each.request != self._request for each in entry.receipts.recent):
             added = [Receipt(self._request, step, self.entry.events.length)]
