@@ -130,6 +130,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [fault-evidence.md](fault-evidence.md) | Counting one fault once, and timing without dates |
 | | [slow-machines.md](slow-machines.md) | Finding a slow machine, and when to leave it out |
 | | [damage-checks.md](damage-checks.md) | Damage in memory |
+| | [repeating-work.md](repeating-work.md) | Audits, which find a machine with a lasting defect |
 | Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
 | | [quasi-newton.md](quasi-newton.md) | A reduced Hessian, for fewer steps than L-BFGS |
 | | [adapters.md](adapters.md) | PennyLane and Qiskit |

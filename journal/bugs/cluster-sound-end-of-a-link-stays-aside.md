@@ -12,10 +12,11 @@ State: fixed
 | A link breaks twice or corrupts three times, and the leader leaves out the wrong end | The faulty end failed again and was set aside too. The sound one stayed out |
 | The leader leaves out the right end | The other kept the link's strikes, so that one crash put it out |
 | A run's only machine computes wrongly and is replaced | Each successor failed its proof three times, and was set aside. When the first machine was back, the run finished on it |
+| The shared shard folder is full, and the same machine finds that first three times | It was set aside, since only a report by all machines at once was excused |
 
 **Cause.** Leaving out one end of a link is an experiment, and nothing looked at its result. And a failed proof was always blamed on the machine that repeated the work.
 
 **Fix.** The leader remembers which end stayed. If that one crashes, or is set aside for links with others, before the job has gone well with it, the other is taken back. If the job goes well, its strikes are dropped.
-If two groups with no machine in common get the same other result for a committed step, that step is what is wrong. The run then fails at once, and their quarantines end. With only two machines, nothing tells which is faulty.
+If two groups with no machine in common get the same other result for a committed step, that step is what is wrong. The run then fails at once, and their quarantines end. A full shared folder counts against nobody. With only two machines, nothing tells which is faulty.
 
 **Test.** `tests/cluster/test_sound_machines.py`, and `test_successors_that_agree_are_not_blamed_for_a_wrong_step` in `tests/cluster/test_audits.py`

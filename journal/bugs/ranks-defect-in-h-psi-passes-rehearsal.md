@@ -16,6 +16,6 @@ Our first rehearsal made up the values of H psi as well. They stayed in a sector
 
 **Cost.** A proof takes a whole step, where it took a quarter, and it has no saved positions. A rehearsal grows alike, so a handover needs a longer notice to avoid the proof. Ready spares still rehearse while they are idle. `plan` forecasts the new cost. Each step has one more sum over the ranks.
 
-**What remains.** A defect that begins after the test, or that a run's first machines have, needs all work done twice. So does one that only an untried stage of a simulation shows. Before a run's first commit, a machine that replaces a lost one is among the first. The [optimizer and density matrices](ranks-optimizer-and-densities-untested.md) have tests of their own, and a rehearsal adds nothing up over ranks.
+**What remains.** A lasting defect that begins after the test, or that a run's first machines have, is now [found by audits](cluster-lasting-defect-finishes-a-run.md). A passing error needs all work done twice. So does a defect that only an untried stage of a simulation shows. Before a run's first commit, a machine that replaces a lost one is among the first. The [optimizer and density matrices](ranks-optimizer-and-densities-untested.md) have tests of their own, and a rehearsal adds nothing up over ranks.
 
-**Test.** `tests/rank/test_rehearsal.py` and `tests/cluster/test_defective_machines.py`, which has an expected failure for a late defect. `tests/rank/test_trial_stage.py` has one for an untried stage.
+**Test.** `tests/rank/test_rehearsal.py` and `tests/cluster/test_defective_machines.py`, which has an expected failure for a passing error. `tests/rank/test_trial_stage.py` has one for an untried stage.

@@ -4,6 +4,7 @@ import pytest
 
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.node_health import NodeHealth
+from tests.support.clusters import said, train
 
 ALL = {"sound", "faulty", "third"}
 
@@ -40,3 +41,12 @@ def test_the_sound_end_of_a_link_is_cleared_when_the_fault_has_left():
     health.succeeded(ALL - {"faulty"}, 0)
     fail(health, "crash", "sound")
     assert list(health.quarantined(0)) == ["faulty"]
+
+
+def test_the_first_to_find_a_shared_disk_full_is_not_blamed(standing, arm, tmp_path):
+    (tmp_path / "shards").mkdir()
+    cluster = standing(shard_folder=str(tmp_path / "shards"))
+    cluster.start(0, 1)
+    arm("shard.writing", "disk_full", times=3, node="n1")
+    events = list(train(cluster.client, "a", 1, ranks=2, min_ranks=2))
+    assert len(said(events, "failed")) == 3 and not said(events, "set_aside")

@@ -23,8 +23,8 @@ if TYPE_CHECKING:
     from qshard.cluster.coordinator.durable_job import DurableJob
 
 STEPS_PER_AUDIT = 100
-_TIME_SHARE = 0.02
-"""Audits are put off while they have taken more of the job's time, and `settle_s` beside."""
+_TIME_SHARE, _FREE_S = 0.02, 0.5
+"""Audits are put off while they have taken more than this share of the job's time, and so much."""
 _DISTURBANCES = "leaving", "handed_over", "failed", "adopted"
 """These come in bursts, and the next one must find ranks to hand over or to adopt."""
 
@@ -92,7 +92,7 @@ class Audits:
             return False
         excess_s = self._spent_s - _TIME_SHARE * (clock.now() - self._since)
         is_calm = group.is_calm_after(clock.now() - self._disturbed_at)
-        return len(group.counts) > 1 and is_calm and not group.is_worth_saving(excess_s)
+        return len(group.counts) > 1 and is_calm and excess_s < _FREE_S
 
     def begin(self, group: RankGroup, is_last: bool = False) -> bool:
         """Ask for ranks in other seats, unless there is nothing for them to repeat."""
