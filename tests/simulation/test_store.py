@@ -128,3 +128,18 @@ def test_a_run_waits_for_a_store_that_is_down_for_longer_than_its_retries_last(t
         assert not said(world, "leads in term") and not said(world, "set aside")
         notices = RunView(cluster.ledger.run_log("a")).events()
         assert 1 <= sum("no answer" in notice.message for notice in notices) <= 3
+
+
+def test_an_idle_leader_with_notice_stays_until_another_machines_ranks_have_moved(tmp_path):
+    with running(tmp_path, step_s=100) as (world, cluster):
+        while (leader := cluster.leader).servers:
+            leader.restart_coordinator()
+            let_pass(world, 10)
+        world.lines.clear()
+        for node in leader, next(node for node in cluster.nodes if node.servers):
+            node.on_agent_end = node.halt
+            node.give_notice(30)
+            let_pass(world, 0.5)  # An idle node would end a heartbeat after its notice.
+        let_pass(world, 20)
+        assert said(world, "ranks moved") and said(world, "last one's ranks. No work is lost")
+        assert not leader.processes

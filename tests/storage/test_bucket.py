@@ -14,6 +14,7 @@ from qshard.storage import envelope
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.names import RunName
 from qshard.storage.register import Register
+from qshard.storage.store import s3
 from qshard.storage.store.bucket import Bucket
 from qshard.storage.store.bucket_ledger import BucketStore
 from qshard.storage.store.folder import FolderStore
@@ -202,6 +203,25 @@ def test_what_keeps_a_store_from_being_made_is_named(minio, bucket, tmp_path):
     assert "bucket does not exist" in refusal("s3://absent/prefix")
     assert "signature" in refusal(bucket.url, AWS_SECRET_ACCESS_KEY="another-one")
     assert "Could not connect" in refusal(bucket.url, *free_ports(1))
+
+
+def test_versioning_and_rules_that_expire_the_store_are_warned_of(minio, tmp_path, caplog):
+    def ask(method, **request):
+        s3.send(60, method, {"Bucket": "careless", **request})
+
+    def rule(prefix):
+        when = {"Status": "Enabled", "Expiration": {"Days": 7}}
+        return {"ID": f"clean {prefix}", "Filter": {"Prefix": prefix}, **when}
+
+    ask("create_bucket")
+    qshard.cluster_init(tmp_path / "first.toml", store="s3://careless/first")
+    assert not caplog.text
+    ask("put_bucket_versioning", VersioningConfiguration={"Status": "Enabled"})
+    rules = {"Rules": [rule("logs/"), rule("work/")]}
+    ask("put_bucket_lifecycle_configuration", LifecycleConfiguration=rules)
+    qshard.cluster_init(tmp_path / "second.toml", store="s3://careless/work/second")
+    assert "old versions" in caplog.text and "clean work/" in caplog.text
+    assert "clean logs/" not in caplog.text
 
 
 def test_a_forked_child_makes_connections_of_its_own(minio, bucket):

@@ -153,6 +153,9 @@ class StoreLedger(Ledger, Protocol):
     def require_atomic_writes(self) -> None:
         """Raise `InputError` if two writers can both take an entry's number."""
 
+    def hazards(self) -> list[str]:
+        """Describe the place's settings that would lose data or waste money, where they show."""
+
 
 class WitnessedLedger(Ledger, Protocol):
     """The ledger of a cluster with fixed coordinators, which they compare with what they knew."""

@@ -131,6 +131,8 @@ class Membership:
         """When any coordinator last heard each machine, apart from its heartbeats."""
         self.listening_since = clock.now()
         """When this coordinator opened its port."""
+        self.own_seat: orders.Endpoint | None = None
+        """In a store, where this coordinator listens."""
         self.expected = 0
         """How many machines were connected to the last leader."""
         self.adopting: set[str] = set()

@@ -47,13 +47,17 @@ class PositionSaver:
                 raise RestartOnOtherRanks  # Their nodes can end now.
 
     async def keep_coordinators(self) -> None:
-        """Ask the coordinators that have notice too to stay until the step or position is saved."""
+        """Ask the coordinators that have notice too to stay until the work is saved or has moved.
+
+        Of a store's, which are all nodes, only the leader is needed.
+        """
         group, membership = self._group, self._membership
         while True:
             await membership.await_change(self._tick_s / 2)
-            if group.is_worth_saving(group.work_s) and self._stranded():
+            is_long = group.is_worth_saving(max(group.work_s, group.last_request_s))
+            if is_long and self._notice_s(list(group.counts)) < math.inf:
                 for machine in membership.machines.values():
-                    if machine.hello.is_coordinator:
+                    if machine.hello.is_coordinator and machine.hello.seat == membership.own_seat:
                         machine.channel.post(orders.Stay())
             await asyncio.sleep(self._tick_s / 10)  # Notices come in bursts.
 

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator.election import Lease, LeaseWatch, LedgerElection
 from qshard.cluster.coordinator.membership import Membership
+from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol.orders import Endpoint, KeepAlive
 from qshard.cluster.protocol.seats import secret_mark
@@ -95,6 +96,10 @@ class StoreElection(LedgerElection):
             except QshardError as error:  # The watch begins anew, so an outage deposes nobody.
                 self._complain(error)
                 await asyncio.sleep(self._pause_s(self._register.value or Lease()))
+
+    async def hold(self, membership: Membership, health: NodeHealth) -> None:
+        membership.own_seat = self._seat
+        await super().hold(membership, health)
 
     async def set_queue(self, queue: tuple[str, ...]) -> None:
         await super().set_queue(queue)

@@ -29,6 +29,9 @@ _REPLACING = orders.Failed(0, "crash", "the fork server is being replaced")
 
 _ForkResult: TypeAlias = orders.Forked | orders.Failed
 _FromForkServer: TypeAlias = orders.KeepAlive | orders.Compiling | KernelsLoaded | _ForkResult
+_BUCKET_BYTES, _BUCKET_SHARE = 136 << 20, 10
+"""A rank's client and pieces take so much. A node keeps back at most a tenth of its memory for
+them, since one with less has shards of few pieces."""
 
 log = logging.getLogger(__name__)
 
@@ -229,7 +232,7 @@ class ForkServerMonitor:
     def memory_size_bytes(self) -> int:
         """What all jobs together could have if nothing else ran on the machine."""
         memory_bytes = share_for_jobs(memory_size_bytes())
-        return min(memory_bytes, self._settings.memory_bytes or memory_bytes)
+        return self._offered(memory_bytes)
 
     def _memory_bytes(self) -> int:
         """What all jobs together could have. The fork server's is part of each job's forecast."""
@@ -242,4 +245,12 @@ class ForkServerMonitor:
             memory_bytes = min(memory_bytes + reserved, self._idle_memory_bytes)
         else:
             self._idle_memory_bytes = memory_bytes
-        return min(memory_bytes, self._settings.memory_bytes or memory_bytes)
+        return self._offered(memory_bytes)
+
+    def _offered(self, memory_bytes: int) -> int:
+        """Apply the node's limit, and keep back what ranks need to reach a bucket."""
+        node, store = self._settings, self._settings.cluster.store
+        memory_bytes = min(memory_bytes, node.memory_bytes or memory_bytes)
+        if not (store and store.has_shards_in_bucket):
+            return memory_bytes
+        return memory_bytes - min(node.slots * _BUCKET_BYTES, memory_bytes // _BUCKET_SHARE)

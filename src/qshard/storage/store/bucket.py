@@ -141,6 +141,22 @@ class Bucket:
                     with suppress(UnavailableError):
                         self.delete(key)
 
+    def hazards(self) -> list[str]:
+        """Warn of versioning, and of rules that expire objects here. Not all users may see them."""
+        found = []
+        with suppress(RequestError):
+            if self._repeat("get_bucket_versioning").get("Status") == "Enabled":
+                found.append("it keeps old versions, and so every entry that a step replaces")
+        with suppress(RequestError):
+            for rule in self._repeat("get_bucket_lifecycle_configuration")["Rules"]:
+                chosen = rule.get("Filter", rule)
+                prefix = chosen.get("And", chosen).get("Prefix", "")
+                expires = rule.get("Expiration", {}).keys() & {"Days", "Date"}
+                is_here = self._prefix.startswith(prefix) or prefix.startswith(self._prefix)
+                if expires and is_here and rule["Status"] == "Enabled":
+                    found.append(f"its rule {rule.get('ID')!r} removes objects that runs need")
+        return found
+
     def _race(self, racers: ThreadPoolExecutor, key: str, etag: str | None) -> str:
         """Have several write under one condition, and one more after them. Return the new ETag."""
         start = Barrier(_RACERS)

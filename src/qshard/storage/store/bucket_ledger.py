@@ -90,7 +90,8 @@ class BucketLog:
         return any(len(name) == _HASH_DIGITS for name in self._bucket.listing(self._objects))
 
     def discard_objects(self) -> None:
-        self._bucket.delete_all(self._objects)
+        for name in self._bucket.listing(self._objects):
+            self._bucket.delete(f"{self._objects}/{name}")
 
     def drop_copies(self) -> None:
         """Do nothing, since a deletion's entry takes the place of a larger one."""
@@ -171,3 +172,6 @@ class BucketStore:
 
     def require_atomic_writes(self) -> None:
         self._bucket.require_atomic_writes()
+
+    def hazards(self) -> list[str]:
+        return self._bucket.hazards()

@@ -4,11 +4,12 @@ So there is no multipart upload, whose parts would be billed unseen if its write
 """
 
 import errno
+import logging
 import os
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from io import RawIOBase
 from typing import TYPE_CHECKING, TypeVar
 
@@ -25,6 +26,8 @@ PIECE_BYTES = 8 << 20
 _AT_ONCE = 4
 """Requests for one file. With the piece in hand, they bound the memory that it takes."""
 _PROGRESS_S = 0.1
+
+log = logging.getLogger(__name__)
 
 
 class BucketPlace:
@@ -80,8 +83,10 @@ class BucketPlace:
         return self._bucket.folders(self._key)
 
     def remove(self) -> None:
-        with suppress(UnavailableError):
+        try:
             self._bucket.delete_all(self._key)
+        except UnavailableError as error:
+            log.warning("leaves old amplitudes for later: %s", error)
 
     def remove_if_empty(self) -> None:
         """Do nothing, since a bucket has no empty folders."""

@@ -79,6 +79,9 @@ class FolderStore:
     def require_atomic_writes(self) -> None:
         """Do nothing. A file system without hard links fails at the first entry, and says so."""
 
+    def hazards(self) -> list[str]:
+        return []
+
     def _require_label(self) -> None:
         if self.read_label() != self._identity:
             raise UnavailableError(f"{self._folder} is not the cluster's store. Is it mounted?")

@@ -1,5 +1,6 @@
 """Opening a store, founding one, and making sure that it is the cluster's."""
 
+import logging
 from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
@@ -10,6 +11,8 @@ from qshard.storage.store.bucket import Bucket, is_refusal
 from qshard.storage.store.bucket_ledger import BucketStore
 from qshard.storage.store.folder import FolderStore
 from qshard.wire.cluster_file import Store, Timeouts
+
+log = logging.getLogger("qshard.api")
 
 
 def open_bucket(url: str, timeout_s: float) -> Bucket:
@@ -43,6 +46,8 @@ def found_store(store: Store, ledger: StoreLedger) -> None:
             f"If the file is lost, end the nodes, remove {store.location}/{STORE_LABEL}, and give "
             "this command again. The runs are kept"
         )
+    for hazard in ledger.hazards():
+        log.warning("Change the settings of %s: %s.", store.location, hazard)
 
 
 def require_store(store: Store, ledger: StoreLedger, tests_writes: bool = False) -> None:
