@@ -15,4 +15,6 @@ Release 0.4.1 judged the row by the rest of the graph: equal degrees, two sublat
 pandas' file for the chain 0-2, 1-2 has the same bytes as `csv`'s for a triangle. The price is one more line in every plain CSV file of a ring or grid.
 A list of words that marked a line as a title ("of", "ring", "lattice") went too: a line with one word for each column is a header, or is refused.
 
+**Independent attempt.** A model tried 90 spellings of such files. A first row that counts the sites and bonds beside a third number, as in `4 3 1`, still passed for a bond, and is refused now.
+
 **Test.** `test_a_first_row_that_may_be_a_header_is_refused_with_the_line_that_settles_it` in `tests/formats/test_nothing_skipped.py`

@@ -61,6 +61,7 @@ def test_titles_above_bonds(title, saved):
         ("i j bond length\n0 1 1.4", "Name the columns"),
         ("chain i j\n7 0 1\n7 1 2", "not clear"),
         ("3 2\n0 1\n1 2", "numbers of sites and bonds"),
+        ("4 3 1\n0 1 1\n1 2 1\n2 3 2", "numbers of sites and bonds"),
         ("0,1,2\n0,3,2\n3,1,1", "as pandas writes"),
         ("0,1\n0,2\n2,1", "as pandas writes"),
         ("0,1\n0,2\n1,2\n1,4\n3,4\n0,3", "as pandas writes"),

@@ -21,6 +21,10 @@ def read(folder, text):
         "# angle/˚\n1\n2\n",
         "# unit=grad\n1\n2\n",
         "# Units: cycles\n1\n2\n",
+        "# unit=tau\n1\n2\n",
+        "# best point, angle_units: mdeg\n1\n2\n",
+        "1 # unit = gradi\n2\n",
+        "# scale=0.001\n1\n2\n",
         '{"params": [1, 2], "Unit": "deg"}',
         '{"params": [1, 2], "angle_unit": "degrees"}',
         '{"params": [1, 2], "comment": "in degrees"}',
@@ -37,6 +41,7 @@ def test_another_unit_is_refused_in_any_spelling(tmp_path, text):
     "text",
     [
         "# grad below 1e-6 after 40 cycles\n1\n2\n",
+        "# energy=-1.1 unit=Ha, scale=1.0, noise_scale=0.1, units: rad\n1\n2\n",
         '{"params": [1, 2], "degrees": false, "unit": "rad"}',
         '{"params": [1, 2], "degree": 3, "run": "runs/pi"}',
     ],

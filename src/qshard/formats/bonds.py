@@ -77,11 +77,12 @@ class _BondFile:
             return
         header = (self._separator or " ").join(["i", "j", "strength"][: self._width])
         is_edge_list = len(first.cells) == 2 and not (self._separator or "\t" in first.text.strip())
-        sites = [site for bond in self._fitting(Columns(2, [0, 1]), rest) for site in bond]
+        others = self._fitting(Columns(self._width, [0, 1]), rest)
+        sites = [site for bond in others for site in bond]
         counts = [str(max(sites, default=0) + 1), str(len(rest))]
         if first.cells in (counted(2), counted(3)) and not is_edge_list:
             meaning = "the numbers of the columns, as pandas writes them"
-        elif sites and first.cells in (counts, counts[::-1]):
+        elif sites and first.cells[:2] in (counts, counts[::-1]) and first.cells[-1].isdigit():
             meaning = "the numbers of sites and bonds"
         else:
             return

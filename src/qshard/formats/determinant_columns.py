@@ -19,15 +19,17 @@ _KINDS = {
     "imaginary": r"im(ag(inary)?)?(part)?",
     "amplitude": r"c|ci|coef(f(icient)?)?s?|amp(litude)?s?",
     "number": r"values?",
+    "up": r"up|alpha|a|\N{GREEK SMALL LETTER ALPHA}",
+    "down": r"down|dn|beta|b|β",
     "other": r"det(erminant)?s?|conf(ig(uration)?)?|occ(upation)?|(bit)?string|bits|state|ket"
-    r"|up|down|alpha|beta|index|part",
+    r"|index|part",
 }
-_BETWEEN_NAMES = re.compile(r"""[\s,;()_"']+|(?<=[a-z])(?=[A-Z])""")
+_BETWEEN_NAMES = re.compile(r"""(?:\s\|\s|[\s,;()_"'])+|(?<=[a-z])(?=[A-Z])""")
 
 
 def order_of_parts(table: Table, has_remarks: bool, source: FilePath) -> Parts:
     """Find which of two numbers is the real part. Only a file without any text need not say."""
-    orders = {_stated_order(text.words, table.separator) for text in table.texts} - {None}
+    orders = stated_orders(table)
     if not (table.texts or has_remarks):
         return REAL_FIRST
     if len(orders) == 1 and (order := orders.pop()):
@@ -38,6 +40,28 @@ def order_of_parts(table: Table, has_remarks: bool, source: FilePath) -> Parts:
         "in the file's order, or leave out a column that is neither"
     )
     raise located(source, table.rows[0].line, cause)
+
+
+def stated_orders(table: Table) -> set[Parts]:
+    """Collect the orders that lines of column names give the real and the imaginary part."""
+    return {*filter(None, (_stated_order(text.words, table.separator) for text in table.texts))}
+
+
+def has_down_spins_first(table: Table, source: FilePath) -> bool:
+    """Tell whether a header puts the down strings first. Other text that names both must not."""
+    stated, mentioned = set[bool](), set[bool]()
+    for text in table.texts:
+        header = _kinds_in(text.words, table.separator)
+        kinds = header or [_kind(word) for word in _words(text.words) if word not in ("a", "b")]
+        if len({*(spins := [kind for kind in kinds if kind in ("up", "down")])}) == 2:
+            (stated if header else mentioned).add(spins[0] == "down")
+    if len(stated) > 1 or (True in mentioned and not stated):
+        cause = (
+            "the text above leaves the order of the spins in doubt. Name the columns in one line "
+            "like 'up down coefficient', in the file's order"
+        )
+        raise located(source, table.rows[0].line, cause)
+    return True in stated
 
 
 def names_amplitudes(table: Table) -> bool:
@@ -64,11 +88,16 @@ def _kinds_in(line: str, separator: str) -> list[str]:
 
     In a CSV file, the first cell may have any single word for the determinants.
     """
-    kinds = [
-        next((kind for kind, names in _KINDS.items() if re.fullmatch(names, word.lower())), "")
-        for word in filter(None, _BETWEEN_NAMES.split(line))
-    ]
+    kinds = [*map(_kind, _words(line))]
     first, *others = cells_of(line, separator) or [""]
     if separator and others[1:] and first.isalpha() and ", " not in line:
         kinds[0] = kinds[0] or "other"
     return kinds if all(kinds) else []
+
+
+def _words(line: str) -> list[str]:
+    return [word.strip("[]").lower() for word in _BETWEEN_NAMES.split(line) if word]
+
+
+def _kind(word: str) -> str:
+    return next((kind for kind, names in _KINDS.items() if re.fullmatch(names, word)), "")

@@ -5,7 +5,14 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from qshard.errors import InputError
-from qshard.formats.determinant_columns import REAL_FIRST, Parts, names_amplitudes, order_of_parts
+from qshard.formats.determinant_columns import (
+    REAL_FIRST,
+    Parts,
+    has_down_spins_first,
+    names_amplitudes,
+    order_of_parts,
+    stated_orders,
+)
 from qshard.formats.table_labels import counted, is_index, plain_cells
 from qshard.formats.tables import Grammar, Table, parse_table
 from qshard.formats.text import NUMPY_TYPE, located, parse_complex
@@ -32,6 +39,9 @@ _PRINTED_WEIGHT = 0.015
 """How far a weight may be from its coefficient's square, if both have two decimals."""
 _WEIGHTS = re.compile(
     r"(?i)weight|\bwg?t?\b|\bprob|popul|contrib|squar|(?<!\b[sl])(?:(?:\^|\*\*) ?2|²)|\bci?\|?2\b"
+)
+_MAGNITUDES = re.compile(
+    r"(?i)\babs(?:olute)?(?![a-z])|magnitude|modul(?:us|i)|\|c\w*\|(?![\^*²2])"
 )
 _COLUMN = re.compile(r"(?i)det(?:erminant)?|coef(?:f(?:icient)?)?|amplitude")
 _NAME = re.compile(r"[^\W\d][^\d.]*")
@@ -67,14 +77,30 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
             raise located(source, title.line, cause)
     _refuse_settings_in_comments(table, settings, rows[0].determinant, source)
     comments = re.findall("#.*", text)
-    if _determinants_in(table, source, (2, 2j)) != rows:  # Some row has two numbers.
+    doubled = _determinants_in(table, source, (2, 2j))  # Only rows with two numbers change.
+    _refuse_missing_part(table, [row for row, x in zip(rows, doubled, strict=True) if row == x])
+    if doubled != rows:
         rows = _determinants_in(table, source, order_of_parts(table, bool(comments), source))
         if table.first_column() == ["0"] and not table.texts and rows[0].coefficient.imag:
             cause = "the 0 may be an index or a real part; give one number, such as 0.9 or 0.9j"
             raise located(source, table.rows[0].line, cause)
     remarks = " ".join([*(each.words for each in table.texts), *comments])
     _refuse_weights([row.coefficient for row in rows], remarks, names_amplitudes(table), source)
+    if len(rows[0].determinant) == 2 and has_down_spins_first(table, source):
+        rows = [row._replace(determinant=row.determinant[::-1]) for row in rows]
     return DeterminantList(rows, **settings)
+
+
+def _refuse_missing_part(table: Table, unpaired: list[GivenDeterminant]) -> None:
+    """Refuse a lone real number where a header, or an empty cell, shows columns for two."""
+    if not (lone := [row for row in unpaired if row.coefficient.real and not row.coefficient.imag]):
+        return
+    cells = (re.split("[,;]", row.text.rstrip(",; \t")) for row in table.rows)
+    gaps = {tuple(k for k, cell in enumerate(row) if not cell.strip()) for row in cells}
+    if len(gaps) > 1 or stated_orders(table):
+        raise InputError(
+            f"{lone[0].place}: a real or an imaginary part may be missing; write 0 in empty cells"
+        )
 
 
 def _without_settings(text: str, source: FilePath) -> tuple[str, dict[str, bool]]:
@@ -136,7 +162,14 @@ def _refuse_weights(values: list[complex], remarks: str, are_named: bool, source
         )
     total = sum(z.real for z in values)
     are_positive = all(z.real >= 0 and not z.imag for z in values)
-    if not are_positive or total > 1 + _PRINTED_WEIGHT or sum(map(bool, values)) < 2:
+    if not are_positive or sum(map(bool, values)) < 2:
+        return
+    if not are_named and (word := _MAGNITUDES.search(remarks)):
+        raise InputError(
+            f"{source} says {word[0]!r}, so its numbers may have lost their signs. If they are the "
+            "amplitudes, put the line 'coefficient' above them"
+        )
+    if total > 1 + _PRINTED_WEIGHT:
         return
     sums_to_one = abs(total - 1) < min(_PRINTED_WEIGHT, abs(sum(z.real**2 for z in values) - 1))
     if _WEIGHTS.search(remarks) or ((sums_to_one or total < 1) and not are_named):

@@ -14,6 +14,15 @@ from qshard.formats.tables import Grammar, is_title
 from qshard.formats.text import located, without_comments
 from qshard.paths import FilePath
 
+OF_VALUES = r"(?:(?:param(?:eter)?|angle|value)s?[ _-]?)?"
+SCALE = r"scal(?:e|ing)(?:_?factor)?|(?:pre)?factor|multiplier"
+RADIANS = re.compile(r"(?i)rad|radians?|as-is")
+NO_UNIT_OF_ANGLES = re.compile(
+    r"(?i)|none|1|dimensionless|hartrees?|ha|eh|m?ev|a\.?u\.?|atomic.*|[aå]ngstr[oö]ms?|bohr"
+    r"|k(?:j|cal).*|cm.*|[mnf]?s|sec.*"
+)
+"""Beside `RADIANS`, a key `unit` may only have these."""
+
 _DEGREES = {"deg", "degs", "degree", "degrees", "°", "º", "˚"}
 _OTHER_UNITS = _DEGREES | {"pi", "π", "turns", "halfturns", "revolutions", "gradians"}
 _OTHER_UNITS |= {"mrad", "milliradian", "milliradians", "arcmin", "arcsec"}
@@ -22,8 +31,7 @@ _NO_UNIT = re.compile(r"(?i)\[ *(?:0|-pi|-π), *(?:2[ *]?)?(?:pi|π) *[\])]|\bof
 """A range of radians, or the degree of a graph."""
 _WORD = re.compile(r"[\w\[\].°˚-]+")
 _LETTERS = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[°º˚π]")
-_STATED_UNIT = re.compile(r"(?i)#[ \t]*units? *[=:] *(gon|grads?|cycles?|revs?|turn)\b")
-"""These words are units only behind the key."""
+_KEY = re.compile(rf"(?i)(?<![\w-]){OF_VALUES}(?:(units?)|{SCALE}) *[=:] *['\"]?([\w.°-]*[\w°])")
 _PHRASE = re.compile(
     r'(?!.*(?:\d\.\d|(?<![\w./:-])\d+[\s,;]+-?\d+(?![\w./:-])))"?[^\W\d]+ [^\W\d][^\[{=]*'
 )
@@ -45,13 +53,13 @@ def has_other_unit(text: str) -> bool:
 
 def refuse_other_units(text: str, path: FilePath, names: ParameterNames) -> None:
     """Refuse text that has a word for another unit than radians, whatever it says of that unit."""
-    if not (has_other_unit(text) or _STATED_UNIT.search(text)) or _UNIT_KEY.search(text):
+    if not (has_other_unit(text) or _KEY.search(text)) or _UNIT_KEY.search(text):
         return
     takes_degrees = all("deg" in name.lower() for name in names.declared or [""])
     doubtful = _OTHER_UNITS - _DEGREES if takes_degrees else _OTHER_UNITS
     for number, line in enumerate(text.split("\n"), 1):
-        stated = _STATED_UNIT.findall(line)
-        for word in _WORD.findall(_NO_UNIT.sub(" ", line)):
+        stated = _other_units_stated(line.partition("#")[2], takes_degrees)
+        for word in *stated, *_WORD.findall(_NO_UNIT.sub(" ", line)):
             is_unit = word in stated or not doubtful.isdisjoint(lower_words(word))
             if is_unit and names.first_place(word) is None and not _spells_its_value(line):
                 raise located(
@@ -61,6 +69,20 @@ def refuse_other_units(text: str, path: FilePath, names: ParameterNames) -> None
                     "and gates take radians. Convert them if need be, and add the line "
                     "'# unit=radians', or '# unit=as-is' if the circuit converts them itself",
                 )
+
+
+def _other_units_stated(comment: str, takes_degrees: bool) -> list[str]:
+    """List the values of a comment's keys `unit` and `scale`, but for those that are allowed."""
+
+    def is_allowed(unit: str) -> bool:
+        is_taken = RADIANS.fullmatch(unit) or (takes_degrees and unit.lower() in _DEGREES)
+        return bool(is_taken or NO_UNIT_OF_ANGLES.fullmatch(unit))
+
+    return [
+        value
+        for is_unit, value in _KEY.findall(comment)
+        if not (is_allowed(value) if is_unit else re.fullmatch(r"1(?:\.0*)?", value))
+    ]
 
 
 def _spells_its_value(line: str) -> bool:

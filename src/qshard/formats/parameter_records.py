@@ -7,18 +7,25 @@ from typing import Any
 import numpy as np
 
 from qshard.errors import InputError
-from qshard.formats.parameter_comments import has_other_unit, lower_words
+from qshard.formats.parameter_comments import (
+    NO_UNIT_OF_ANGLES,
+    OF_VALUES,
+    RADIANS,
+    SCALE,
+    has_other_unit,
+    lower_words,
+)
 from qshard.formats.parameter_mentions import InputMentions
 from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
 from qshard.formats.parameter_tables import words_of
 
-_OF_VALUES = r"(?i)(?:(?:param(?:eter)?|angle|value)s?[ _-]?)?"
+_OF_VALUES = f"(?i){OF_VALUES}"
 _KEY_OF_NAMES = re.compile(r"(?:param(?:eter)?_?)?(?:names|labels|keys|columns|order)|parameters")
 _KEY_OF_PLACES = re.compile(
     rf"{_OF_VALUES}(?:order|ind(?:ex|ices)|idx|perm(?:utation)?|(?:position|slot)s?)"
 )
 _KEY_OF_UNIT = re.compile(rf"{_OF_VALUES}units?")
-_KEY_OF_SCALE = re.compile(rf"{_OF_VALUES}(?:scal(?:e|ing)(?:_?factor)?|(?:pre)?factor|multiplier)")
+_KEY_OF_SCALE = re.compile(rf"{_OF_VALUES}(?:{SCALE})")
 _KEY_OF_DESCRIPTION = re.compile(rf"{_OF_VALUES}(?:|_?meta(?:data)?|info|header|attr\w*|format)")
 """Its object speaks of `params`. That of any other key, such as `scheduler`, has its own units."""
 _KEY_OF_BOUNDS = re.compile(r"(?i)bound|limit|domain")
@@ -31,11 +38,6 @@ _PLACES = re.compile(
     r"(?:slice|range|params|values|theta|x(?=\[))?(?:[][()\d\s,:-]|\.\.|None|to|end)+"
 )
 """Such as `0:2`, `:2`, `0-1` or `slice(0, 2, None)`."""
-_RADIANS = re.compile(r"(?i)rad|radians?|as-is")
-_NO_UNIT_OF_ANGLES = re.compile(
-    r"(?i)|none|1|dimensionless|hartrees?|ha|eh|m?ev|a\.?u\.?|atomic.*|[aå]ngstr[oö]ms?|bohr"
-    r"|k(?:j|cal).*|cm.*|[mnf]?s|sec.*"
-)
 _OF_STATUS = "manifest", "coordinator", "ranks", "message", "progress"
 """What `qshard status --json` says of a run's files and machines."""
 _SET, _UNSET = ("true", "yes", "1", "1.0"), ("false", "no", "0", "0.0")
@@ -211,7 +213,7 @@ def _refuse_other_units(
 ) -> None:
     """Refuse text of another unit than radians, and such a unit or scale in `own` entries."""
     is_settled = any(
-        _KEY_OF_UNIT.fullmatch(key) and _RADIANS.fullmatch(str(value)) for key, value in own
+        _KEY_OF_UNIT.fullmatch(key) and RADIANS.fullmatch(str(value)) for key, value in own
     )
     for key, value in entries:
         words = [] if isinstance(value, Mapping) else _words_in(value)
@@ -232,9 +234,9 @@ def _states_other_unit(key: str, value: Any) -> bool:
         if isinstance(value, Mapping):
             value = [unit for what, unit in value.items() if re.fullmatch(_OF_VALUES, what)]
         units = map(str, value if isinstance(value, list) else [value])
-        return not all(_RADIANS.fullmatch(x) or _NO_UNIT_OF_ANGLES.fullmatch(x) for x in units)
+        return not all(RADIANS.fullmatch(x) or NO_UNIT_OF_ANGLES.fullmatch(x) for x in units)
     if _KEY_OF_SCALE.fullmatch(key):
         return value not in (1, None)
     if has_other_unit(key):
         return str(value).lower() in _SET
-    return any(map(_RADIANS.fullmatch, lower_words(key))) and str(value).lower() in _UNSET
+    return any(map(RADIANS.fullmatch, lower_words(key))) and str(value).lower() in _UNSET
