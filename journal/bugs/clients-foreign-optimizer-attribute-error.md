@@ -8,4 +8,7 @@ State: fixed
 
 **Fix.** `api/choices.py` refuses it with `InputError`.
 
+**Independent attempt.** A model gave Qiskit's objects to each argument of 15 functions. Paths, `pool=`, `on_step=`, `layout=`, `observables=`, the questions of `simulate`, and `write_qasm` raised
+`TypeError` or `AttributeError`, and now raise `InputError`. A few rare ones, such as `gradient=` and `avas=`, still raise `TypeError`.
+
 **Test.** `tests/api/test_choices.py`

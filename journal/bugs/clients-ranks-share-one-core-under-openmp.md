@@ -11,4 +11,6 @@ State: fixed
 **Fix.** `cluster/node/affinity.py` asks the loaded OpenMP libraries for their places. If the thread is bound to one, children start on all of them,
 without the binding variables, and the thread keeps its own mask. Noting the mask when qshard is imported would fail for a program that imports PySCF first.
 
+**Independent attempt.** A model tried Intel's library, alone and beside GNU's, under six ways of binding. The cores were found each time.
+
 **Test.** `tests/cluster/test_affinity.py`

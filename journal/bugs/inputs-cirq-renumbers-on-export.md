@@ -12,4 +12,7 @@ State: fixed
 Everything else is refused. Always renumbering was rejected, since it would silently change the values of those who followed the file's numbers,
 as after an export in reversed order.
 
+**Independent attempt.** A model compared 27 live exports of Cirq 1.7 with Cirq's own values: gaps, reversed orders, negative numbers, grid and named qubits, and mixtures. Each was right or refused,
+unless the operator named a line qubit that the circuit lacks, where a grid or named qubit has that place. That is read by the file's numbers, the only way to write an operator for such qubits.
+
 **Test.** `tests/api/test_measured_circuits.py`

@@ -14,4 +14,8 @@ Registers without a measurement are left out: `measure_all` adds its own beside 
 
 Amplitudes and operators stay on the qubits, as in Qiskit and Cirq. Moving them too was rejected: an operator to which the layout has been applied would be moved twice.
 
+**Independent attempt.** A model tried 16 forms of OpenQASM, Cirq's exports, ADAPT, warm starts and `export`, which were right. It found three paths that still counted 001 for 100:
+`simulate --run` stored no label, `a.compose(b)` and `CircuitBuilder.from_circuit(a)` dropped the measurements of `a`, and a training that was given other measurements kept the old ones in silence.
+The first two now keep them, and the third is refused.
+
 **Test.** `tests/api/test_measured_circuits.py`

@@ -13,4 +13,8 @@ State: fixed
 `pathlib` drops a URL's second slash, so one is enough to refuse. Expanding alone would have restarted a run or ledger that an earlier release
 keeps under `./~`, in silence. So a path that also exists as written is refused.
 
+**Independent attempt.** A model found that these still became local folders: a URL in `QSHARD_TRACE`, one that a program had made absolute or put behind `./`, `user@host:/path`, `s3:bucket`,
+and `$SCRATCH/runs` from Python or a cluster file. `--basis ~/file` was not expanded. They are refused now, unless that folder exists. Expanding variables was rejected, since nodes and clients would disagree.
+A cluster file's full paths are not checked, so that one which an earlier release wrote still opens on a new machine.
+
 **Test.** `tests/api/test_paths.py`

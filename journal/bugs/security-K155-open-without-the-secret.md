@@ -15,4 +15,7 @@ PySCF makes its HDF5 scratch files by the umask, in the temporary folder, so the
 The rest stays. Encrypting the ledger would take a new format, and a lost secret would then lose every run.
 The metrics' port is opened only on request, and only a firewall can stop a flood.
 
+**Independent attempt.** A model read as a third user while private runs and clusters on a folder, a store and etcd worked, and watched the temporary folder and `/dev/shm`.
+Only the traces of `QSHARD_TRACE` were open, and are closed now. A second member of the group could read a run, and under the umask 002 resume it. Exports stay closed to others, since they hold the trained state.
+
 **Test.** `tests/cli/test_permissions.py`. Reading a site's etcd is expected to fail in `tests/cluster/test_stated_limits.py`.

@@ -137,3 +137,42 @@ def test_other_qubit_numbers_beside_a_renumbered_export_are_refused(saved, clust
 @pytest.mark.parametrize("listed", ["q(0), q(1), q(2)", "q(0, 1), q(1, 0), a", "q(0), q(1), _c(0)"])
 def test_an_export_with_one_numbering_is_read(listed):
     assert formats.parse_qasm(CIRQ.replace("q(4), q(1), q(2)", listed)).qubits == 3
+
+
+def test_measurements_outlast_gates_on_other_qubits(cluster):
+    measured = formats.parse_qasm(HEAD + "bit[3] c = measure q[:-1:];")
+    flip = qshard.CircuitBuilder(1).x(0).build()
+    for made, outcome in (
+        (measured.compose(qshard.Circuit(3)), 0b110),
+        (measured.compose(flip, [3]), 0b110),
+        (measured.compose(flip.with_readout((0,)), [3]), 0b1110),
+        (measured.compose(measured.with_readout((0, 1, 2))), 0),
+        (measured.with_readout((0, 1, 2)).compose(flip, [2]), 0b111),
+        (qshard.CircuitBuilder.from_circuit(measured).build(), 0b110),
+        (qshard.CircuitBuilder(4).extend(measured).x(3).extend(flip, [3]).build(), 0b110),
+    ):
+        assert qshard.simulate(made, shots=5, cluster=cluster).counts == {outcome: 5}
+
+
+def test_a_gate_after_a_permuted_measurement_refuses_only_shots(cluster):
+    measured = formats.parse_qasm(HEAD + "bit[3] c = measure q[:-1:];")
+    flip = qshard.CircuitBuilder(1).x(0).build()
+    for made in measured.compose(flip), qshard.CircuitBuilder.from_circuit(measured).x(0).build():
+        with pytest.raises(qshard.InputError, match="its measurements do not show"):
+            qshard.simulate(made, shots=5, cluster=cluster)
+        assert qshard.simulate(made, amplitudes=[2], cluster=cluster).amplitudes == {2: 1}
+
+
+def test_a_saved_simulation_keeps_its_measurements(saved, tmp_path, cluster):
+    qshard.simulate(saved(HEAD + "bit[3] c = measure q[:-1:];"), run=tmp_path / "run")
+    assert qshard.analyze(run=tmp_path / "run", shots=5, cluster=cluster).counts == {0b110: 5}
+
+
+def test_a_training_does_not_go_on_with_other_measurements(tmp_path, cluster):
+    circuit = formats.parse_qasm(HEAD + "input float a; rz(a) q[0]; bit[3] c = measure q[:-1:];")
+    given = {"hamiltonian": qshard.PauliSum.from_terms([(1.0, "Z0")]), "cluster": cluster}
+    qshard.train(circuit, run=tmp_path / "run", steps=1, **given)
+    for readout in (0, 1, 2), (1, 0):
+        with pytest.raises(qshard.InputError, match="other measurements"):
+            qshard.train(circuit.with_readout(readout), run=tmp_path / "run", steps=2, **given)
+    assert qshard.train(circuit, run=tmp_path / "run", steps=2, **given).step == 2

@@ -105,6 +105,45 @@ def test_the_home_of_an_unknown_user_is_refused():
         qshard.status("~no-such-user/run")
 
 
+@pytest.mark.parametrize(
+    "path",
+    [
+        *("$SCRATCH/a", "runs/job_${SLURM_JOB_ID}", "me@host:/data", "3fs://a/b", "s3:bucket/a"),
+        *("arn:aws:s3:::bucket", "./s3://bucket/a", "out/gs:/bucket"),
+    ],
+)
+@pytest.mark.parametrize("taker", ["run", "shards"])
+def test_what_only_a_shell_or_another_machine_knows_is_no_folder(taker, path):
+    with pytest.raises(qshard.InputError, match="not supported"):
+        CALLS[taker](path)
+
+
+def test_a_url_that_pathlib_has_made_absolute_is_refused():
+    with pytest.raises(qshard.InputError, match="not supported"):
+        CALLS["run"](Path("s3://bucket/a").absolute())
+
+
+def test_odd_folders_that_exist_or_are_in_a_cluster_file_stay_usable():
+    Path("$SCRATCH").mkdir()
+    assert CALLS["run"]("$SCRATCH/h2:0.7@a").step == 1
+    qshard.cluster_init(shard_folder="/shards")
+    text = (file := Path("cluster.toml")).read_text()
+    file.write_text(text.replace('"/shards"', '"/old/s3:/bucket"'))
+    assert read_cluster_file(file).shard_folder == "/old/s3:/bucket"
+
+
+def test_a_basis_may_be_a_file_at_home(home):
+    pytest.importorskip("pyscf")
+    (home / "h.nw").write_text("H S\n1.0 1.0\nH S\n0.2 1.0\n")
+    assert qshard.load_molecule("H 0 0 0; H 0 0 0.7", basis="~/h.nw").orbitals == 4
+
+
+def test_a_url_for_traces_is_refused(monkeypatch):
+    monkeypatch.setenv("QSHARD_TRACE", "s3://bucket/a")
+    with pytest.raises(qshard.QshardError, match="URLs are not supported"):
+        CALLS["run"]("run")
+
+
 def test_an_included_file_is_a_path_too(home):
     (home / "own.inc").write_text("x q;")
     Path("c.qasm").write_text('qubit q; include "~/own.inc";')

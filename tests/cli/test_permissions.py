@@ -16,7 +16,8 @@ def open_umask():
     assert os.umask(before) == 0o002
 
 
-def test_runs_and_results_are_for_owner_and_group(tmp_path):
+def test_runs_and_results_are_for_owner_and_group(tmp_path, monkeypatch):
+    monkeypatch.setenv("QSHARD_TRACE", str(tmp_path / "traces"))
     (made_by_user := tmp_path / "made").mkdir()
     for line in (
         "solve lih --steps 1 --run made",

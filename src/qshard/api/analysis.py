@@ -36,6 +36,7 @@ from qshard.chemistry.molecule import MAX_ORBITALS, electron_counts
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import EXCITATIONS
+from qshard.model.numbers import listed
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import Basis
@@ -106,7 +107,7 @@ def analyze(
     began = time.perf_counter()
     electrons = None if electrons is None else electron_counts(electrons)
     with started(resources) as (connection, options):
-        observables = [*observables]
+        observables = listed(observables, "observables")
         if circuit is not None:
             circuit = load_circuit_for(circuit, hamiltonian, *observables)
         source = subject_of(

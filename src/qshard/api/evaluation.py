@@ -19,12 +19,14 @@ from qshard.api.inputs import (
     read_operator,
 )
 from qshard.api.questions import Questions
+from qshard.api.run_states import readout_label
 from qshard.api.starts import start_for
 from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.events import Result
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.composition import as_overlap
+from qshard.model.numbers import listed
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.rank.requests import Evaluate, Prepare
@@ -117,7 +119,7 @@ def simulate(
     """
     began = time.perf_counter()
     with started(resources) as (connection, options):
-        amplitudes, marginals = [*amplitudes], [*marginals]
+        amplitudes, marginals = listed(amplitudes, "amplitudes"), listed(marginals, "marginals")
         is_only_sampled = shots and not (amplitudes or largest or marginals)
         loaded = load_sampled(circuit) if is_only_sampled else load_circuit(circuit)
         questions = Questions(loaded, amplitudes, largest, marginals, shots, seed)
@@ -129,7 +131,8 @@ def simulate(
                 problem = Problem(parts[1], bra=parts[0])
             result = connection.session(problem, options).request(request)
         else:
-            result = connection.client.simulate(run_name(run), problem, request, options, announce)
+            name, labels = run_name(run), readout_label(loaded)
+            result = connection.client.simulate(name, problem, request, options, announce, labels)
         replies = questions.replies(result.outcome.answers)
         return Simulation(qubits, *replies, **cost_fields(result, began))
 

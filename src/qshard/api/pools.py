@@ -13,6 +13,7 @@ from qshard.model.adaptation import Adaptation, AdaptLimits
 from qshard.model.builder import CircuitBuilder
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
+from qshard.model.numbers import listed
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.spin_order import agreed_order
@@ -59,7 +60,7 @@ def _default_limits(hamiltonian: PauliSum | None) -> AdaptLimits:
 def _pauli_pool(generators: Iterable[PauliSum | str], qubits: int) -> Circuit:
     """A generator G becomes exp(-i theta G), as one rotation for each term in its order."""
     pool = Circuit(qubits)
-    for number, each in enumerate(generators):
+    for number, each in enumerate(listed(generators, "the pool")):
         if not isinstance(each, PauliSum | str):
             raise InputError(
                 f'a generator is a PauliSum or a string such as "X0 Y1", not {each!r:.60}. '

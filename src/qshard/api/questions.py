@@ -1,6 +1,5 @@
 """What a user asks of a state's amplitudes, as queries for the ranks, and back again."""
 
-import operator
 import secrets
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -10,6 +9,7 @@ import numpy as np
 from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
+from qshard.model.numbers import whole_number, whole_numbers
 from qshard.model.readout import Readout, changes_samples, measured_counts, require_clear
 from qshard.rank.queries import (
     Amplitudes,
@@ -46,20 +46,22 @@ class Questions:
         qubits, readout = circuit.qubits, circuit.readout
         self._readout = readout if shots and changes_samples(readout, qubits) else None
         require_clear(self._readout)
-        indices, chosen = [*map(operator.index, amplitudes)], (*map(operator.index, marginals),)
+        indices = whole_numbers(amplitudes, "the amplitudes' indices")
+        chosen = whole_numbers(marginals, "the qubits of the marginals")
         for index in min(indices, default=0), max(indices, default=0):
             if not 0 <= index < 1 << qubits:
                 last = (1 << qubits) - 1
                 raise InputError(f"{qubits} qubits have amplitudes 0 to {last}, and no {index}")
-        self._seed = None if not shots else secrets.randbits(32) if seed is None else int(seed)
+        seed = secrets.randbits(32) if seed is None else whole_number(seed, "the seed")
+        self._seed = seed if shots else None
         asked: list[tuple[object, Query]] = [
             (indices, Amplitudes(np.array(indices, np.int64))),
-            (largest, Largest(operator.index(largest))),
+            (largest, Largest(whole_number(largest, "largest"))),
             (chosen, Marginals(chosen)),
-            (shots, Counts(operator.index(shots), self._seed or 0)),
+            (shots, Counts(whole_number(shots, "shots"), self._seed or 0)),
         ]
         self.queries = tuple(query for wanted, query in asked if wanted)
-        self.is_first_amplitude = indices == [0] and len(self.queries) == 1
+        self.is_first_amplitude = indices == (0,) and len(self.queries) == 1
         for query in self.queries:
             check_query(query, qubits)
 

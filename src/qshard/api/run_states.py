@@ -27,6 +27,7 @@ from qshard.model.spin_order import SpinOrder, in_spin_order
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, StoredVector
 from qshard.state.layout import Shape
+from qshard.storage.manifest import RunEntry
 from qshard.units import counted
 
 
@@ -133,11 +134,18 @@ def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, 
         return source.problem.circuit, source.params
 
 
-def readout_label(circuit: Circuit) -> dict[str, str | int | float]:
-    """Give the label in which a run keeps its final measurements, which its problem lacks."""
-    if not changes_samples(circuit.readout, circuit.qubits):
-        return {}
-    return {"readout": " ".join(map(str, circuit.readout or ()))}
+def readout_label(circuit: Circuit, entry: RunEntry | None = None) -> dict[str, str | int | float]:
+    """Give the label in which a run keeps its final measurements, which its problem lacks.
+
+    The run of `entry` must not have others, since its label cannot change.
+    """
+    label = " ".join(map(str, circuit.readout or ()))
+    if entry and circuit.readout and entry.spec.labels.get("readout", label) != label:
+        raise InputError(
+            "this run was begun with other measurements, and its samples follow those. Give them "
+            "again, or none. To sample other bits, give simulate this circuit and the run's params"
+        )
+    return {"readout": label} if changes_samples(circuit.readout, circuit.qubits) else {}
 
 
 def _made_by_circuit(

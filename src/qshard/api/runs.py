@@ -146,6 +146,8 @@ def follow(connection: Connection, events: RunEvents, on_step: OnStep | None) ->
     Afterwards `events.run` means that end too, also if another command has resumed the run.
     """
     with closing(events):
+        if not (on_step is None or callable(on_step)):
+            raise InputError(f"on_step must be a function, not {on_step!r:.60}")
         for event in events:
             if not isinstance(event, Committed):
                 announce(event)

@@ -49,7 +49,7 @@ from qshard.formats.determinants import DeterminantsLike
 from qshard.model.adaptation import AdaptLimits
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import Method
-from qshard.paths import FilePath
+from qshard.paths import FilePath, local_path
 from qshard.storage.manifest import RunEntry
 
 
@@ -96,9 +96,11 @@ def train(
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         stated = spin_order or stored_order
         circuit = load_circuit_for(circuit, hamiltonian)
-        readout = readout_label(circuit)
+        readout = readout_label(circuit, entry)
         if params is not None:
             circuit, params = load_point(circuit, params)
+        if warm_start is not None:
+            local_path(warm_start)  # The label keeps it as it is written.
         warm, source = None, "" if warm_start is None else os.path.normpath(warm_start)
         may_be_gone = entry and entry.spec.labels.get("warm_start") == source
         if source and (not may_be_gone or connection.client.look_up(run_name(source))[1]):

@@ -30,6 +30,7 @@ from qshard.chemistry.pyscf_periodic import molecule_from_k_points
 from qshard.chemistry.pyscf_spinors import molecule_from_two_components
 from qshard.chemistry.states.pyscf_labels import nearest_irreps
 from qshard.errors import InputError
+from qshard.paths import local_path
 
 _OTHER_SPIN = 0.1
 """A difference in S^2 that no solver's tolerance explains."""
@@ -59,6 +60,7 @@ def molecule_from_geometry(
     with single_threaded_pyscf("a molecule from its geometry") as pyscf, warnings.catch_warnings():
         warnings.simplefilter("ignore")
         try:
+            basis = local_path(basis) if isinstance(basis, str) else basis  # It may be a file.
             chosen = basis_by_atom(pyscf, basis, symbols := [name for name, _ in geometry.atoms])
             potentials = core_potentials(pyscf, chosen, symbols)
             system = pyscf.M(

@@ -22,6 +22,7 @@ from qshard.model.expression import (
 from qshard.model.gates import GATES, MAX_UNITARY_QUBITS, string_qubits
 from qshard.model.numbers import number_array, whole_number
 from qshard.model.pauli import MAX_QUBITS, check_width
+from qshard.model.readout import readout_after
 
 _UNITARY_TOLERANCE = 1e-11
 _SINGLE_PRECISION_ERROR = 1e-5
@@ -38,6 +39,7 @@ class CircuitBuilder:
     def __init__(self, qubits: int) -> None:
         self._circuit = Circuit(whole_number(qubits, "the number of qubits"), [], [])
         self._indices: dict[str, int] = {}
+        self._gates_before_readout = 0
         validate(self._circuit)
 
     @classmethod
@@ -49,12 +51,12 @@ class CircuitBuilder:
         self, circuit: Circuit, qubits: Iterable[int] | None = None, prefix: str = ""
     ) -> Self:
         """Append a whole circuit, as `Circuit.compose` does."""
-        longer = self._circuit.compose(circuit, qubits, prefix)
+        longer = self._measured(self._circuit).compose(circuit, qubits, prefix)
         if longer.qubits > self._circuit.qubits:
             raise InputError(
                 f"that needs {longer.qubits} qubits, and the builder has {self._circuit.qubits}"
             )
-        self._circuit = longer
+        self._circuit, self._gates_before_readout = longer, len(longer.gates)
         self._indices = {name: number for number, name in enumerate(longer.parameters)}
         return self
 
@@ -108,7 +110,14 @@ class CircuitBuilder:
     def build(self) -> Circuit:
         """The circuit so far. Gates that are added later do not change it."""
         circuit = self._circuit
-        return Circuit(circuit.qubits, list(circuit.parameters), [*map(_copied, circuit.gates)])
+        gates = [*map(_copied, circuit.gates)]
+        return self._measured(Circuit(circuit.qubits, list(circuit.parameters), gates))
+
+    def _measured(self, circuit: Circuit) -> Circuit:
+        """Attach what the gates since the last `extend` have left of its measurements."""
+        later = circuit.gates[self._gates_before_readout :]
+        touched = (qubit for gate in later for qubit in gate.qubits)
+        return circuit.with_readout(readout_after(self._circuit.readout, circuit.qubits, touched))
 
 
 def checked_circuit(circuit: Circuit) -> Circuit:
@@ -116,6 +125,8 @@ def checked_circuit(circuit: Circuit) -> Circuit:
 
     The circuit remembers its checked gates, so that the calls of a training loop cost little.
     """
+    if not isinstance(circuit, Circuit):
+        raise InputError(f"expected a Circuit, not a {type(circuit).__name__}")
     qubits = whole_number(circuit.qubits, "the number of qubits")
     result = Circuit(qubits, list(circuit.parameters), []).with_lines(circuit.find_line)
     validate(result.with_junction(circuit.junction))

@@ -11,13 +11,11 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle, parameter, substitute
 from qshard.model.gates import GATES, modified, primitives
 from qshard.model.numbers import named_or_ordered, real_number, whole_numbers
-from qshard.model.readout import moved_readout
+from qshard.model.readout import moved_readout, readout_after
 from qshard.model.spin_order import agreed_order, order_of_params
 
 
 def composed(first: Circuit, second: Circuit, qubits: Iterable[int] | None, prefix: str) -> Circuit:
-    if not isinstance(second, Circuit):
-        raise InputError(f"expected a Circuit, not a {type(second).__name__}")
     first, second = checked_circuit(first), checked_circuit(second)
     if not isinstance(prefix, str):
         raise InputError(f"the prefix must be text, not {prefix!r:.60}")
@@ -39,7 +37,9 @@ def composed(first: Circuit, second: Circuit, qubits: Iterable[int] | None, pref
         "the first circuit": first.spin_order if first.qubits == width else None,
         "the second": second.spin_order if places == [*range(width)] else None,
     }
-    result = result.with_readout(moved_readout(second.readout, places))
+    touched = (qubit for gate in result.gates[len(first.gates) :] for qubit in gate.qubits)
+    later = moved_readout(second.readout, places)
+    result = result.with_readout(readout_after(first.readout, first.qubits, touched, later))
     return result.with_junction(len(first.gates)).with_spin_order(agreed_order(orders))
 
 

@@ -1,13 +1,15 @@
 """Converts the numbers that users pass from Python, and refuses what a conversion would change."""
 
 import operator
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, TypeVar
 
 import numpy as np
 
 from qshard.arrays import Complexes, Floats
 from qshard.errors import InputError
+
+_Item = TypeVar("_Item")
 
 
 def whole_number(value: Any, what: str) -> int:
@@ -23,6 +25,13 @@ def whole_numbers(values: Any, what: str) -> tuple[int, ...]:
     if not np.iterable(values):
         raise InputError(f"{what} must be a list of whole numbers, not {values!r:.60}")
     return tuple(whole_number(each, f"each of {what}") for each in values)
+
+
+def listed(values: Iterable[_Item], what: str) -> list[_Item]:
+    """Make a list of an argument that must be one, or any other iterable."""
+    if not np.iterable(values):
+        raise InputError(f"{what} must be a list, not {values!r:.60}")
+    return list(values)
 
 
 def whole_pair(values: Any, what: str) -> tuple[int, int]:

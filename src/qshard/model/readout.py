@@ -44,6 +44,24 @@ def moved_readout(readout: Readout | None, places: Sequence[int]) -> Readout | N
     return readout and tuple(qubit if qubit < 0 else places[qubit] for qubit in readout)
 
 
+def readout_after(
+    earlier: Readout | None, qubits: int, touched: Iterable[int], later: Readout | None = None
+) -> Readout | None:
+    """Return the final measurements when gates on `touched` qubits, and `later` ones, follow.
+
+    `earlier` is that of a circuit of `qubits` qubits. It gives way where its qubits are measured
+    again, and where it was only the plain order. Otherwise its bits stay the lowest.
+    """
+    measured = {*(earlier or ())} - {-1}
+    if earlier is None or (later and measured and measured <= {*later}):
+        return later
+    if UNCLEAR in (earlier, later):
+        return UNCLEAR
+    if measured.isdisjoint(later or ()) and measured.isdisjoint(touched):
+        return (*earlier, *(later or ()))
+    return UNCLEAR if changes_samples(earlier, qubits) else later
+
+
 def changes_samples(readout: Readout | None, qubits: int) -> bool:
     """Whether the classical bits are anything but all qubits in their order."""
     return readout not in (None, tuple(range(qubits)))
@@ -54,7 +72,7 @@ def require_clear(readout: Readout | None) -> None:
         raise InputError(
             "samples give the circuit's classical bits, and its measurements do not show which "
             f"those are. Measure straight into global registers of up to {_MOST_BITS} bits that "
-            "nothing else sets, or remove the measurements to sample all qubits"
+            "nothing else sets, after the last gate. To sample all qubits, remove the measurements"
         )
 
 

@@ -21,6 +21,8 @@ from msgspec import Struct
 
 from qshard.exchange import collectives
 from qshard.exchange.mesh import Mesh
+from qshard.paths import local_path
+from qshard.permissions import make_private_folder, private_opener
 from qshard.rank.progress import Timeline
 from qshard.rank.stopwatch import Stopwatch
 
@@ -67,6 +69,7 @@ def tracing(
     if not (folder := os.environ.get(FOLDER_VARIABLE)):
         yield
         return
+    path = Path(local_path(folder), f"rank-{mesh.rank}.jsonl")
     began, sent_before, sampler = time.time(), mesh.bytes_sent, _Sampler(mesh, stopwatch)
     sampler.start()
     try:
@@ -77,9 +80,8 @@ def tracing(
     phases = [(name, at.compute_s + at.exchange_s + to_unix) for name, at in timeline.entered]
     found = sampler.intervals, mesh.bytes_sent - sent_before, sampler.awaited_s
     trace = RequestTrace(run, mesh.step, mesh.rank, node, began, phases, *found)
-    path = Path(folder, f"rank-{mesh.rank}.jsonl").expanduser()
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with path.open("ab") as file:
+    make_private_folder(path.parent)
+    with open(path, "ab", opener=private_opener) as file:
         file.write(msgspec.json.encode(trace) + b"\n")
 
 

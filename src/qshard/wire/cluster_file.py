@@ -29,7 +29,8 @@ class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     def _expand_paths(self, *names: str) -> None:
         for name in names:
-            if path := getattr(self, name):
+            # A full path stays, such as the "/home/a/s3:/bucket" that release 0.4.1 could write.
+            if (path := getattr(self, name)) and not path.startswith("/"):
                 force_setattr(self, name, local_path(path))
 
 

@@ -325,6 +325,7 @@ class Client:
         request: Prepare,
         options: Options = _NONE_GIVEN,
         announce: Callable[[Notice], None] | None = None,
+        labels: dict[str, str | int | float] | None = None,
     ) -> Result:
         """A `Prepare` that saves between stages, and resumes there when it is asked again."""
         started, params = time.perf_counter(), request.params
@@ -338,6 +339,7 @@ class Client:
         plan = self._planner(problem, job_options)
         stored = partial(self._stored_object, run, "problem")
         creation = submission.creation_for("simulate", entry, problem, params, None, plan, stored)
+        creation = replace(creation, spec=replace(creation.spec, labels=labels or {}))
         new_plan = None
         if is_outdated:
             new_plan = submission.arithmetic(), submission.plan_at("simulate", params, plan, None)

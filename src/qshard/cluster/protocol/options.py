@@ -1,7 +1,7 @@
 """What a client may choose about a job. None of it changes a bit of a started run."""
 
 import operator
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Literal, TypeAlias, get_args
 
 from msgspec import Struct, field
@@ -105,6 +105,8 @@ class Options(Struct, frozen=True):
                 f"--storage is {self.storage!r}, but must be auto, full, sector, irrep or half"
             )
         if self.layout is not None and not _is_auto(self.layout):
+            if not isinstance(self.layout, Iterable):
+                raise InputError(f"--layout is {self.layout!r}, but must list qubits")
             force_setattr(self, "layout", tuple(whole_number("layout", q, 0) for q in self.layout))
 
     def applied_to(self, base: JobOptions) -> JobOptions:
