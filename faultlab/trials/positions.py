@@ -27,7 +27,7 @@ _SAVING = {
 }
 _RESTORING = {
     "RestorePosition": ("handover.order", {"order": "RestorePosition"}),
-    "fetch": ("copy.writing", {}),
+    "fetch": ("copy.writing", {"file": "000000.position.part"}),
     "load": ("handover.rank", {"stage": "load"}),
 }
 _MBIT_S = 1
@@ -75,6 +75,8 @@ def _strike(cluster: Cluster, job: Job, party: Party, blow: str, stage: str) -> 
     parties = {"sender": sender, "receiver": receiver, "bystander": bystander}
     victim = parties.get(party) or cluster.leader()
     name, where = (_SAVING | _RESTORING)[stage]
+    if stage == "fetch":  # The save has copied that file too, to another machine.
+        where = where | {"node": owner}
     point = arm(lab.points, name, "pause", 1, **where)
     if stage in _RESTORING:
         _save_and_lose(cluster, owner)

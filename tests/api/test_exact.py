@@ -173,13 +173,14 @@ def test_a_trained_run_is_the_first_start(cluster, tmp_path, water, ansatz):
     )
 
 
-def test_a_lost_file_is_named_and_computed_again(cluster, tmp_path):
+def test_a_lost_file_is_named_and_computed_again(cluster, tmp_path, caplog):
     run = tmp_path / "run"
     qshard.exact(WATER, run=run, cluster=cluster)
     before = qshard.ci_matrix(run=run, cluster=cluster)
     next(Path(run).glob("shards/*/*.shard")).unlink()
-    with pytest.raises(qshard.QshardError, match=r"is missing.*verify --repair"):
-        qshard.analyze(run=run, cluster=cluster)
+    assert qshard.ci_matrix(run=run, cluster=cluster).tobytes() == before.tobytes()
+    assert "is missing. The states are computed again" in caplog.text
+    next(Path(run).glob("shards/*/*.shard")).unlink()
     assert qshard.verify(run, repair=True, cluster=cluster).repaired
     assert qshard.ci_matrix(run=run, cluster=cluster).tobytes() == before.tobytes()
 

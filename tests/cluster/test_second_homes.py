@@ -64,6 +64,20 @@ def test_a_search_goes_on_from_its_last_save_after_each_lost_disk(standing, arm)
     assert not said(cluster.client.history("a"), "damaged")
 
 
+def test_after_a_loss_only_the_lost_machine_s_files_are_sent_to_ranks(standing, arm):
+    cluster = started(standing, 4, refuse_s=600)  # No lost copy is made again meanwhile.
+    search(cluster, "a", ranks=3, steps=6)
+    first, *others = next(iter(cluster.client.look_up("a")[1].vectors.values())).state.nodes
+    lose_with_its_disk(cluster, first)
+    lost = [paths[0].parts[-2:] for paths in copies_of(cluster, "a") if len(paths) == 1]
+    sent = arm("copy.sending", "damage", times=1000)
+    search(cluster, "a", ranks=3, steps=7, save_state="never")
+    (spare,) = {"n1", "n2", "n3", "n4"} - {first, *others}
+    assert said(cluster.client.history("a"), "started")[-1].endswith(", ".join([spare, *others]))
+    assert 0 < len(sent.firings) == len(found_in(cluster.folder, f"nodes/{spare}/shards/a/*/*"))
+    assert len(sent.firings) < len(lost)
+
+
 def test_a_resting_run_outlives_all_the_machines_that_wrote_it(standing):
     cluster = started(standing, 4)
     list(train(cluster.client, "a", 1, ranks=2, min_ranks=2))

@@ -9,6 +9,7 @@ from qshard.compiler.planner import Planner, make_plan
 from qshard.model.problem import Problem
 from qshard.placement.dealing import split
 from qshard.placement.placement import place
+from qshard.rank.loading import _reader
 from qshard.rank.program import Program
 from qshard.rank.requests import Prepare
 from qshard.rank.worker import Worker
@@ -65,6 +66,14 @@ def test_ranks_end_with_the_same_files_as_from_a_shared_folder(kind, tmp_path):
         (wanted,) = run_ranks(plan, ranks, [request], folder=folder)
         found = on_own_disks(plan, ranks, request, folder)
         assert [each.shards for each in found] == [each.shards for each in wanted]
+
+
+def test_a_rank_reads_its_own_file_though_another_has_a_copy(tmp_path):
+    plan, params = planned("real")
+    stored = scattered(plan, params, plan.phases["forward"].stops[0], tmp_path, 4).start
+    owners = [stored.ownership.owner_of(shard) for shard in range(stored.shards)]
+    reach = [bytes(rank in (owner, (owner + 1) % 4) for owner in owners) for rank in range(4)]
+    assert [_reader(reach, stored, shard) for shard in range(stored.shards)] == owners
 
 
 @pytest.mark.parametrize("fault", ["missing", "altered"])

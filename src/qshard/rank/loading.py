@@ -78,14 +78,21 @@ def _own_part(
     state: LocalState, folder: AnyPlace, stored: StoredState, reach: list[bytes]
 ) -> list[int]:
     """Choose the shards that this rank reads for all, and check their files."""
-    shards = [shard for shard in range(stored.shards) if _reader(reach, shard) == state.mesh.rank]
+    readers = (_reader(reach, stored, shard) for shard in range(stored.shards))
+    shards = [shard for shard, reader in enumerate(readers) if reader == state.mesh.rank]
     if faults := verify_shards(folder, stored, shards, state.note_file_progress):
         raise ShardsDamagedError(faults)
     return shards
 
 
-def _reader(reach: list[bytes], shard: int) -> int:
-    """Choose the rank that reads a file. If none has it, the first will say so."""
+def _reader(reach: list[bytes], stored: StoredState, shard: int) -> int:
+    """Choose the rank that reads a file. If none has it, the first will say so.
+
+    That in its writer's place is preferred, since the amplitudes are most likely its own.
+    """
+    ownership = stored.ownership
+    if reach[successor := ownership.owner_of(shard) * len(reach) // ownership.ranks][shard]:
+        return successor
     holders = [rank for rank, is_there in enumerate(reach) if is_there[shard]] or [0]
     return holders[shard % len(holders)]
 

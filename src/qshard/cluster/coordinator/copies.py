@@ -6,6 +6,7 @@ The ledger names each file and its hash, but no place. Only the disks know that,
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from typing import Any, TypeAlias
 from weakref import WeakKeyDictionary
 
@@ -151,18 +152,33 @@ class Copies:
     ) -> dict[SavedFile, str]:
         """Return why the target lacks each file that it still lacks."""
         at = source.hello.relay if source else None
-        answer = await self._ask(
-            target,
-            run,
-            lambda ticket: orders.FetchFiles(ticket, run, (*files,), at, spare_bytes, checks),
+        order_for = partial(
+            orders.FetchFiles,
+            run=run,
+            files=(*files,),
+            source=at,
+            spare_bytes=spare_bytes,
+            checks=checks,
         )
+        answer = await self._ask(target, run, order_for, source)
         if isinstance(answer, orders.Failed):
             return dict.fromkeys(files, answer.message)
         return {file: answer.problems[file.name] for file in files if file.name in answer.problems}
 
-    async def _ask(self, machine: Machine, run: str, order_for: Callable[[int], object]) -> Any:
-        """Wait for one machine's answer, for as long as its heartbeats show work on the `run`."""
+    async def _ask(
+        self,
+        machine: Machine,
+        run: str,
+        order_for: Callable[[int], object],
+        source: Machine | None = None,
+    ) -> Any:
+        """Wait for one machine's answer, for as long as heartbeats show work on the `run`.
+
+        The loss of the `source` ends the wait too.
+        """
         round_ = Round([machine], run)
+        if source:
+            source.rounds[round_.ticket] = round_
         machine.channel.post(order_for(round_.ticket))
         while not await round_.wait(_PATIENT_SILENCES * self._timeouts.silence_s):
             if not round_.is_setting_up:

@@ -70,43 +70,51 @@ class Homes:
             file: [machines[name]] if name in machines else [] for file, name in files.items()
         }
         self.copies.note_files(run, {each for own in holders.values() for each in own})
-        problem = await self._spread(run, files, holders, bool, leaves_room=not replaces)
+
+        def lost_on() -> tuple[str, ...]:
+            lost = (file for file, own in holders.items() if all(each.lost for each in own))
+            return tuple(sorted({files[file] for file in lost}))
+
+        problem = await self._spread(run, files, holders, bool, not replaces, gives_up=lost_on)
         lone = {file: own for file, own in holders.items() if len(own) < _HOMES}
-        if problem:
+        if problem and not lost_on():
             await self.copies.drop_damaged(run, lone)
-        lost_on = {files[file] for file, own in lone.items() if all(each.lost for each in own)}
-        return Safety(
-            not lone, self._are_at_home(holders), problem if lone else "", tuple(sorted(lost_on))
-        )
+        is_settled = not lone and self._are_at_home(holders)
+        return Safety(not lone, is_settled, problem if lone else "", lost_on())
 
     async def bring(self, run: str, files: Writers, seats: Sequence[Machine]) -> str:
         """Have each file on one of these machines, which are given for each rank.
 
-        An absent writer of a file that nobody has is awaited for a while. The result tells why a
-        copy failed. Ranks name the files that nobody has when they load them.
+        One in a writer's place gets that writer's files, which is quicker than being dealt their
+        amplitudes. An absent writer of a file that nobody has is awaited for a while.
+        The result tells why a copy failed. Ranks name what is missing when they load it.
         """
         if not files:
             return ""
-        readers = list(dict.fromkeys(seats))
-        until = clock.now() + self._timeouts.refuse_s
+        readers, writers = list(dict.fromkeys(seats)), list(dict.fromkeys(files.values()))
+        places = {name: at * len(readers) // len(writers) for at, name in enumerate(writers)}
+        heirs = {
+            name: reader
+            for name, reader in zip(writers, readers, strict=False)
+            if len(readers) == len(writers) and (reader.name == name or reader.name not in places)
+        }
+
+        def targets(file: SavedFile, own: list[Machine], _: object = None) -> Iterable[Machine]:
+            if not any(each in readers for each in own):
+                return _round_from(places[files[file]], readers)
+            return [heir] if (heir := heirs.get(files[file])) and heir not in own else []
+
         found = await self.copies.find(run, files, readers)
-        lacking = {file: writer for file, writer in files.items() if not found[file]}
+        lacking = {file: files[file] for file, own in found.items() if any(targets(file, own))}
+        until = clock.now() + self._timeouts.refuse_s
+        among = readers if all(found.values()) else None
         while lacking:
-            holders = await self.copies.find(run, lacking)
+            holders = await self.copies.find(run, lacking, among)
             absent = {lacking[file] for file, own in holders.items() if not own}
             if absent <= self._membership.machines.keys() or clock.now() >= until:
-                break
+                return await self._copy(run, holders, targets)
             await self._membership.await_change(until - clock.now())
-        else:
-            return ""
-        writers = list(dict.fromkeys(files.values()))
-        places = {name: at * len(readers) // len(writers) for at, name in enumerate(writers)}
-
-        def targets(file: SavedFile, own: list[Machine], _: Machine) -> Iterable[Machine]:
-            is_there = any(each in readers for each in own)
-            return () if is_there else _round_from(places[files[file]], readers)
-
-        return await self._copy(run, holders, targets)
+        return ""
 
     async def bring_each(self, run: str, files: Writers, seats: Sequence[Machine]) -> None:
         """Have the first file on the machine of the first rank, and so on."""
@@ -215,6 +223,7 @@ class Homes:
         holders: Holders,
         counts: Callable[[Machine], bool],
         leaves_room: bool = True,
+        gives_up: Callable[[], object] = bool,
     ) -> str:
         """Copy each file until two of its holders count, if possible to another of the writers.
 
@@ -230,7 +239,9 @@ class Homes:
             return (each for ring in rings for each in ring.opposite(source) if each not in own)
 
         saves = leaves_room + self._extra_saves[run]
-        return await self._copy(run, holders, targets, saves * _largest_share(files))
+        return await self._copy(
+            run, holders, targets, saves * _largest_share(files), gives_up=gives_up
+        )
 
     async def _copy(
         self,
@@ -239,6 +250,7 @@ class Homes:
         targets: Callable[[SavedFile, list[Machine], Machine], Iterable[Machine]],
         spare_bytes: int = 0,
         checks: bool = False,
+        gives_up: Callable[[], object] = bool,
     ) -> str:
         """Send each file to the first of its `targets`, for as long as it has any.
 
@@ -257,7 +269,7 @@ class Homes:
                 )
                 if route := next(possible, None):
                     routes[route].append(file)
-            if not routes:
+            if not routes or gives_up():
                 break
             failed |= await self.copies.transfer(run, routes, holders, spare_bytes, checks)
         return next(reversed(failed.values()), "")

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -115,14 +116,15 @@ class Positions:
 
     def seated(self, counts: dict[Machine, int]) -> dict[Machine, int]:
         """Swap like machines in a roster, so that those which saved a rank get it again."""
-        saved, machines = self._job.saved_position, list(counts)
-        if not saved or len(saved.machines) != len(counts):
+        position, machines = self._job.saved_position, list(counts)
+        saved = position.machines if position else Counter(self._job.home)
+        if len(saved) != len(counts):
             return counts
-        if sorted(saved.machines.values()) == sorted(counts.values()):
+        if sorted(saved.values()) == sorted(counts.values()):
             by_count = {n: iter([m for m in counts if counts[m] == n]) for n in {*counts.values()}}
-            machines = [next(by_count[count]) for count in saved.machines.values()]
+            machines = [next(by_count[count]) for count in saved.values()]
         seats = {machine.name: seat for seat, machine in enumerate(machines)}
-        for seat, name in enumerate(saved.machines):
+        for seat, name in enumerate(saved):
             sitting, owner = machines[seat], machines[other := seats.get(name, seat)]
             if (counts[sitting], sitting.hello.cores) == (counts[owner], owner.hello.cores):
                 machines[seat], machines[other] = owner, sitting
