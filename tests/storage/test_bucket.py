@@ -4,6 +4,7 @@ import os
 import secrets
 import threading
 from contextlib import contextmanager
+from http.client import HTTPConnection
 
 import pytest
 
@@ -222,6 +223,17 @@ def test_versioning_and_rules_that_expire_the_store_are_warned_of(minio, tmp_pat
     qshard.cluster_init(tmp_path / "second.toml", store="s3://careless/work/second")
     assert "old versions" in caplog.text and "clean work/" in caplog.text
     assert "clean logs/" not in caplog.text
+
+
+def test_a_conditional_write_is_handed_to_the_kernel_in_one_piece(bucket, monkeypatch):
+    """MinIO lets nobody read a key whose writer has fallen silent between headers and body."""
+    sent, send = [], HTTPConnection.send
+    monkeypatch.setattr(
+        HTTPConnection, "send", lambda line, data: sent.append(data) or send(line, data)
+    )
+    bodies = os.urandom(100_000), os.urandom(10)
+    assert bucket.swap("key", bodies[1], bucket.swap("key", bodies[0], None))
+    assert tuple(request.partition(b"\r\n\r\n")[2] for request in sent) == bodies
 
 
 def test_a_forked_child_makes_connections_of_its_own(minio, bucket):

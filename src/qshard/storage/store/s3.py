@@ -7,6 +7,7 @@ from http import HTTPStatus
 from typing import Any
 
 import boto3
+from botocore.awsrequest import AWSHTTPConnectionPool, AWSHTTPSConnectionPool
 from botocore.config import Config
 from botocore.exceptions import (
     BotoCoreError,
@@ -70,4 +71,38 @@ def _client(pid: int, timeout_s: float) -> Any:
         request_checksum_calculation="when_required",  # All that is stored has its own.
         response_checksum_validation="when_required",
     )
-    return boto3.Session().client("s3", config=settings)
+    client = boto3.Session().client("s3", config=settings)
+    client._endpoint.http_session._pool_classes_by_scheme.update(
+        http=_sending_at_once(AWSHTTPConnectionPool), https=_sending_at_once(AWSHTTPSConnectionPool)
+    )
+    return client
+
+
+def _sending_at_once(pool: Any) -> type:
+    """Derive a pool whose connections hand a conditional write to the kernel in one piece.
+
+    MinIO locks the key from the headers' arrival to the body's, for up to 30 s. A leader that was
+    lost or frozen in between would keep its successor from reading the head.
+    """
+
+    class Connection(pool.ConnectionCls):  # type: ignore[misc]
+        _parts: list[bytes] | None = None
+
+        def request(self, method: str, url: str, body: Any, headers: Any, **more: Any) -> None:
+            if "If-Match" in headers or "If-None-Match" in headers:
+                self._parts = []
+                headers = {name: value for name, value in headers.items() if name != "Expect"}
+            try:
+                super().request(method, url, body, headers, **more)
+            finally:
+                parts, self._parts = self._parts, None
+            if parts:
+                self.send(b"".join(parts))
+
+        def send(self, data: bytes) -> None:
+            if self._parts is None:
+                super().send(data)
+            else:
+                self._parts.append(data)
+
+    return type(pool.__name__, (pool,), {"ConnectionCls": Connection})
