@@ -12,6 +12,7 @@ State: fixed
 
 An independent test showed that this serves only the first terms. The new tallies and positions take the blocks that the lease has given up, and then nobody can lead.
 Holding back the tallies was tried, and did not help, since the positions take those blocks too.
-Both now wait until 128 KiB are free, and so do the logs of terms and stamps. A step could then be reported without a position, so until the first is stored no run is set running. Queued ones wait, and `stop` and `delete` work.
+Both now wait until 128 KiB are free, and so do the logs of terms and stamps. A step could then be reported without a position, so until the first is stored no run is set running. Queued ones wait.
+A trial on a real cluster showed that `stop` needs room for the lease, so a ledger with only queued runs could free none. `delete` now takes such a waiting run without a `stop`.
 
 **Test.** `tests/storage/test_counted_positions.py::test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback`. `tests/storage/test_full_upgrade.py`.

@@ -1,13 +1,17 @@
 """A ledger folder whose disk filled before it had positions and tallies."""
 
+import asyncio
 import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
+from qshard.cluster.coordinator.run_changes import RunChanges
+from qshard.cluster.protocol.calls import RunRef
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.storage.manifest import Activity
@@ -52,6 +56,17 @@ def lead_in_turn(folder):
     (disk / "filler").unlink()
     assert positions.read()[1] > NOWHERE
     begun_run(ledger.run_log("b")).begin_epoch(Activity(state="running"))
+
+
+def test_a_run_that_waits_for_room_gives_up_its_copies_to_be_deleted(tmp_path):
+    run = begun_run(log := DirectoryLedger(tmp_path).run_log("a"))
+    run.begin_epoch(Activity(state="running"))
+    changes = Mock(_runs=Mock(existing=AsyncMock(return_value=run), log_of=lambda _: log))
+    changes._context.store.prune.return_value.wait = AsyncMock()
+    for waiting in set(), {"a"}:
+        changes._scheduler.unreadable = waiting
+        asyncio.run(RunChanges._make_room_to_delete(changes, RunRef("a")))
+        assert any(tmp_path.glob("runs/a/*/objects/*.copy")) != bool(waiting)
 
 
 def test_it_is_led_term_after_term(tmp_path):

@@ -265,7 +265,7 @@ class RunChanges:
         """Remove a resting run's amplitudes and second copies. A later epoch's files stay."""
         with suppress(InputError, DamagedError):
             run = await self._runs.existing(Run, ref)
-            if records.is_unfinished(run.entry):
+            if records.is_unfinished(run.entry) and ref.name not in self._scheduler.unreadable:
                 return
             retention = Retention(run.retention().runs, (), (run.epoch + 1, 0))
             pruning = self._context.store.prune(ref.name, retention, saved=run.saved)
