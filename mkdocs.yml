@@ -85,6 +85,7 @@ nav:
       - internals/jobs.md
       - internals/handover.md
       - internals/positions.md
+      - internals/store.md
       - internals/ledger.md
       - internals/formats.md
       - internals/fault-testing.md

@@ -121,6 +121,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [launch.md](launch.md) | Launching on 512 machines |
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |
+| | [store.md](store.md) | A cluster that lives in one folder or bucket, and outlives its machines |
 | | [failure-detection.md](failure-detection.md) | Dead, stuck or busy, and whom to blame |
 | | [long-steps.md](long-steps.md) | Witnesses of a silence, adopting a step, and keeping memory |
 | | [handover.md](handover.md) | Bringing a spare into the middle of a step |

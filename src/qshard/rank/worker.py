@@ -76,6 +76,7 @@ from qshard.rank.transition import answer_between
 from qshard.rank.trial_stage import run_trial_stage
 from qshard.state.ownership import even_bounds
 from qshard.storage.manifest import CIRCUIT_END, PSI
+from qshard.storage.places import AnyPlace
 from qshard.storage.state import ShardRecord
 
 _LASTING = "parameters, optimizer's moments or stored integrals"
@@ -93,12 +94,12 @@ class Worker:
         program: Program,
         mesh: Mesh,
         threads: int | Team,
-        shard_folder: Path,
+        shard_folder: AnyPlace,
         before_saving: Callable[[], object] = lambda: None,
         operations: Mapping[str, Callable[[LocalState, bytes], Outcome]] = {},
         at_pause_point: Callable[[], None] | None = None,
         node: str = "",
-        folder_of: Callable[[str], Path] = Path,
+        folder_of: Callable[[str], AnyPlace] = Path,
     ) -> None:
         mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
