@@ -40,9 +40,9 @@ def with_request(problem: Problem, system: object) -> Problem:
     group, linear = system.point_group, system.point_group and system.point_group.linear
     answered = _Answered(
         system.request.text,
-        group and group.name,
+        group.name if group else None,
         group.orbitals if group else (),
-        linear and (linear.name, linear.orbitals),
+        (linear.name, linear.orbitals) if linear else None,
         system.target.irrep,
         system.occupied,
         system.mean_field_filling,

@@ -210,9 +210,9 @@ def own_slopes(state: LocalState, params: Floats) -> Floats:
     tape, mesh = state.program.tape, state.mesh
     first, stop = even_bounds(len(params), mesh.ranks)[mesh.rank : mesh.rank + 2]
     sizes = np.bincount(tape.parameter_of_entry, np.abs(tape.derivatives(params)), len(params))
-    sizes = sizes.astype(float)
-    sizes[: state.program.starts.shape[-1]] = np.inf  # These choose a start, and never move.
-    return state.keep("angles' slopes", sizes[first:stop])
+    slopes = sizes.astype(float)
+    slopes[: state.program.starts.shape[-1]] = np.inf  # These choose a start, and never move.
+    return state.keep("angles' slopes", slopes[first:stop])
 
 
 def chain_rule_terms(
