@@ -287,7 +287,7 @@ class Run(RunView):
         """Give up the steps since the last audit, which are then computed again."""
         self._require_epoch()
         message = f"the run went back from step {self.step} to {self.entry.audit.step}, on request"
-        self._write("note", activity, [StoredEvent(REWOUND, message)], **fields_at_audit(self))
+        self._write("note", activity, [StoredEvent(REWOUND, message)], (), **fields_at_audit(self))
 
     def retention_without_room(self) -> Retention:
         """After `begin_epoch` has found a folder's disk full. No write of this object is under way,
