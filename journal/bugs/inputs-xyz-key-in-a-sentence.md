@@ -8,10 +8,13 @@ State: fixed
 
 **Cause.** Lists of words ("previously", "formal") told a sentence about something else, and no such list is whole.
 
-**Fix.** A key beside more than three other words is not read, whatever they are, so the geometry is refused until an option states the value.
-A charge next to a multiplicity still counts there, since only a whole molecule has both.
+**Fix.** `chemistry/xyz_names.py` lists what may stand in a key's clause: the molecule's formula, a chemical name by its stem and ending, labels, and some plain words.
+Beside any other word the key is not read, so the geometry is refused until a comma or an option settles it. That costs a comma after a trivial name such as "caffeine".
 
 Reading keys only in a comment without any other word would end the kind, but would refuse "hydroxide charge=-1", which is common and has one reading.
-A short qualifier that no list has, as in "ammonium charge=1" above glycine, has the same form, and is still obeyed.
+The chemical name of a part, as in "ammonium charge=1" above glycine, has the same form, and is still obeyed. So is a key that commas set off within a sentence.
 
-**Test.** `tests/chemistry/test_xyz_comments.py::test_prose_of_a_unit_needs_the_unit_stated`
+**Independent attempt.** The first fix kept the lists, and added a limit of three words. A model then got "ignore units=bohr", "ligands charge=-2" and
+"TODO try charge=1 mult=2" obeyed, and replaced both by the present list.
+
+**Test.** `tests/chemistry/test_xyz_comments.py`

@@ -51,7 +51,8 @@ def test_a_harmless_comment_is_passed_over(comment, caplog):
         *("energy in a.u., like the positions", "coordinates in picometres", "in nm", "R = 160 pm"),
         *("lih_bohr.log", "LIH IN A.U.", "atomic length units", "Hartree units", "not in Å"),
         *("previously units=bohr", "Turbomole used units=bohr; converted here", "old: units=bohr"),
-        "the file that I began with has units=bohr",
+        *("the file that I began with has units=bohr", "ignore units=bohr"),
+        *("spacing units=bohr", "ursprünglich units=bohr", "no units=bohr"),
         *("units=bohr in the original", "velocities units=bohr", "converted (coord, units=bohr)"),
     ],
 )
@@ -74,6 +75,8 @@ def test_prose_of_a_unit_needs_the_unit_stated(comment):
         *("core charge=2", "its parent had step=3 charge=2", "charge=1,5", "charge=0->1", "+1"),
         *("lih+", "LiH+.", "LiH+/6-31G", "LiH•+", "LiH$^+$", "LiH +", "[LiH-]", "electrons=3"),
         *("one electron removed", "this run takes away the charge=1", "charge=1 sits at one end"),
+        *("ligands charge=-2", "cage charge=2", "charge=1 removed", "TODO try charge=1 mult=2"),
+        *("compare with the run that has charge=1 mult=2", "alternate charge=1", "NBO charge=1"),
     ],
 )
 def test_prose_of_a_charge_needs_the_charge_stated(comment):
@@ -116,6 +119,10 @@ def test_prose_of_a_spin_needs_the_spin_stated(comment):
         ('source=old note="was a test" element=Li charge=1 mult=2', (1, 1, 1)),
         ("energy: -7.6 charge: 1 uhf: 1", (1, 1, 1)),
         ("units=nm", (10, 0, 0)),
+        ("lithium hydride anion with charge=-1", (1, -1, 0)),
+        ("LiH+ (charge=1, mult=2)", (1, 1, 1)),
+        ("conformer 12 of lih_scan.xyz charge=1", (1, 1, 0)),
+        ("made by my own script; charge=1", (1, 1, 0)),
     ],
 )
 def test_keys_are_read(comment, expected):
@@ -139,6 +146,27 @@ def test_keys_are_read(comment, expected):
 def test_contradictions_and_remarks_elsewhere_are_refused(text, options, cause):
     with pytest.raises(InputError, match=cause):
         parse_geometry(text, **options)
+
+
+@pytest.mark.parametrize(
+    ("atoms", "name"),
+    [
+        *(("O H", name) for name in ("hydroxide", "OH-", "hydroxyl radical", "Water anion")),
+        *(("O O", name) for name in ("O2", "oxygen", "superoxide", "oxygen molecule")),
+        *(("C O O H", name) for name in ("formate", "HCOO-", "formic acid anion")),
+        *(("Cl", "Cl"), ("O", "oxygen atom")),
+    ],
+)
+def test_a_key_counts_beside_the_molecules_name(atoms, name):
+    rows = [f"{symbol} 0 0 {k}" for k, symbol in enumerate(atoms.split())]
+    assert (
+        parse_geometry("\n".join([str(len(rows)), f"{name} charge=-1", *rows]), spin=0).charge == -1
+    )
+
+
+def test_the_formula_of_a_part_is_no_name():
+    with pytest.raises(InputError, match="--charge"):
+        parse_geometry("3\nOH charge=-1\nNa 0 0 0\nO 0 0 2\nH 0 0 3")
 
 
 def test_the_unit_is_an_option_of_geometries_alone():

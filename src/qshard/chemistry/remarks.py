@@ -140,5 +140,5 @@ def require_no_word_of_spin(prose: str) -> None:
 def _refusal(word: re.Match[str], subject: str, options: str) -> InputError:
     return InputError(
         f"the geometry's comment or columns have {word[0].strip()[:40]!r}, and nothing states the "
-        f"{subject}; give {options}"
+        f"{subject}; give {options}. In a comment, a key counts if commas part it from other words"
     )

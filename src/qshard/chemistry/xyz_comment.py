@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
 
-from qshard.chemistry.pyscf_import import single_threaded_pyscf
+from qshard.chemistry.xyz_names import MoleculeNames
 from qshard.errors import InputError
 
 STATE = r"([+-]?\d{1,2})(?:\.0*)?[\s,]+([1-9]\d?)(?:\.0*)?"
@@ -26,7 +26,7 @@ _KEYS = {
 _PAIR = re.compile(
     r"""
     (?<![\w/-]) ["']? (?P<key> (?: (?:total|net|molecular|spin) \s )? [\w+]+ ) ["']?
-    (?P<sign> \s? [=:] \s? )
+    \s? [=:] \s?
     (?! [\w+]+ \s? (?: = | :\s ) )  # In "LiH: charge=1", the key is the second word.
     (?P<value> "[^"]*" | '[^']*' | [^\s,;|(){}]+ (?: ,\d+\b )* )
     """,
@@ -34,34 +34,11 @@ _PAIR = re.compile(
 )
 _CLAUSE_END = re.compile(r"(?:[,;|]|\.\s)(?![^(]*\))")
 """Punctuation outside brackets."""
-_LONGEST_NAME = 3
-"""In words. A clause with more beside its pairs is a sentence, which may be about anything."""
 _CHARGE, _SPIN = (
     rf"(?:{keys})\s?[=:]\s?[+-]?[\d.]+"
     for keys in (_KEYS["charge"], f"{_KEYS['multiplicity']}|{_KEYS['unpaired']}")
 )
 _WHOLE_STATE = re.compile(rf"(?i){_CHARGE}[\s,;]+{_SPIN}|{_SPIN}[\s,;]+{_CHARGE}")
-
-_OF_ANOTHER_CASE = re.compile(
-    r"""\b(?:
-    was | were | had | used | not | unlike | instead | if | would | or | from\s(?:the|an?|its)
-    | converted | old | earlier | before | former(?:ly)? | previous(?:ly)? | original(?:ly)?
-    | source | parent | formal | partial | mulliken | l[oö]e?wdin | hirshfeld | bader | oxidation
-    )\b""",
-    re.IGNORECASE | re.VERBOSE,
-)
-"""Anywhere in a clause, these show that its pairs may be of another file, state or single atom."""
-_QUALIFIERS = {
-    *("atom", "atoms", "atomic", "nuclear", "nucleus", "core", "metal", "ligand", "fragment"),
-    *("site", "center", "centre", "group", "residue", "monomer", "counterion", "solvent"),
-    *("effective", "point", "local", "natural", "nbo", "npa", "esp", "resp", "cm5", "chelpg"),
-    *("max", "min", "mean", "average", "background", "surface", "box", "cell", "grid", "from"),
-    *("energy", "gradient", "gradients", "force", "forces", "velocity", "velocities", "dipole"),
-    *("hessian", "negative", "minus"),
-}
-"""Just before a key, these make it one of something else than the molecule, or turn its sign."""
-_LINKS = {"has", "have", "carries", "carry", "bears", "with", "a", "an", "s", "its", "each"}
-"""They may stand between a key and its owner, as in "Fe has a charge=2"."""
 
 
 class Statements(NamedTuple):
@@ -81,13 +58,13 @@ def parse_comment(comment: str, symbols: Collection[str]) -> Statements:
     """
     values: dict[str, list[str]] = defaultdict(list)
     cell, prose, position = {}, "", 0
-    owners = _QUALIFIERS | _names_of_atoms(symbols)
+    names = MoleculeNames(symbols)
     for pair in _PAIR.finditer(comment):
         key, value = pair["key"].lower(), pair["value"].strip("\"'")
         kind = next((kind for kind, keys in _KEYS.items() if re.fullmatch(keys, key)), None)
         if kind == "cell":
             cell[key] = value
-        elif kind and _is_value(kind, value, comment) and _stands_alone(pair, owners):
+        elif kind and _is_value(kind, value, comment) and _stands_alone(pair, names):
             values[kind].append(value.lower())
         else:
             continue
@@ -115,47 +92,14 @@ def pairs_in(comment: str) -> dict[str, str]:
     return {pair["key"].lower(): pair["value"].strip("\"'") for pair in _PAIR.finditer(comment)}
 
 
-def _names_of_atoms(symbols: Collection[str]) -> set[str]:
-    """Return the words for a part of the molecule, such as "fe", "fe1" and "iron"."""
-    names = {symbol.lower() for symbol in symbols}
-    if len(names) == 1:  # "O2" and "oxygen" are then the whole of it.
-        return names if len(symbols) > 1 else set()
-    with single_threaded_pyscf("a molecule from its geometry") as pyscf:
-        elements = zip(pyscf.data.elements.ELEMENTS, pyscf.data.elements.ATOMIC_NAMES, strict=False)
-    spelled = {name.lower() for symbol, name in elements if symbol.lower() in names}
-    numbered = {f"{name}{number}" for name in names for number in range(len(symbols) + 1)}
-    return names | spelled | numbered
-
-
-def _stands_alone(pair: re.Match[str], owners: set[str]) -> bool:
-    """Tell a pair that describes this molecule from one in a sentence about something else."""
-    before, after = _clause_around(pair)
-    if _OF_ANOTHER_CASE.search(f"{before} {after}"):
-        return False
-    is_sentence = len(re.findall(r"[^\s=]*\w[^\s=]*", f"{before} {after}")) > _LONGEST_NAME
-    if is_sentence and not any(
-        state.start() <= pair.start() < state.end() for state in _WHOLE_STATE.finditer(pair.string)
-    ):
-        return False
-    subject = [word for word in re.findall(r"\w+", before.lower()) if word not in _LINKS]
-    if subject and subject[-1] in owners:
-        return False
-    match re.findall(r"\w+|=", after.lower()):
-        case ["on" | "per" | "each", *_]:
-            return False
-        case ["at" | "of" | "for", owner, *_] if owner in owners or owner == "the":
-            return False
-    follows_word = before.strip()[-1:] not in "=:({#,"
-    return pair["sign"] == "=" or not follows_word
-
-
-def _clause_around(pair: re.Match[str]) -> tuple[str, str]:
-    """Return the prose before and after a pair in its clause. Other pairs become rows of "="."""
+def _stands_alone(pair: re.Match[str], names: MoleculeNames) -> bool:
+    """Tell whether a pair's clause has nothing else but pairs and the molecule's name."""
     text = _PAIR.sub(lambda other: "=" * len(other[0]), pair.string)
     ends = [end.end() for end in _CLAUSE_END.finditer(text)]
     start = max((end for end in ends if end <= pair.start()), default=0)
     stop = min((end for end in ends if end > pair.start()), default=len(text))
-    return text[start : pair.start()], text[pair.end() : stop]
+    states = _WHOLE_STATE.finditer(pair.string)
+    return names.cover(text[start:stop], any(x.start() <= pair.start() < x.end() for x in states))
 
 
 def _is_value(kind: str, value: str, comment: str) -> bool:
