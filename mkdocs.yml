@@ -58,6 +58,7 @@ nav:
       - reference/conventions.md
       - reference/optimizers.md
       - reference/promises.md
+      - reference/known-issues.md
       - reference/failures.md
       - reference/etcd.md
       - reference/security.md

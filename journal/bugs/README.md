@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, the fix and the test. Those that users can still meet are under
-[Known issues](../../README.md#known-issues).
+[Known issues](../../docs/reference/known-issues.md).
 
 ## Open
 
@@ -10,54 +10,37 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
-- [A position's missing ranks are awaited only for as long as its last stage took](position-is-awaited-only-for-its-last-stage.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
-- [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
 - [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 
 ## Partly fixed
 
-- [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
-- [Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted](clients-altered-terms-misjudged.md)
-- [`overlap` refused one model at two couplings](clients-overlap-of-a-model-refused.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
-- [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
-- [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
-- [pandas' numbered header became a bond](inputs-bond-pandas-header-becomes-bond.md)
-- [Real and imaginary parts of determinants were swapped if `imag` came first](inputs-imaginary-column-first.md)
 - [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
 - [Nothing said that a cold start needs room for a third copy](ledger-cold-start-needs-a-third-copy.md)
-- [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
-- [A ledger folder that had filled under 0.4.0 got no leader](ledger-full-folder-of-0.4.0-is-not-led.md)
-- [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
 - [A ledger folder of 0.4.0 raises a false alarm after its nodes have served another](ledger-other-folder-raises-false-alarm.md)
-- [One read error gave a ledger folder a new identity](ledger-read-error-changes-identity.md)
-- [Deleted runs returned when the right folders came back in turn](ledger-right-folders-revive-deleted-runs.md)
 - [A ledger from a damaged folder serves until a sound one has mended it](ledger-serves-before-a-returning-folder-mends.md)
 - [Adam moved angles whose derivatives were only rounding noise](ranks-adam-magnifies-noise.md)
 - [A machine that always computed H psi wrongly could pass the test of a new machine](ranks-defect-in-h-psi-passes-rehearsal.md)
 - [The test of a new machine left out the optimizer, density matrices and the pool](ranks-optimizer-and-densities-untested.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
 - [The same command for a radical or an atom was refused on another CPU](runs-radical-refused-on-another-cpu.md)
+- [Run folders, metrics and a site's etcd are open without the secret (K154, K155)](security-K155-open-without-the-secret.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 - [Beyond full CI, `solve` kept the reference's symmetry against its estimates](targets-K118-reference-s-symmetry-kept.md)
 - [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
-- [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
 ## Cannot be fixed here
 
-- [The phase of an amplitude that leaves zero in second order has no slope](adapters-phase-of-a-zero-has-no-slope.md)
 - [CASSCF of H2S with `FciSolver` ended above PySCF's own](chemist-k15-h2s-casscf-ends-higher.md)
-- [`train` from an excited eigenstate is converged at once](chemist-k9-stationary-start-converged.md)
 - [A ready `EstimatorPub` loses small terms, and `to_circuit` takes a product formula](connectors-k14-qiskit-small-terms-and-evolution.md)
 - [`qml.gradients.param_shift` of the variance of a sum is wrong](connectors-k7-param-shift-variance.md)
 - [A search can miss a lower state by chance](exact-K119-lower-state-missed-by-chance.md)
-- [The `cluster import` of 0.4.0 starts a deleted run on an upgraded cluster](ledger-old-release-imports-deleted-run.md)
 - [A ledger whose only copy is rolled back serves old steps](ledger-only-copy-rolled-back.md)
 - [The changelog promised a variance with the same bits on any number of ranks](ranks-variance-bits-depend-on-ranks.md)
 - [Without an exact energy, a higher state can be called converged](targets-K117-converged-without-an-exact-energy.md)
@@ -78,12 +61,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Some conserving circuits lose their sector (K28)](compiler-K28-conserving-circuit-loses-sector.md)
 - [A nearly degenerate lattice had not converged after 1,000 steps](exact-few-vectors-in-a-crowded-level.md)
 - [A running node keeps its shard folder's file system from being unmounted](leader-idle-node-keeps-shard-mount-busy.md)
-- [Run folders, metrics and a site's etcd are open without the secret (K154, K155)](security-K155-open-without-the-secret.md)
 - [A site's etcd is open to its clients, rank links lack forward secrecy, and a killed `--offline` leaves a copy (K27)](security-K27-stated-limits.md)
 - [Asking for a second state lowered the first by 28 mHa](targets-more-states-change-the-active-space.md)
 
 ## Fixed
 
+- [An active space took an arbitrary part of a degenerate shell](active-space-cut-a-degenerate-shell.md)
 - [An adapter used another folder's cluster](adapter-keeps-cluster-of-another-folder.md)
 - [A batch of one crashed in a rotation with two controls](adapters-batch-of-one-through-two-controls.md)
 - [A power or exponential of a matrix plus `qml.I()` had a wrong value](adapters-constant-on-no-wires-in-a-matrix.md)
@@ -101,18 +84,25 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Gradients were NaN at zero amplitudes and equal singular values](adapters-nan-gradient-at-zero-amplitudes.md)
 - [Exact probabilities in an observable's basis broke another thread's QNode](adapters-operators-made-outside-the-lock.md)
 - [Values for a whole ParameterVector were refused for a false cause](adapters-parameter-vector-as-a-key.md)
+- [The phase of an amplitude that leaves zero in second order had no slope](adapters-phase-of-a-zero-has-no-slope.md)
 - [Brackets in Qiskit's angles were multiplied out](adapters-qiskit-bracket-multiplied-out.md)
 - [A reversed controlled gate whose parts nearly commute ran in its old order](adapters-reversed-gate-with-small-angles.md)
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
+- [A CAS object with `FciSolver` could not be copied, and `FciSolver(mol)` crashed](adapters-solver-cannot-be-copied.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
 - [A transform of a PennyLane device was left out, or missed most gates](adapters-transform-of-the-device-missed.md)
+- [An evolution of nine coupled qubits was refused with advice that `TrotterQRTE` cannot follow](adapters-wide-evolution-is-refused.md)
+- [A blocked singlet was analysed as a triplet if no molecule was given](analysis-blocked-state-without-a-molecule.md)
 - [The variance of a short ADAPT circuit took minutes](analysis-variance-of-short-circuits.md)
+- [A basis for each element ended in an AttributeError](basis-for-each-element-crashed.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
+- [A blocked circuit got another state's energy by default](blocked-circuit-default-order.md)
 - [A spreadsheet's strength was read as another in silence](bond-strengths-were-misread.md)
 - [A file of bonds missed a commented header, and took a bond's type for its strength](bond-tables-missed-a-header.md)
 - [A file of bonds took prose for a header, and ignored a header above printed bonds](bond-tables-took-prose-for-a-header.md)
 - [A table of bonds with a gap or other columns was misread in silence](bond-tables-were-read-by-position.md)
+- [A rank that was building its tables was called failed](busy-rank-called-failed.md)
 - [Calibrating the forecast changed plans, and so the bits of growing runs](calibration-changes-plans.md)
 - [CASSCF's orbitals were sorted as Hartree-Fock's](casscf-orbitals-taken-for-hartree-fock.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
@@ -137,6 +127,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An FCIDUMP's spin orbitals could be read as orbitals, and its ISYM be dropped](chemist-k10-fcidump-guesses.md)
 - [PySCF's constant ISYM=1 chose an excited state](chemist-k10-pyscf-isym.md)
 - [Above 100,000 determinants, a state of the wrong symmetry was called converged](chemist-k8-wrong-symmetry-converged.md)
+- [`train` stayed at a stationary start](chemist-k9-stationary-start-converged.md)
 - [LDA or PBE orbitals at k-points ended in a KeyError](chemist-kpoint-dft-crash.md)
 - [Singlet oxygen could not be asked for as E2g](chemist-linear-irrep-refused.md)
 - [A multigrid Kohn-Sham cell lost a part of its nuclei's potential](chemist-multigrid-cell-wrong-energy.md)
@@ -197,10 +188,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An energy and a gradient asked at once broke that problem's gradients for good](client-threads-poison-plan.md)
 - [Of two starts of one run at one moment, one hung and the other could not be stopped](client-two-starts-second-hangs.md)
 - [ADAPT-VQE on a spin lattice kept its warm start's filling](clients-adapt-warm-start-keeps-old-filling.md)
+- [Pauli terms that were cut, rounded or penalised were misjudged as unrestricted, or as restricted](clients-altered-terms-misjudged.md)
 - [Beside a batch of states, a batch of matrices controlled on 0 was controlled on 1](clients-batch-of-states-loses-control-values.md)
 - [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
+- [Cut Pauli terms of unrestricted orbitals counted as restricted](clients-cut-unrestricted-terms-count-as-restricted.md)
 - [Density matrices turned a bare circuit's spin correlations into those of orbitals](clients-density-matrices-change-correlations.md)
 - [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
@@ -208,13 +201,16 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A batch of coefficients in `qml.evolve`, and trained fractional powers, crashed](clients-exponentials-and-powers-crash.md)
 - [`export` wrote the Hamiltonian with the penalties of training](clients-export-includes-automatic-penalty.md)
 - [An FCIDUMP of over 31 orbitals could not be given an active space](clients-fcidump-over-31-orbitals-no-active-space.md)
+- [Another library's optimizer raised `AttributeError`](clients-foreign-optimizer-attribute-error.md)
 - [Under JAX, the product of a Hessian with a small vector was zero](clients-jax-hvp-small-tangent-is-zero.md)
+- [`overlap` refused one model at two couplings](clients-overlap-of-a-model-refused.md)
 - [Names in a parameter file's comments were ignored if they had a unit, a capital or a remark](clients-params-comment-with-units-ignored.md)
 - [A PennyLane `Molecule` with its own exponents got the standard basis](clients-pennylane-molecule-own-basis-ignored.md)
 - [Two Qiskit angles that print alike got one value](clients-qiskit-angles-that-print-alike.md)
 - [Qiskit's primitives read a gate after `run` had returned](clients-qiskit-job-reads-gate-late.md)
 - [After Qiskit's `reverse_ops()`, a controlled circuit ran in its old order](clients-qiskit-reverse-ops-of-controlled-gate.md)
 - [A Qiskit angle from a recurrence of 34 steps or more was refused as nested too deep](clients-qiskit-running-average-now-refused.md)
+- [Under `OMP_PROC_BIND`, all ranks of a Python program shared one core](clients-ranks-share-one-core-under-openmp.md)
 - [With shots, an observable that is controlled on 0 was measured as if on 1](clients-sampled-open-controlled-observable.md)
 - [A settings object that changed `history` to None, or a penalty to 0, was ignored](clients-settings-object-change-ignored.md)
 - [A signal while a command's interpreter ended printed a traceback](clients-signal-at-exit-traceback.md)
@@ -248,7 +244,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster down` exited 0 though it had told no node on another machine](cluster-down-succeeds-with-nobody-told.md)
 - [Machines that were drained and withdrawn stayed in the lease for ever](cluster-drained-names-grow-the-lease.md)
 - [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
+- [A machine with a lasting defect finished a run in silence](cluster-lasting-defect-finishes-a-run.md)
 - [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
+- [A sound machine stayed in quarantine for its neighbour's fault](cluster-sound-end-of-a-link-stays-aside.md)
 - [`cluster status --json` left runs out under a new leader](cluster-status-json-left-runs-out.md)
 - [`cluster status` listed a search at step "27 of 1099511627776"](cluster-status-showed-an-endless-length.md)
 - [`cluster up` ended nodes that waited for an operator](cluster-up-ends-waiting-nodes.md)
@@ -311,6 +309,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Beside a member that hung, an empty one needed up to four tries to join the survivor](etcd-revived-member-needs-several-tries.md)
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
 - [`exact` gave a rough hint of a lower spin, and mixed the spins of one level](exact-K120-mixed-spins-and-a-rough-hint.md)
+- [`exact` gave the triplet of H2 for an operator in blocked spin order](exact-blocked-operator-gives-the-triplet.md)
 - [`exact` answered for the old operator after small terms were added](exact-changed-hamiltonian-old-answer.md)
 - [`exact` damped a state out of its start, or left out its symmetry](exact-damped-or-left-out-a-state.md)
 - [Distant atoms lost some of their Σ and Δ states](exact-dissociated-linear-irrep-skips-states.md)
@@ -322,15 +321,19 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A model in meV had "no singlet"](exact-large-units-no-singlet.md)
 - [`exact` ended on a mixture of nearly equal states](exact-mixed-nearly-equal-states.md)
 - [An energy that was no eigenvalue had a residual of 2e-16](exact-nearly-symmetric-false-residual.md)
+- [A search committed nothing while machines kept losing their disks](exact-never-advances-under-lost-disks.md)
 - [A penalty hid a part of another spin from the residual of `exact`](exact-penalty-hides-another-spin.md)
 - [`exact` skipped a state that its poor guesses lacked](exact-poor-guesses-skipped-a-state.md)
 - [An unfinished search's upper bound lay 331 mHa too low](exact-quick-estimate-of-another-spin.md)
 - [`exact` refused a CAS object with several roots](exact-refuses-averaged-cas.md)
+- [`exact` refused the operators of OpenFermion and ffsim](exact-refuses-foreign-operators.md)
 - [The result of `exact` named its run by a relative path](exact-result-names-a-relative-run.md)
+- [A state of `exact` could not be read while its machine was set aside or restarting](exact-state-unread-beside-its-machine.md)
 - [A symmetry that got no guess was left out of a search](exact-symmetry-without-a-guess-left-out.md)
 - [A tolerance below rounding was missed in silence](exact-tolerance-below-rounding.md)
 - [`exact` trusted its guesses, and skipped ground states](exact-trusted-its-guesses.md)
 - [`exact` did not test new machines, and unseen damage stopped it](exact-untested-machines.md)
+- [The variance of an exact state was a bound](exact-variance-is-not-measured.md)
 - [A very weak field stalled a search](exact-weak-field-stalls.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
 - [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
@@ -346,6 +349,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [On three ranks of a plan for four, the first machine is set aside for a slow link](first-of-three-ranks-judged-slow.md)
 - [The client's full CI skipped a degenerate state](full-ci-of-the-client-skipped-a-degenerate-state.md)
 - [The client's full CI failed, or lost digits, for linear molecules with a deep core](full-ci-of-the-client-with-a-deep-core.md)
+- [The nuclear gradient of a run of 0.4.0 left out point charges](gradient-of-an-old-run-dropped-charges.md)
 - [A simulation that was given half storage could not resume](half-storage-simulation-not-resumed.md)
 - [Ranks with half storage took more memory than was forecast](half-storage-tables-not-counted.md)
 - [A handover was missing from the history after a change of leader](handover-missing-from-history.md)
@@ -370,21 +374,26 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Strengths under the name `bond` were skipped](inputs-bond-column-taken-for-index.md)
 - [A commented header of bonds was ignored](inputs-bond-commented-header-ignored.md)
 - [The bond behind a label was lost](inputs-bond-on-label-line-dropped.md)
+- [pandas' numbered header became a bond](inputs-bond-pandas-header-becomes-bond.md)
 - [Titles above bonds were refused](inputs-bond-titles-refused.md)
 - [A bracket that had wrapped to the next line was added instead of multiplied](inputs-bracket-on-next-line-becomes-a-term.md)
 - [Some inputs were changed or passed over in silence](inputs-changed-in-silence.md)
+- [Cirq's operator measured other qubits of Cirq's export](inputs-cirq-renumbers-on-export.md)
 - [An operator that was cut short was computed, though its title counted its terms](inputs-cut-operator-with-count-accepted.md)
 - [A damaged `.npy` or `.npz` ended in a traceback](inputs-damaged-numpy-file-traceback.md)
 - [A spreadsheet's error cell removed its row](inputs-determinant-error-cell-dropped.md)
 - [Weights of determinants were read as amplitudes](inputs-determinant-weights-as-amplitudes.md)
 - [The XYZ comment `E = -7.88 (a.u.)` put the positions in bohr](inputs-energy-in-atomic-units-put-xyz-in-bohr.md)
 - [Sorted ROHF orbitals were said not to be Hartree-Fock's](inputs-fcidump-rohf-called-not-hartree-fock.md)
+- [Shots passed over a circuit's final measurements](inputs-final-measurements-passed-over.md)
 - [A first determinant with a remark was still dropped as a title](inputs-first-determinant-with-remark-dropped.md)
 - [`angle[n]`, `uint[n]` and `bit[n]` lost their width in `/` and `<<`](inputs-fixed-width-arithmetic.md)
 - [A product that went on with a bracket in the next line was split into two terms](inputs-formula-wrapped-before-bracket-split.md)
+- [An FCIDUMP with an integral below 1e-99 was refused](inputs-fortran-exponent-without-e.md)
 - [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
 - [`--params` refused qshard's own status](inputs-hashes-taken-for-mentions.md)
 - [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
+- [Real and imaginary parts of determinants were swapped if `imag` came first](inputs-imaginary-column-first.md)
 - [An included file's `OPENQASM 2.0;` changed the version of the whole program](inputs-include-changes-version.md)
 - [A column of qubits hid the index of a JSON layout](inputs-json-column-hid-the-index.md)
 - [An operator saved as a Python dictionary took 45 times its size in memory](inputs-k22-literal-takes-all-memory.md)
@@ -404,12 +413,16 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A pandas Series of named values was bound by position](inputs-series-names-ignored.md)
 - [A model in small units was called converged far above its ground state](inputs-small-units-fcisolver-and-fcidump-converged.md)
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
+- [`start_from` took minutes for a 20-qubit state](inputs-start-from-is-slow.md)
 - [Tables with one reading were refused](inputs-tables-with-one-reading-refused.md)
 - [A `get_hcore` without arguments, and an XYZ comment with an origin, were refused](inputs-two-small-refusals.md)
+- [A parameter file's `# unit=tau` was passed over](inputs-unknown-unit-key-passed-over.md)
+- [A URL, or a path with `~`, became a folder of that name](inputs-url-or-tilde-becomes-a-folder.md)
 - [Two whole-number parameters in a CSV row were refused](inputs-whole-parameters-between-commas-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
 - [ASE's charges and magnetic moments were dropped](inputs-xyz-ase-charges-dropped.md)
+- [A key in a sentence of an XYZ comment was obeyed, unless a listed word stood near it](inputs-xyz-key-in-a-sentence.md)
 - [A plain installation could not run the demo](install-plain-needs-scipy.md)
 - [A metal with k-points got other electrons](k-points-metal-gets-extra-electrons.md)
 - [PySCF's padding of a dependent basis became orbitals](k-points-padding-becomes-orbitals.md)
@@ -446,6 +459,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A deleted run came back, and went on](ledger-deleted-run-returns.md)
 - [An earlier folder made a member with a damaged log count as sound](ledger-earlier-folder-speaks-for-damaged-log.md)
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
+- [Coordinators on empty folders found an empty ledger](ledger-empty-folders-found-a-ledger.md)
 - [A read-only disk held up every cold start](ledger-failed-disk-blocks-founding.md)
 - [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
 - [A site's etcd was read through its first endpoint, though that led to a restored copy](ledger-first-endpoint-of-site-etcd-is-believed.md)
@@ -458,6 +472,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A plan that was found in place was not synced](ledger-found-blob-not-synced.md)
 - [Coordinators that were short of processor time took over a minute to found a ledger](ledger-founding-starves-itself.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
+- [A ledger folder that had filled under 0.4.0 got no leader](ledger-full-folder-of-0.4.0-is-not-led.md)
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
 - [A ledger got a new identity if its first generation ended within a second](ledger-identity-changed-after-a-short-first-generation.md)
 - [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)
@@ -473,6 +488,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
 - [One flipped bit on the member that was ahead outvoted two sound members](ledger-longest-log-outvotes-majority.md)
 - [A lost page of notices hid a `--replan`, and the run then blamed a CPU](ledger-lost-page-hides-replan.md)
+- [A member that is restored with its memory can overtake its witnesses](ledger-memory-snapshot-overtakes-witness.md)
 - [A returning folder was removed before its runs were safe](ledger-mending-folder-removed-too-soon.md)
 - [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
 - [A new member never joined a large ledger while runs trained](ledger-new-member-never-joins-while-runs-train.md)
@@ -485,6 +501,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`--offline` gave the old steps of a restored ledger folder](ledger-offline-serves-a-restored-folder.md)
 - [Releases of etcd that do not work were accepted](ledger-old-etcd-is-accepted.md)
 - [An old `sole-survivor` silenced later witnesses](ledger-old-override-silences-later-witnesses.md)
+- [The `cluster import` of 0.4.0 starts a deleted run on an upgraded cluster](ledger-old-release-imports-deleted-run.md)
 - [One start of 0.3.0 on an upgraded cluster raised a false alarm](ledger-old-release-relabels-folders.md)
 - [One flipped bit on one member made every read fail with a KeyError](ledger-one-bit-keyerror-stops-cluster.md)
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
@@ -492,6 +509,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
 - [One run's folder that is put back alone raises no alarm](ledger-one-run-rolled-back-alone.md)
 - [The check of an import blocked every cold start](ledger-read-back-blocks-every-cold-start.md)
+- [One read error gave a ledger folder a new identity](ledger-read-error-changes-identity.md)
 - [A failed ext4 showed a step that was not on the disk](ledger-read-only-disk-shows-unsaved-step.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
 - [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
@@ -499,6 +517,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A replacement coordinator led a ledger that the other two rejected](ledger-replaced-coordinator-leads-wrong-site-etcd.md)
 - [Replaced entries lent their term to those that replaced them](ledger-replaced-entries-lend-their-term.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
+- [Deleted runs returned when the right folders came back in turn](ledger-right-folders-revive-deleted-runs.md)
 - [A member that was rolled back to when it was alone passed for the quorum](ledger-rolled-back-lone-member-takes-over.md)
 - [`delete` left what a cluster's run had saved as a folder](ledger-run-resumed-as-folder-leaves-shards.md)
 - [A ledger without runs turned upgraded nodes away](ledger-runless-ledger-shuts-out-nodes.md)
@@ -507,6 +526,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)
 - [Asking every endpoint of a site's etcd chose a dead one, and met typing mistakes](ledger-site-endpoint-probe-regressions.md)
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
+- [A site's etcd without its gateway gave only "404 page not found"](ledger-site-etcd-without-gateway.md)
 - [A slow ledger folder answered nobody](ledger-slow-folder-answers-nobody.md)
 - [A snapshot from before the upgrade raised no alarm](ledger-snapshot-from-before-upgrade.md)
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
@@ -549,6 +569,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster down` of a copy ended the original](operator-copy-of-live-cluster-kills-original.md)
 - [An interrupted `delete` of a run of format 1 or 2 could not be repeated](operator-delete-of-old-run-cannot-be-finished.md)
 - [`cluster down` left a worker running that only the first coordinator could not hear](operator-down-misses-worker-cut-from-a-standby.md)
+- [`cluster down` took 104 s and failed beside a name whose lookup hung](operator-down-waits-for-hung-lookups.md)
 - [Coordinators that were once started on empty folders wiped the real disks](operator-empty-start-destroys-etcd-ledger.md)
 - [Nodes on one host that started in another order never formed a quorum](operator-etcd-nodes-started-in-other-order-never-lead.md)
 - [A cluster's search, read as a directory, was said to have lost its files](operator-exact-as-directory-called-missing.md)
@@ -605,6 +626,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
 - [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
+- [The orbitals of a symmetric geometry skipped the saddle test](orbitals-geometry-skipped-the-saddle-test.md)
 - [Optimised orbitals left a symmetry that the circuit kept](orbitals-left-the-circuit-s-symmetry.md)
 - [`overlap` compared amplitudes that were in different orbitals](overlap-ignored-other-orbitals.md)
 - [The overlap of two runs changed its last bits with the ranks](overlap-of-runs-changed-with-the-ranks.md)
@@ -612,6 +634,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A batch of observables was summed](pennylane-batched-observable-is-summed.md)
 - [Sampling dropped the gates of another thread's QNode](pennylane-sampling-drops-gates-of-other-thread.md)
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
+- [A position's missing ranks are awaited only for as long as its last stage took](position-is-awaited-only-for-its-last-stage.md)
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
 - [A state without a CI matrix did not follow into natural orbitals](pyscf-natorb-without-ci-matrix.md)
@@ -684,6 +707,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A bit that flipped while a variance was formed gave a wrong variance](record-variance-outside-parities-unchecked.md)
 - [A rehearsal passed machines that the proof would have refused](rehearsal-skips-remaps-and-digests.md)
 - [With optimised orbitals, H psi could leave the stored irrep](relaxing-terms-left-the-stored-irrep.md)
+- [A reader of a removed state of `exact` got an error](removed-state-of-exact-is-not-computed-again.md)
 - [A request waited for a repair that had other options than its own](request-waited-on-another-repair-s-options.md)
 - [A `train` that had finished stopped a later `resume` on the same Connection](requests-finished-call-stops-later-resume.md)
 - [A hung shard folder on one drained node held every submission for 30 s at each stop](requests-idle-hung-mount-blocks-all-commands.md)
@@ -696,6 +720,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A result's `found[k]` could later name another state](review-result-names-another-state.md)
 - [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
 - [The same command with `--avas` is refused on another CPU](runs-avas-refused-on-another-cpu.md)
+- [The same command was refused where Hartree-Fock ended otherwise](runs-geometry-refused-for-its-hartree-fock.md)
 - [An FCIDUMP with other `ORBSYM` got the run of the old labels](runs-irrep-of-other-labels-got-the-old-run.md)
 - [A Hubbard lattice without `--multiplicity` got the run of its singlet](runs-lattice-of-any-spin-got-the-singlet.md)
 - [With optimised orbitals, a `Mole` without symmetry got the symmetric run](runs-mole-without-symmetry-got-the-symmetric-run.md)
@@ -724,10 +749,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The SLURM script missed its time limit while it waited for its nodes](slurm-time-limit-missed-while-starting.md)
 - [The idle spare was a machine that held the run's saved vectors](spare-was-the-machine-with-the-files.md)
 - [The notice that `plan` asks for was too short for two withdrawals in one step (K166)](spot-K166-notice-too-short-for-two-withdrawals.md)
+- [A leader with notice left in the middle of another machine's handover](spot-leader-with-notice-left-during-a-handover.md)
 - [No position was saved after a handover and a change of leader in one step](spot-no-position-after-handover-and-new-leader.md)
 - [A notice early in a stage saved no position, though earlier stages were at stake](spot-notice-early-in-a-stage-saved-nothing.md)
 - [A handover that was pending as a proof ended dropped the saved position in silence](spot-pending-handover-dropped-a-position.md)
 - [Beside another run, a run did not wait for the ranks of its position](spot-position-dropped-beside-another-run.md)
+- [The position of a run on one machine died with that machine](spot-position-on-one-machine-has-no-copy.md)
 - [A position that adopted ranks had saved was thrown away](spot-position-useless-after-adoption.md)
 - [With a large placement, only one spare got ready](spot-ready-spares-wait-for-replaced-order.md)
 - [A sound position was called damaged after a quick test of a new machine](spot-restored-position-called-damaged.md)
@@ -746,6 +773,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [A leader that was lost inside a write kept the head locked](store-lost-leader-kept-the-head-locked.md)
 - [A low `ulimit -v` was not named](stress-address-limit-not-named.md)
 - [The client computed a large full CI for nearly cylindrical orbitals](stress-client-computes-full-ci.md)
 - [Compilers ignored a node's cores and memory](stress-compilers-ignore-memory-limit.md)
@@ -756,6 +784,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Waiting requests filled a node's memory](stress-waiting-requests-fill-a-node.md)
 - [Tables with only one reading were refused](tables-with-one-reading-refused.md)
 - [A nuclear gradient included the slope of a slight penalty](targets-K116-gradient-under-a-slight-penalty.md)
+- [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
 - [An atom in a linear group had no axis](targets-atom-in-dooh-gets-nan.md)
 - [AVAS on one of several equal atoms crashed, or spoiled the orbitals](targets-avas-on-one-of-equal-atoms.md)
 - [A state of another Lz at the same energy got no penalty](targets-degenerate-rival-got-no-penalty.md)
@@ -812,6 +841,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Water in joules converged 38 hartree below full CI](training-small-unit-drops-terms.md)
 - [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
 - [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
+- [`verify` advised a `--repair` that a simulation refused](verify-advises-a-repair-that-a-simulation-refuses.md)
 - [`verify` hung when an agent ran out of memory](verify-hung-when-an-agent-ran-out-of-memory.md)
 - [`verify` overlooked a plan that had lost its copy](verify-overlooks-missing-copies.md)
 - [Checks that waited for a shard folder used up the leader's threads](waiting-verifies-used-up-the-leaders-threads.md)

@@ -9,9 +9,9 @@ from qshard.storage.run import Run
 from tests.support.runs import begun_run
 
 
-def test_a_reader_of_format_5_refuses_a_new_run(tmp_path, monkeypatch):
+def test_a_reader_of_format_6_refuses_a_new_run(tmp_path, monkeypatch):
     """It would drop the optimizer's `drops_noise`, and go on with other bits."""
     begun_run(DirectoryLog(tmp_path))
-    monkeypatch.setattr(envelope, "FORMAT_VERSION", 5)
-    with pytest.raises(InputError, match="has format 6, and this release reads formats up to 5"):
+    monkeypatch.setattr(envelope, "FORMAT_VERSION", 6)
+    with pytest.raises(InputError, match="has format 7, and this release reads formats up to 6"):
         Run(DirectoryLog(tmp_path))
