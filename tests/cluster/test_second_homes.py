@@ -3,6 +3,7 @@
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -110,19 +111,32 @@ def test_both_homes_of_a_file_hand_it_on_when_they_get_notice_together(standing)
     assert all(copies_of(cluster, "a"))
 
 
-@pytest.mark.parametrize("damage", [alter, lambda path: path.unlink()], ids=["altered", "removed"])
+def shorten(path):
+    path.write_bytes(path.read_bytes()[:-8])
+
+
+@pytest.mark.parametrize("damage", [alter, shorten, Path.unlink])
 def test_verify_names_a_bad_copy_and_repairs_it_without_ranks(standing, arm, damage):
-    cluster = started(standing, 2)
+    cluster = started(standing, 2, refuse_s=600)  # Nothing is mended unasked meanwhile.
     list(train(cluster.client, "a", 1, ranks=1))
     (writer,) = cluster.client.look_up("a")[1].saved.state.nodes
     paths, asked = copies_of(cluster, "a")[0], arm("rank.request", "damage")
-    for path in paths if damage is alter else [each for each in paths if node_of(each) == writer]:
+    for path in [each for each in paths if node_of(each) == writer or damage is not Path.unlink]:
         intact = path.read_bytes()
         damage(path)
         (problem,) = cluster.client.verify("a").problems
         assert problem.startswith(f"{node_of(path)}: {path}")
         assert cluster.client.verify("a", repair=True).repaired and path.read_bytes() == intact
     assert not asked.firings
+
+
+def test_a_copy_that_verify_does_not_find_is_made_again(standing):
+    cluster = started(standing, 2)
+    list(train(cluster.client, "a", 1, ranks=1))
+    (writer,) = cluster.client.look_up("a")[1].saved.state.nodes
+    next(path for path in copies_of(cluster, "a")[0] if node_of(path) != writer).unlink()
+    assert not cluster.client.verify("a").problems
+    eventually(lambda: has_two_homes(cluster, "a"))
 
 
 @pytest.mark.parametrize("damaged", [1, 2])

@@ -62,9 +62,13 @@ class Copies:
         return clock.now() < self._shunned_until.get(machine, -1.0)
 
     async def find(
-        self, run: str, files: Writers, among: Iterable[Machine] | None = None
+        self,
+        run: str,
+        files: Writers,
+        among: Iterable[Machine] | None = None,
+        any_size: bool = False,
     ) -> Holders:
-        """Ask which machines have each file at its full size. A hung disk has none."""
+        """Ask which machines have each file, by default at its right size. A hung disk has none."""
         machines = self.machines_with(run, files.values()) if among is None else list(among)
         stocks = await asyncio.gather(
             *(
@@ -80,7 +84,7 @@ class Copies:
             if not stock.sizes:
                 self.runs_on.get(machine, set()).discard(run)
             for name, size_bytes in stock.sizes.items():
-                if (file := by_name.get(name)) and file.size_bytes == size_bytes:
+                if (file := by_name.get(name)) and (any_size or file.size_bytes == size_bytes):
                     holders[file].append(machine)
         return holders
 

@@ -126,7 +126,7 @@ class Homes:
 
     async def repair(self, run: str, files: Writers) -> bool:
         """Read every copy, and replace those that are damaged or lost. False if a file has none."""
-        holders = await self.copies.find(run, files)
+        holders = await self.copies.find(run, files, any_size=True)
         damaged = await self.copies.drop_damaged(run, holders)
 
         def targets(file: SavedFile, own: list[Machine], _: Machine) -> Iterable[Machine]:

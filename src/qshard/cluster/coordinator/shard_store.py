@@ -220,7 +220,10 @@ class ShardStore:
         files, present = files_of_states(state), self._membership.machines
         among = [each for each in homes.copies.machines_with(run, state.nodes) if each not in hung]
         shares, missing = dict[Machine, list[int]](), []
-        for shard, (file, own) in enumerate((await homes.copies.find(run, files, among)).items()):
+        holders = await homes.copies.find(run, files, among, any_size=True)
+        if any(len(own) == 1 for own in holders.values()):
+            homes.mend_soon([run])
+        for shard, (file, own) in enumerate(holders.items()):
             writer = present.get(files[file])
             is_asked = writer and (not own or (len(own) == 1 and homes.is_home(writer)))
             if writer and is_asked and writer not in hung and writer not in own:
