@@ -16,6 +16,7 @@ The rest stays. Encrypting the ledger would take a new format, and a lost secret
 The metrics' port is opened only on request, and only a firewall can stop a flood.
 
 **Independent attempt.** A model read as a third user while private runs and clusters on a folder, a store and etcd worked, and watched the temporary folder and `/dev/shm`.
-Only the traces of `QSHARD_TRACE` were open, and are closed now. A second member of the group could read a run, and under the umask 002 resume it. Exports stay closed to others, since they hold the trained state.
+Only the traces of `QSHARD_TRACE` were open, and are closed now. But the umask around PySCF was 077, and the threads of a sweep restored it in the wrong order:
+its runs shut the group out, and the program kept that umask. It now spares the group, and the last thread restores it. A second member of the group could read a run, and under the umask 002 resume it. Exports stay closed to others, since they hold the trained state.
 
 **Test.** `tests/cli/test_permissions.py`. Reading a site's etcd is expected to fail in `tests/cluster/test_stated_limits.py`.

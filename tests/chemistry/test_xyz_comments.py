@@ -176,3 +176,10 @@ def test_the_unit_is_an_option_of_geometries_alone():
     assert found == pytest.approx(expected, abs=1e-8)
     with pytest.raises(InputError, match="no geometry"):
         qshard.load_molecule("lih", unit="bohr")
+
+
+@pytest.mark.parametrize(("word", "value"), [("1.2e-001", 0.12), ("0.1234-101", 0.1234e-101)])
+def test_a_position_may_have_an_exponent_of_three_digits(word, value):
+    assert parse_geometry(f"H {word} 0 0; H 0 0 1").atoms[0][1][0] == value
+    with pytest.raises(InputError, match="not an atom"):
+        parse_geometry("H 1e999 0 0; H 0 0 1")

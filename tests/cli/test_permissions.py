@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
+from qshard.permissions import closed_to_others
 from tests.support.commands import qshard
 
 
@@ -33,7 +34,17 @@ def test_runs_and_results_are_for_owner_and_group(tmp_path, monkeypatch):
     assert modes == {path: 0o770 if path.is_dir() else 0o660 for path in modes}
 
 
-def test_pyscfs_scratch_files_are_private():
+def test_overlapping_uses_of_pyscf_leave_the_group_and_the_umask_alone(tmp_path):
+    first, second = closed_to_others(), closed_to_others()  # As two threads of a sweep.
+    first.__enter__()
+    second.__enter__()
+    first.__exit__(None, None, None)
+    (tmp_path / "meanwhile").mkdir()
+    second.__exit__(None, None, None)
+    assert (tmp_path / "meanwhile").stat().st_mode & 0o777 == 0o770
+
+
+def test_pyscfs_scratch_files_are_for_owner_and_group():
     pytest.importorskip("pyscf")
     with single_threaded_pyscf("this test") as pyscf, pyscf.lib.H5TmpFile() as scratch:
-        assert Path(scratch.filename).stat().st_mode & 0o777 == 0o600
+        assert Path(scratch.filename).stat().st_mode & 0o777 == 0o660

@@ -147,3 +147,13 @@ def test_the_header_chooses_the_reference_and_a_symmetry_that_the_integrals_lack
 def test_fortran_leaves_the_e_out_of_an_exponent_with_three_digits():
     molecule = parse_fcidump("&FCI NORB=1, NELEC=2 /\n-0.1234-101 1 1 1 1\n1 1 1 0 0\n0 0 0 0 0\n")
     assert molecule.two_body.flat[0] == -0.1234e-101
+
+
+def test_so_does_a_format_with_two_decimals():
+    molecule = parse_fcidump("&FCI NORB=1, NELEC=2 /\n0.12-101 1 1 1 1\n1 1 1 0 0\n0 0 0 0 0\n")
+    assert molecule.two_body.flat[0] == 0.12e-101
+
+
+def test_a_difference_is_no_number_of_fortran():
+    with pytest.raises(InputError, match="not a number"):
+        parse_fcidump("&FCI NORB=1, NELEC=2 /\n1 1 1 1 1\n1 1 1 0 0\n-75.125-100 0 0 0 0\n")

@@ -27,7 +27,11 @@ _CLOSEST_ANGSTROM = 1e-3
 _SYMBOL = re.compile(r"(?:(?:ghost|x)[-_:])?[a-z]+\d*|\d{1,3}", re.IGNORECASE)
 _GHOST = re.compile(r"^(?:@(\w+)|gh\((\w+)\)|(\w+)(?::|-bq))$", re.IGNORECASE)
 _FRAGMENT = re.compile(r"\((?:fragment=)?\d+\)", re.IGNORECASE)
-_NUMBER = re.compile(r"([+-]?(?:\d+\.?\d*|\.\d+))(?:(?:[ed]|\*\^)([+-]?\d{1,2}))?", re.IGNORECASE)
+_NUMBER = re.compile(
+    r"(?i)(?!\W?\d+-)([+-]?(?:\d+\.?\d*|\.\d+))"
+    r"(?:(?:[ed]|\*\^|(?<=\d\d)(?=-[1-3]\d\d))(-\d{1,3}|\+?0?\d{1,2}))?"
+)
+"""Fortran leaves out the E of an exponent with three digits."""
 _BOHR = r"(?:bohrs?|au|a\.u\.)"
 _ANGSTROMS = {"angstrom": 1.0, "bohr": 0.52917721092, "nm": 10.0, "pm": 0.01}
 """In each unit. The bohr is PySCF's."""

@@ -23,7 +23,7 @@ log = logging.getLogger("qshard.api")
 
 _GZIP_MAGIC = b"\x1f\x8b"
 _SPELLINGS = str.maketrans("dD\N{MINUS SIGN}", "ee-")
-_BARE_EXPONENT = re.compile(r"(\.\d{3,}+)(?=-[1-3]\d\d(?![\w.]))")
+_BARE_EXPONENT = re.compile(r"(?<!\d\d)(\.\d{2,}+)(?=-[1-3]\d\d(?![\w.]))")
 """Fortran leaves out the E of an exponent with three digits, as in 0.1234-101."""
 _COMMENT = re.compile("#[^\n]*")
 _PROSE = r" [-:=( ]*+(?!Pauli|Identity|np\.)\w*?(?![abdeijuxyzABDEIUXYZ])[^\W\d_]"
