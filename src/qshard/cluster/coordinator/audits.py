@@ -116,8 +116,13 @@ class Audits:
         return Reason.OTHER_SEATS if job.home or group.placed.shares else None
 
     async def repeat_for_leavers(self, group: RankGroup) -> None:
-        """Repeat the last commit if one of its machines is gone, since no audit can test that."""
-        has_left = self._authors.keys() - group.names and not self._job.former_seats
+        """Repeat the last commit if one of its machines is gone, since no audit can test that.
+
+        A ready spare in its place has done so already, by repeating a rehearsal of those machines.
+        """
+        spares = {machine.name for machine in self._job.tested_spares} & group.names
+        leavers, successors = self._authors.keys() - group.names, spares - self._authors.keys()
+        has_left = len(leavers) > len(successors) and not self._job.former_seats
         if has_left and self.is_owed and (ask := self._repetition):
             if await self._contradiction(group, ask):
                 raise AuditError(self._job.entry.audit.doubt)
