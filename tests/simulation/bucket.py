@@ -62,6 +62,11 @@ class Objects:
             self.after_write(request)
         return {}
 
+    def _delete_objects(self, request):
+        for each in request["Delete"]["Objects"]:
+            self._delete_object(each)
+        return {}
+
     def _list_objects_v2(self, request):
         after, prefix = request.get("ContinuationToken", ""), request["Prefix"]
         keys = sorted(key for key in self._objects if key.startswith(prefix) and key > after)
