@@ -118,7 +118,8 @@ def load_molecule(
         chosen = molecule.occupied if molecule.target.keeps_reference else None
         asked = mole["charge"], mole["spin"], selection, molecule.electrons, chosen
         state = molecule.target.multiplicity, irrep is not None and str(irrep).strip().lower()
-        return replace(molecule, request=GeometryRequest(molecule, repr((asked, state))))
+        bare = replace(molecule, surroundings=None, averaging=None)
+        return replace(molecule, request=GeometryRequest(bare, repr((asked, state))))
     is_as_loaded = molecule.request and molecule.request.is_of(molecule)
     return molecule if is_as_loaded else replace(molecule, request=None)
 
