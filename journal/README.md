@@ -126,6 +126,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [long-steps.md](long-steps.md) | Witnesses of a silence, adopting a step, and keeping memory |
 | | [handover.md](handover.md) | Bringing a spare into the middle of a step |
 | | [saved-positions.md](saved-positions.md) | Saving a position inside a step, and keeping spares ready |
+| | [two-homes.md](two-homes.md) | Keeping saved files on two machines |
 | | [unequal-shares.md](unequal-shares.md) | Shares by cores and memory |
 | | [many-machines.md](many-machines.md) | A leader of thousands of machines |
 | | [fault-evidence.md](fault-evidence.md) | Counting one fault once, and timing without dates |

@@ -23,6 +23,7 @@ The first partners were mutual, which has only one fatal second loss. But both f
 run lost a position in just that gap. In a ring the missing copy travels over other links during the restore, at no cost in time.
 
 The copy does not overlap with computing. That would help only where the link is idle, and the manifest would wait for a second protocol in the background.
+Agents have since [taken the copying over](two-homes.md) from the ranks.
 
 ## Choices
 

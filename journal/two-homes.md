@@ -13,6 +13,16 @@ Without a shard folder, which is the default, a saved vector had one copy, and o
 Three smaller faults had the same root: a stage that was saved on a machine with notice, another number of ranks, and a state on a drained machine. A run on one machine also had nobody to keep a copy of its position.
 Each had been declined alone, as too small for a protocol between agents.
 
+Each figure here and below is from one run, on crowded cores. With copies:
+
+| | Own disks, with copies |
+| --- | --- |
+| `exact` loses a disk after 152 s of work, with a save every 10 steps | 28 s without a commit |
+| `exact` loses one a minute, with a save every 5 steps | The last 26 steps, of 3.5 s each, in 300 s |
+| A simulation loses one at 80% | 27 s lost, of 60 |
+
+The simulation gained least. Its 60 s include sending each stage's copy over the same slow links, and the machines were busier than for the 43 s above, so we cannot say how much of the difference is the copies'.
+
 ## Options
 
 | Option | Verdict |
@@ -42,6 +52,9 @@ Without that rule, one unseen error in a repetition would come out "twice alike"
 
 - The first ring ran through all machines, idle ones too. A simulated run then lost its position when two spares and one of its machines went together, which the old partners had survived. Writers now come first.
 - We first thought it enough that a copy leaves room for one more save. But `--save-state 1` keeps four, Davidson's basis grows, and a run may shrink to fewer machines. So a save that finds a disk full takes the room of its run's copies, and later copies leave more.
+- Ranks chose among the holders of a file by its number, so with copies half of all amplitudes were dealt out over the network, at twice their bytes. And after a loss all ranks shifted by one machine. Now the writers keep their ranks, and only the lost machine's files move. The gap of `exact` above fell from 36 s to 28.
+- A machine that sent a lost copy again was reported for a link 2.4 times slower than the others'. Links are no longer judged while they do that.
+- Only files of the right size counted as copies, so `verify` passed over a short one.
 - Pieces of 1 MiB were just large enough to get pages of their own, and the heap gave freed pages back at once. Over loopback, on crowded cores:
 
 | Piece | Freed heap | Processor seconds for a GB: sender | Receiver |

@@ -18,7 +18,7 @@ from qshard.wire import clock
 
 class Machine:
     def __init__(self, name):
-        self.name = name
+        self.name, self.mendings, self.mended_at = name, 0, -np.inf
 
 
 def group_of(machines):
@@ -84,8 +84,10 @@ def test_slow_cores_are_judged_by_how_much_longer_the_steps_take(monkeypatch, st
     assert step in slow_steps and steps.health.quarantined(steps.now).keys() == {"c"}
 
 
-@pytest.mark.parametrize(("part", "stays"), [(0.1, True), (0.4, False)])
-def test_a_smaller_share_excuses_a_slower_link(monkeypatch, part, stays):
+@pytest.mark.parametrize(
+    ("part", "mendings", "stays"), [(0.1, 0, True), (0.4, 0, False), (0.4, 1, True)]
+)
+def test_a_smaller_share_or_a_copy_excuses_a_slower_link(monkeypatch, part, mendings, stays):
     def sample(*_):
         slowness, busy_s = [[1, 1, 1], [1, 1, 4.0]], [[0.1] * 3, [0.9] * 3]
         return Sample(np.ones(3), np.array(slowness), np.array(busy_s))
@@ -94,7 +96,7 @@ def test_a_smaller_share_excuses_a_slower_link(monkeypatch, part, stays):
     steps, machines = Steps(monkeypatch), [*map(Machine, "abc")]
     group = group_of(machines)
     group.placed, group.parts = SimpleNamespace(shares=True), [0.4, 0.4, part]
-    group.worked_s, group.gauges = 1.0, list
+    group.worked_s, group.gauges, machines[2].mendings = 1.0, list, mendings
     steps.policy.launched(machines, launch_s=0.1)
     for _ in range(40):
         steps.now += 1

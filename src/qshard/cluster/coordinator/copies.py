@@ -5,7 +5,8 @@ The ledger names each file and its hash, but no place. Only the disks know that,
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 from typing import Any, TypeAlias
 from weakref import WeakKeyDictionary
@@ -33,6 +34,8 @@ class Copies:
     def __init__(self, membership: Membership, timeouts: Timeouts) -> None:
         self.runs_on: WeakKeyDictionary[Machine, set[str]] = WeakKeyDictionary()
         """The runs of which each machine may have files."""
+        self.mended_run = ""
+        """That whose lost copies are being made again, beside the work of any ranks."""
         self._listed: WeakKeyDictionary[Machine, bool] = WeakKeyDictionary()
         self._shunned_until: WeakKeyDictionary[Machine, float] = WeakKeyDictionary()
         self._sending: WeakKeyDictionary[Machine, asyncio.Semaphore] = WeakKeyDictionary()
@@ -129,7 +132,8 @@ class Copies:
             self.note_files(run, [target])
             async with _turn_of(self._receiving, target), _turn_of(self._sending, source):
                 began_at = clock.now()
-                problems = await self._fetch(run, source, target, files, spare_bytes, checks)
+                with _mending([source, target] if run == self.mended_run else []):
+                    problems = await self._fetch(run, source, target, files, spare_bytes, checks)
             self.note_files(run, [target])  # Its folder may have been found empty meanwhile.
             for file in files:
                 if file not in problems:
@@ -189,6 +193,17 @@ class Copies:
                 return orders.Failed(round_.ticket, "stall", HUNG)
             round_.is_setting_up = False
         return round_.failures[0][1] if round_.failures else round_.answers[machine]
+
+
+@contextmanager
+def _mending(machines: list[Machine]) -> Iterator[None]:
+    for machine in machines:
+        machine.mendings += 1
+    try:
+        yield
+    finally:
+        for machine in machines:
+            machine.mendings, machine.mended_at = machine.mendings - 1, clock.now()
 
 
 def _turn_of(

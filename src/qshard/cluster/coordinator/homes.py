@@ -53,7 +53,7 @@ class Homes:
         """Those that still did afterwards."""
         self._extra_saves = Counter[str]()
         """For each run, the further saves for which copies leave room, since a disk was full."""
-        self._mending, self._overdue_at = "", math.inf
+        self._overdue_at = math.inf
 
     def is_home(self, machine: Machine) -> bool:
         stays = self._membership.deadline_of(machine) == math.inf
@@ -183,7 +183,7 @@ class Homes:
             if not self._due:
                 self._overdue_at = clock.now() + timeouts.refuse_s + timeouts.settle_s
             for machine in self._leavers if homes else ():
-                if not runs_on[machine].isdisjoint([*self._due, self._mending]):
+                if not runs_on[machine].isdisjoint([*self._due, self.copies.mended_run]):
                     machine.channel.post(orders.Stay())
             before = homes
             await asyncio.sleep(timeouts.heartbeat_s / 2)
@@ -192,7 +192,7 @@ class Homes:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s / 2)
             while self._due and self._may_mend:
-                run = self._mending = next(iter(self._due))
+                run = self.copies.mended_run = next(iter(self._due))
                 del self._due[run]
                 self._short.add(run)
                 try:
@@ -202,7 +202,7 @@ class Homes:
                 else:
                     if await self._mend(run, files):
                         self._short.discard(run)
-            self._mending = ""
+            self.copies.mended_run = ""
 
     async def _mend(self, run: str, files: Writers) -> bool:
         """Return False if a file that still has a copy is short of homes."""

@@ -53,6 +53,8 @@ class Machine:
         self.ends_at = clock.now() + hello.heartbeat.leaves_in_s
         """Finite once its node has had SIGTERM."""
         self.is_cadence_halved = False
+        self.mendings, self.mended_at = 0, -math.inf
+        """The lost copies that it is sending or receiving, and when the last ended."""
         self.lost = ""
         """The reason, once it is lost."""
         self.rounds: WeakValueDictionary[int, Round] = WeakValueDictionary()

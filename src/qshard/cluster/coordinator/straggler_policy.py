@@ -150,11 +150,14 @@ class StragglerPolicy:
         """Take a sample if one is due."""
         if len(group.counts) < 2 or clock.now() - self._sampled_at < 0.9 * interval_s:
             return False
+        since = self._sampled_at - SAMPLE_S  # Gauges are a heartbeat old.
         self._sampled_at, loads = clock.now(), self._loads()
         counts = [max(count, loads[machine.name]) for machine, count in group.counts.items()]
         sample = self._meter.sample(group.gauges(), np.array(counts, float), group.burdens)
         if self._ignores_slowness:
             sample.slowness[:] = np.nan
+        is_mending = [bool(each.mendings) or each.mended_at > since for each in group.counts]
+        sample.slowness[1, is_mending] = np.nan  # Copies of files have had a part of that link.
         self._remember(sample)
         if not np.isnan(sample.slowness[1]).all() and group.placed.shares:
             # A machine with a smaller share may have a link that is as much slower.
