@@ -14,3 +14,8 @@ The amplitudes x² and x² exp(ix) have one value and one slope at 0, which is a
 pass shows whether the result depends on that phase, and a fidelity does not. Real states have no such phase. JAX's forward mode has no backward pass, so it refuses any exact zero of a complex state.
 
 **Test.** `test_a_derivative_that_needs_the_phase_of_a_zero_is_refused` and the two after it, in `tests/adapters/test_states_that_leave_zero.py`
+
+**Independent attempt**, by a model. Hessians were refused or right under all three libraries, and `torch.func` does not reach a device at all. Two faults under PyTorch are fixed.
+`functional.jvp` still gave the wrong slope, since it differentiates a backward pass whose slopes are all zero. And the check crashed `jacobian(vectorize=True)`, even of a fidelity
+(`test_pytorch_s_other_ways_refuse_just_the_same_derivatives`). JAX's forward mode stays refused for a fidelity too, and now names `jax.grad`. A second tape with the phase moved could tell,
+but would double each compiled call, and still refuse `probs()[0]`, since that mode computes every output's tangent.

@@ -110,3 +110,19 @@ def test_it_is_refused_in_each_of_jax_s_modes(how):
     with pytest.raises(Exception, match="no known derivative"):
         slope(0.0).block_until_ready()
     close(slope(0.01), derivative(mean, 0.01, "autograd"))
+
+
+@pytest.mark.parametrize("how", ["vectorized", "jvp"])
+def test_pytorch_s_other_ways_refuse_just_the_same_derivatives(how):
+    torch = pytest.importorskip("torch")
+
+    def slope(function, x):
+        point = torch.tensor(x, dtype=torch.float64)
+        if how == "jvp":
+            return torch.autograd.functional.jvp(function, point, torch.ones_like(point))[1]
+        return torch.autograd.functional.jacobian(function, point, vectorize=True)
+
+    with pytest.raises(DeviceError, match="no known derivative"):
+        slope(second_order_state(qml.Y(0)), 0.0)
+    ours, theirs = overlap_with([0.6, 0.8j, 0, 0], [0.8, -0.6j, 0, 0])
+    close(slope(ours, 0.1), theirs(0.1 + np.pi / 4) - theirs(0.1 - np.pi / 4))

@@ -5,7 +5,7 @@ slope of their phases. That does no harm if the result does not depend on the ph
 does not. Only a backward pass shows this.
 """
 
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import pennylane as qml
@@ -14,12 +14,17 @@ from autograd.tracer import isbox
 from pennylane.exceptions import DeviceError
 
 from qshard.adapters.pennylane.autodiff import as_array, is_known
+from qshard.adapters.pennylane.slopes import steepest_slope
 from qshard.adapters.pennylane.unitarity import drift_limits, if_checked
 
 _UNKNOWN_PHASE = (
     "a complex state that is prepared on used wires, or inverted, applies the phase of each "
     "amplitude, and that of an exact zero has no known derivative. Start beside this point, give "
     "a real state a real type, or build it from gates"
+)
+_NO_FORWARD_MODE = (
+    f"{_UNKNOWN_PHASE}. If the result does not depend on that phase, as a fidelity does not, "
+    "jax.grad and jax.jacrev give its derivative, but the forward mode cannot tell"
 )
 
 
@@ -29,20 +34,42 @@ def if_zeros_are_idle(phases: Any, state: Any) -> Any:
     is_complex = "complex" in qml.math.get_dtype_name(state)
     if not is_complex or (is_known(is_zero) and not as_array(is_zero).any()):
         return phases
-    check = partial(_check, drift_limits(state)[0])
+    least = drift_limits(state)[0]
+    check = partial(_check, least)
     if isbox(phases):
         return _watched(phases, partial(check, as_array(is_zero)))
     if qml.math.get_interface(phases) == "jax":
         return _under_jax(phases, is_zero, check)
-    phases.register_hook(
-        lambda slopes: None if slopes is None else check(as_array(is_zero), slopes)
-    )
+    phases.register_hook(partial(_check_under_torch, least, is_zero))
     return phases
 
 
-def _check(least: float, is_zero: Any, slopes: Any) -> None:
+def _check(least: float, is_zero: Any, slopes: Any, refusal: str = _UNKNOWN_PHASE) -> None:
     if (abs(as_array(slopes)) * is_zero > least).any():
-        raise DeviceError(_UNKNOWN_PHASE)
+        raise DeviceError(refusal)
+
+
+def _check_under_torch(least: float, is_zero: Any, slopes: Any) -> None:
+    """Check the slopes, and also theirs: PyTorch's `jvp` differentiates slopes that are zero."""
+    if slopes is not None:
+        _torch_check()(least, is_zero, slopes.detach() if slopes.requires_grad else slopes)
+        if slopes.requires_grad:
+            _check(least, True, steepest_slope(slopes * is_zero, by_leaves=True))
+
+
+@cache
+def _torch_check() -> Any:
+    """Make the check an operator, which a vectorized Jacobian then calls for each of its rows."""
+    import torch
+
+    def checked(least: float, is_zero: Any, slopes: Any) -> Any:
+        _check(least, as_array(is_zero), slopes)
+        return slopes.clone()
+
+    name = "qshard::check_idle_phases"
+    torch.library.define(name, "(float least, Tensor is_zero, Tensor slopes) -> Tensor")
+    torch.library.impl(name, "default", checked)
+    return torch.ops.qshard.check_idle_phases
 
 
 @primitive  # type: ignore[untyped-decorator]
@@ -67,7 +94,8 @@ def _under_jax(phases: Any, is_zero: Any, check: Any) -> Any:
 
     def rule(primals: Any, tangents: Any) -> Any:
         def forward(_: Any, tangent: Any) -> Any:
-            return if_checked(tangent, check, primals[1], 1 + 0 * tangent)
+            refuse = partial(check, refusal=_NO_FORWARD_MODE)
+            return if_checked(tangent, refuse, primals[1], 1 + 0 * tangent)
 
         def backward(_: Any, slopes: Any) -> Any:
             return if_checked(slopes, check, primals[1], slopes)

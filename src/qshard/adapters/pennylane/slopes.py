@@ -13,13 +13,14 @@ from autograd.tracer import isbox
 from qshard.adapters.pennylane.autodiff import as_array
 
 
-def steepest_slope(numbers: Any, seed: int = 0, order: int = 1) -> Any:
+def steepest_slope(numbers: Any, seed: int = 0, order: int = 1, by_leaves: bool = False) -> Any:
     """Find the largest derivative of a generic sum of the numbers, by whatever is differentiated.
 
     While JAX compiles it has no value yet. It is 0 where no derivative can be seen, as in a
     function that is compiled first and differentiated afterwards. PyTorch does not show how many
     derivatives will be taken, so `order` says that. A derivative that is not finite is left out,
-    since it would hide the others.
+    since it would hide the others. `by_leaves` also leaves out those through PyTorch's custom
+    functions, such as a device.
     """
     if qml.math.get_interface(numbers) == "jax":
         from qshard.adapters.pennylane.jax_slopes import derivatives, largest_entry
@@ -38,13 +39,13 @@ def steepest_slope(numbers: Any, seed: int = 0, order: int = 1) -> Any:
         try:
             # In the thread of a backward pass, nodes leave out what that pass does not need.
             with ThreadPoolExecutor(1) as thread:
-                return thread.submit(_torch_slope, total, order).result()
+                return thread.submit(_torch_slope, total, order, by_leaves).result()
         except RuntimeError:  # A backward pass has freed the graph, so no other can follow.
             return 0.0
     return 0.0
 
 
-def _torch_slope(total: Any, order: int) -> float:
+def _torch_slope(total: Any, order: int, by_leaves: bool) -> float:
     """Call the graph's nodes one by one, since PyTorch's engine would also fire the user's hooks.
 
     A user's own backward function may have effects too, so its outputs count as variables.
@@ -65,7 +66,8 @@ def _torch_slope(total: Any, order: int) -> float:
     with torch.set_grad_enabled(order > 1):
         for node in reversed([*TopologicalSorter(sources).static_order()]):
             given = [slopes.pop((node, k), None) for k in range(len(node._input_metadata))]
-            if all(each is None for each in given):
+            is_left_out = by_leaves and isinstance(node, torch.autograd.function.BackwardCFunction)
+            if is_left_out or all(each is None for each in given):
                 continue
             if is_variable(node):
                 for slope in (slope for slope in given if slope is not None):
