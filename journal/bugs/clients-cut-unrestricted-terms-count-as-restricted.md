@@ -16,3 +16,7 @@ All 27 unrestricted chains of 2 to 6 atoms that we tried, from 0.8 to 10 Å, are
 molecules count as unrestricted at 1e-2, and none below. That gives each spin's matrices, which are right in either case, and `restricted=True` overrules it.
 
 **Test.** `tests/api/test_altered_pauli_terms.py::test_a_cut_that_leaves_no_term_for_two_electrons` and `test_unrestricted_terms_give_no_total_spin`
+
+**Independent attempt**, by a model. Of 38 unrestricted molecules and active spaces at eight cuts, six weakly polarised ones, such as HeH, still counted as restricted once no term moved two electrons.
+So did nearly all under a penalty on Sz² of weight 3, which makes unlike spins attract. An exchange of the spins is now tested in both cases, to 1e-6 and not 1e-4, and all 38 are recognised.
+No restricted one changed its verdict, except two orbitals under that penalty (`test_weakly_polarised_orbitals_are_known_after_such_a_cut` and the test after it).

@@ -72,6 +72,22 @@ def test_a_cut_that_leaves_no_term_for_two_electrons(atoms, spacing, cut, cluste
     np.testing.assert_allclose(found.one_rdm, wanted.one_rdm, rtol=0, atol=1e-10)
 
 
+@pytest.mark.parametrize(("distance", "cut"), [(2.0, "3e-3"), (3.0, "1e-4"), (3.0, "1e-2")])
+def test_weakly_polarised_orbitals_are_known_after_such_a_cut(distance, cut):
+    radical = gto.M(atom=f"He 0 0 0; H 0 0 {distance}", spin=1, verbose=0)
+    for field, is_unrestricted in (radical.UHF(), True), (radical.ROHF(), False):
+        terms = altered(qshard.load_molecule(field.run()), "interleaved", f"cut at {cut}")
+        assert not (np.bitwise_count(terms.x) == 4).any()
+        assert is_unrestricted_molecule(terms, 2, "interleaved") == is_unrestricted
+
+
+def test_a_penalty_that_outweighs_the_repulsion_hides_nothing():
+    for molecule in unrestricted_chain(4, 1.5), qshard.load_molecule("lih"):
+        terms = jordan_wigner(molecule) + qshard.Penalties(sz=3.0).operator(molecule, "interleaved")
+        found = is_unrestricted_molecule(terms, molecule.orbitals, "interleaved")
+        assert found != molecule.restricted
+
+
 def test_unrestricted_terms_give_no_total_spin(cluster):
     molecule = unrestricted_chain(2, 2.0)
     terms = jordan_wigner(molecule)

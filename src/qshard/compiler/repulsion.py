@@ -15,6 +15,8 @@ _PRINTED_ROUNDING = 1e-4
 _TERMS_IN_AN_ERROR, _LARGEST_CUT = 24, 1.1e-3
 """Cutting or rounding moves a term by less than the least that is left, and so three integrals."""
 _MOST_SPOILED = 0.2
+_CONVERGED = 1e-6
+"""How far the spins of a restricted state differ if an unrestricted mean field ends in it."""
 
 
 def is_spin_free(hamiltonian: PauliSum, orbitals: int, spin_order: SpinOrder) -> bool:
@@ -32,12 +34,15 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
     """
     qubits, energies = qubit_map(orbitals, spin_order), pair_energies(operator, 2 * orbitals)
     repulsions = energies[np.ix_(*qubits)]
-    repel = repulsions > _PRINTED_ROUNDING  # A cut takes that of distant orbitals away.
-    if operator.qubits > 2 * orbitals or (repulsions < 0).any() or not repel.any(axis=1).all():
+    meet = abs(repulsions) > _PRINTED_ROUNDING  # A cut takes that of distant orbitals away.
+    repel = (repulsions >= 0).all() and meet.any(axis=1).all()
+    moves_two = (np.bitwise_count(operator.x) == 4).any()
+    may_be_penalised = moves_two and meet.all()  # A penalty on Sz makes unlike spins attract.
+    if operator.qubits > 2 * orbitals or not (repel or may_be_penalised):
         return False
     if _densities_differ(energies, qubits):
         return True
-    if not (repel.all() and (np.bitwise_count(operator.x) == 4).any()):
+    if not meet.all():
         return False
     integrals = _integrals(operator, qubits)
     spoiled = integrals.rest.x  # Cutting or rounding leaves a few groups of terms no integral.
@@ -55,7 +60,8 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
         tolerance = max(tolerance, _TERMS_IN_AN_ERROR * cut)
         same = np.einsum("pr,qs->pqrs", *[np.eye(orbitals)] * 2)
         paired[0] -= paired[0, 0, 0, 1, 0, 1] * (same - same.swapaxes(2, 3))  # As Sz squared adds.
-    return bool(abs(exchanged).max() > _PRINTED_ROUNDING or abs(paired).max() > tolerance)
+    is_unpaired = moves_two and abs(paired).max() > tolerance  # A cut may have taken the exchange.
+    return bool(abs(exchanged).max() > _CONVERGED or is_unpaired)
 
 
 def _densities_differ(energies: Floats, qubits: Ints) -> bool:
