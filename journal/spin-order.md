@@ -16,8 +16,9 @@ interleaved parameters are as wrong under `blocked`. Only a stated order overrul
 
 - **Files** get a comment, which other readers of OpenQASM and `numpy.loadtxt` skip. OpenFermion's text has no comments, so operators get none.
 - **A `Circuit`** holds the order beside its fields. As a field it would change the hash by which a stored run knows its problem.
-- **Parameters in Python** are a subclass of `ndarray`. The usual program trains a circuit of its own and hands `status.params` to `evaluate`, so nothing else
-  could carry the order. The cost is that autograd, which looks at exact types, needs `numpy.asarray` first.
+- **Parameters in Python** must carry it themselves, since the usual program trains a circuit of its own and hands `status.params` to `evaluate`.
+  They are a plain array whose `base` holds the order. We first gave users a subclass of `ndarray`, which kept it through copies. But autograd and `qml.grad`
+  refused that even as a constant, so did encoders that go by exact types, and its pickles needed qshard. Metadata on the dtype would outlast copies too, but `numpy.save` warns of it.
 - **A status** takes the order from a label of the run, so that polling does not fetch the problem. Older runs lack the label, but `trained_circuit`, `export` and
   `status --params` read their problem anyway.
 - **A run on a molecule's Pauli terms** passes on the order that they show. It does not store that as stated, which would turn `--correlations` from qubits to orbitals.
@@ -33,3 +34,7 @@ looks blocked. The terms are followed if they also make the two spins of an orbi
 since rotations of the spin on each site keep the blocked counts too. A first determinant is heeded only beside an operator that may be one of electrons,
 which lets the Néel state of four spins pass. Our first version also refused a singlet on qubits 0 and 1: products of dimers keep the blocked counts by chance.
 So a circuit without parameters must join its two halves for that sign to count.
+
+An independent test, by a model, then crossed 13 generic circuits with 10 spin operators on 4, 6 and 8 qubits, and found ordinary ones refused: dimers that turn, on a Heisenberg chain.
+A Néel state's `--correlations` had no way out at all, since a stated order turns them from qubits to orbitals. So terms on at most two qubits each that
+fit no free electrons count as a spin model. And a doubt no longer blocks results that need no order: only the spin is then left out.

@@ -12,3 +12,5 @@ State: fixed
 **Fix.** All those calls get their order from `api/spin_order.py`, which [asks the terms and the gates](../spin-order.md).
 
 **Test.** `tests/api/test_spin_order_without_molecule.py`
+
+**Independent attempt**, by a model. An observable's terms did not show the order, and [ordinary spin models were refused](../spin-order.md#without-a-molecule). Both are fixed.

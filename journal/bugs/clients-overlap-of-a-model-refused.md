@@ -16,3 +16,5 @@ Our first version let the whole repulsion differ. Independent testing of the cli
 the other U changed the norm, and so hid a turn of degenerate orbitals. Integrals cannot show their basis, so two values of J need `Molecule.from_integrals(..., on_sites=True)`, which states it.
 
 **Test.** `tests/api/test_compared_models.py`
+
+**Independent attempt**, by a model. Two Kanamori dimers with other U and J, at two fillings, matched PySCF's overlap to 2e-13. It found no fault.

@@ -12,3 +12,5 @@ State: fixed
 refused without `spin_order`. A search that began in the other order goes on only if that is stated. A blocked search without `electrons` now stores its order, too.
 
 **Test.** `tests/api/test_spin_order_without_molecule.py::test_a_search_keeps_the_electrons_in_the_order_of_the_terms`, and the three after it
+
+**Independent attempt**, by a model. A warm start from an interleaved run overruled the terms, and gave the triplet again. That is now refused. Hubbard chains and rings of 2 to 4 sites were right.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** Operators are read as operators, and Hamiltonians get the electrons. Passing them on was not enough: a molecule is searched for its lowest spin, while `electrons=` promises the lowest states of any.
 
 **Test.** `tests/api/test_exact_of_foreign_operators.py`
+
+**Independent attempt**, by a model. It found no wrong value. `solve` asked for an `electrons=` that it does not take, and a `QubitOperator` was told to be a molecule. Both messages now name the call that helps.

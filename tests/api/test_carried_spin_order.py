@@ -3,6 +3,7 @@
 import copy
 import pickle
 
+import autograd
 import numpy as np
 import pytest
 
@@ -36,7 +37,7 @@ def test_a_run_s_results_are_read_in_its_order(trained, order, cluster, tmp_path
     circuit, values = qshard.trained_circuit(tmp_path / "run", cluster=cluster)
     (file := tmp_path / "params.txt").write_text(write_params(values))
     status = qshard.status(tmp_path / "run", cluster=cluster)
-    plain = np.asarray(values)
+    plain = values.copy()
     points = [(LAYERED, each) for each in (trained.params, status.params, values, file)]
     circuits = circuit, qshard.parse_qasm(qshard.write_qasm(circuit))
     for point in [*points, *((each, plain) for each in circuits), (LAYERED.bind(values), None)]:
@@ -79,18 +80,20 @@ def test_a_new_run_takes_the_order_of_its_parameters(trained, order, cluster, tm
         assert again.energy == pytest.approx(trained.energy, abs=1e-10)
 
 
-def test_the_values_behave_as_an_array_and_keep_their_order(trained, order):
+def test_the_values_are_a_plain_array(trained, order):
     values = trained.params
-    copies = values.copy(), values - 0.1, copy.deepcopy(values), pickle.loads(pickle.dumps(values))
-    assert all(write_params(each).startswith(f"# spin_order={order}\n") for each in copies)
-    assert type(values.sum()) is type(values @ values) is type(values[0]) is np.float64
-    assert repr(values) == repr(np.asarray(values))
+    assert type(values) is np.ndarray and b"qshard" not in pickle.dumps(values)
+    np.testing.assert_array_equal(autograd.grad(lambda x: x @ x)(values), 2 * values)
+    statuses = copy.deepcopy(trained), pickle.loads(pickle.dumps(trained))
+    kept = np.asarray(values), values[:4], *(each.params for each in statuses)
+    assert all(write_params(each).startswith(f"# spin_order={order}\n") for each in kept)
 
 
 @pytest.mark.parametrize("name", ["uccsd", "hardware-efficient", "adapt"])
 def test_an_ansatz_and_its_copies_carry_their_order(name, order):
     circuit = qshard.build_ansatz(name, H4, order).circuit
     copies = copy.copy(circuit), copy.deepcopy(circuit), pickle.loads(pickle.dumps(circuit))
+    copies += (qshard.CircuitBuilder.from_circuit(circuit).x(0).build(),)
     assert {each.spin_order for each in (circuit, circuit.inverse(), *copies)} == {order}
     assert circuit.compose(circuit, range(8, 16)).spin_order is None
 

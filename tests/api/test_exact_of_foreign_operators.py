@@ -32,3 +32,11 @@ def test_ffsim_s_hamiltonians_give_the_lowest_states_of_any_spin(
             hamiltonian, electrons=electrons, states=4, run=tmp_path, cluster=cluster
         )
         np.testing.assert_allclose(found.energies, wanted, rtol=0, atol=1e-8)
+
+
+def test_a_refusal_names_the_call_that_takes_the_input(cluster, tmp_path):
+    ffsim, openfermion = map(pytest.importorskip, ["ffsim", "openfermion"])
+    with pytest.raises(qshard.InputError, match="from_openfermion converts"):
+        qshard.exact(openfermion.QubitOperator("Z0"), run=tmp_path, cluster=cluster)
+    with pytest.raises(qshard.InputError, match=r"electrons=.* to qshard.load_molecule"):
+        qshard.solve(ffsim.random.random_molecular_hamiltonian(2, seed=1), run=tmp_path)

@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from pyscf import fci
 
 import qshard
+from qshard.api import training
 from qshard.chemistry import jordan_wigner
 from qshard.model.circuit import Circuit, Gate
+from qshard.model.spin_order import order_of_params
 
 H2 = qshard.load_molecule("H 0 0 0; H 0 0 0.735")
 H4 = qshard.load_molecule("H 0 0 0; H 0 0 1; H 0 0 2; H 0 0 3.1")
@@ -124,7 +126,7 @@ def test_results_carry_the_order_of_a_molecule_s_terms(order, other, molecule, c
     terms = jordan_wigner(molecule, order)
     status = qshard.train(circuit, terms, values, run=tmp_path, steps=1, cluster=cluster)
     written, _ = qshard.trained_circuit(tmp_path, cluster=cluster)
-    assert status.params.spin_order == written.spin_order == order
+    assert order_of_params(status.params) == written.spin_order == order
     with pytest.raises(qshard.InputError, match=f"but {other} for the operator"):
         qshard.evaluate(circuit, jordan_wigner(molecule, other), status.params, cluster=cluster)
     warm = {
@@ -160,3 +162,94 @@ def test_a_triplet_and_a_neel_state_are_no_blocked_references(cluster):
     for operator, electrons in (jordan_wigner(H2), None), (chain, None), (None, (2, 0)):
         found = qshard.analyze(circuit, operator, electrons=electrons, cluster=cluster)
         assert found.sector.sz == pytest.approx(1, abs=1e-10)
+
+
+@pytest.mark.parametrize(("order", "other"), [ORDERS, ORDERS[::-1]])
+@pytest.mark.parametrize("is_molecule", [False, True])
+def test_a_run_meets_no_terms_in_the_other_order(order, other, is_molecule, cluster, tmp_path):
+    circuit, values = foreign("hardware-efficient", H2, order)
+    own, stated = (H2, order) if is_molecule else (jordan_wigner(H2, order), None)
+    run, new = tmp_path / "run", {"run": tmp_path / "new", "cluster": cluster}
+    qshard.train(circuit, own, values, run=run, steps=1, spin_order=stated, cluster=cluster)
+    terms = jordan_wigner(H2, other)
+    qshard.exact(terms, run=(state := tmp_path / "exact"), cluster=cluster)
+    for call in (
+        lambda: qshard.train(circuit, terms, warm_start=run, steps=1, **new),
+        lambda: qshard.exact(terms, electrons=(1, 1), warm_start=run, **new),
+        lambda: qshard.exact(terms, warm_start=run, **new),
+        lambda: qshard.overlap(run, state, cluster=cluster),
+        lambda: qshard.transition(run, state, density_matrices=True, cluster=cluster),
+        lambda: qshard.transition(run, run, operators=[terms], cluster=cluster),
+        lambda: qshard.analyze(run=run, observables=[terms], cluster=cluster),
+    ):
+        with pytest.raises(qshard.InputError, match=f"{order}.*{other}"):
+            call()
+    qshard.exact(H2, warm_start=run, **new)
+    assert qshard.analyze(**new).sector.spin_order == order
+
+
+def test_a_run_that_an_earlier_release_warmed_in_the_other_order_goes_on(
+    cluster, tmp_path, monkeypatch
+):
+    circuit, values = foreign("hardware-efficient", H2, "blocked")
+    source = {"run": tmp_path / "first", "spin_order": "blocked", "cluster": cluster}
+    qshard.train(circuit, H2, values, steps=1, **source)
+    warm = {"run": tmp_path / "second", "warm_start": source["run"], "cluster": cluster}
+    with monkeypatch.context() as patch:
+        patch.setattr(training, "require_same_order", lambda *_: None)
+        qshard.train(circuit, H2, steps=1, spin_order="interleaved", **warm)
+    assert qshard.train(circuit, H2, steps=2, spin_order="interleaved", **warm).step == 2
+
+
+def test_an_observable_shows_the_order_too(cluster):
+    circuit = qshard.CircuitBuilder(4).ry(np.pi, 0).cx(0, 2).ry(0.0, 1).cx(1, 2).build()
+    found = qshard.analyze(circuit, observables=[jordan_wigner(H2, "blocked")], cluster=cluster)
+    assert (found.sector.spin_order, found.sector.sz) == ("blocked", pytest.approx(0, abs=1e-10))
+
+
+def coupled(bonds, letters):
+    return [(1.0, f"{letter}{i} {letter}{j}") for i, j in bonds for letter in letters]
+
+
+def turned_dimers():
+    """Return a Néel state whose pairs turn, which keeps the blocked counts by chance."""
+    builder = qshard.CircuitBuilder(4).x(0).x(2)
+    angle = builder.parameter("angle")
+    for qubit in 0, 2:
+        builder.rxx(angle, qubit, qubit + 1).ryy(angle, qubit, qubit + 1)
+    return builder.build()
+
+
+@pytest.mark.parametrize(
+    "terms",
+    [
+        coupled([(0, 1), (1, 2), (2, 3)], "XYZ"),
+        coupled([(0, 1), (2, 3)], "XYZ"),
+        coupled([(0, 1)], "XY"),
+        [*coupled([(0, 1), (1, 2), (2, 3)], "Z"), (0.5, "X1")],
+    ],
+)
+def test_a_spin_model_is_analysed_whatever_its_gates_keep(terms, cluster):
+    point = turned_dimers(), qshard.PauliSum.from_terms(terms), [0.3]
+    sector = qshard.analyze(*point, cluster=cluster).sector
+    assert (sector.spin_order, sector.number) == ("interleaved", pytest.approx(2, abs=1e-10))
+    with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
+        qshard.analyze(point[0], None, [0.3], cluster=cluster)
+
+
+def test_free_electrons_are_no_spin_model(cluster):
+    hopping = qshard.PauliSum.from_terms(coupled([(0, 1), (2, 3)], "XY"))
+    found = qshard.analyze(turned_dimers(), hopping, [0.3], cluster=cluster)
+    assert found.sector.spin_order == "blocked"
+
+
+def test_what_needs_no_order_is_measured_without_the_spin(cluster, caplog):
+    neel = qshard.CircuitBuilder(4).x(0).x(2).build()
+    found = qshard.analyze(neel, correlations=True, cluster=cluster)
+    np.testing.assert_allclose(found.correlations.sz, [-0.5, 0.5, -0.5, 0.5], rtol=0, atol=1e-10)
+    assert found.sector is None and "seems to be in blocked spin order" in caplog.text
+    found = qshard.analyze(neel, marginals=[0], cluster=cluster)
+    assert found.marginals.tolist() == [0, 1]
+    for needs_order in {"density_matrices": True}, {"observables": [H2]}:
+        with pytest.raises(qshard.InputError, match="seems to be in blocked spin order"):
+            qshard.analyze(neel, marginals=[0], cluster=cluster, **needs_order)

@@ -9,6 +9,7 @@ import pytest
 
 from qshard import chemistry, formats, load_molecule
 from qshard.cli.output import write_files
+from qshard.model.spin_order import order_of_params
 from tests.support.commands import qshard
 
 CHAIN = "H 0 0 0; H 0 0 2.5; H 0 0 5; H 0 0 7.5"
@@ -60,7 +61,7 @@ def test_what_is_written_carries_the_spin_order(tmp_path):
     for folder in "in", "out":
         assert formats.read_circuit(tmp_path / folder / "circuit.qasm").spin_order == "blocked"
     for name in "in/params.txt", "out/params.txt", "params.txt", "status.json":
-        assert formats.read_params(tmp_path / name).spin_order == "blocked"
+        assert order_of_params(formats.read_params(tmp_path / name)) == "blocked"
     evaluate = "evaluate", "out/circuit.qasm", "in/FCIDUMP", "--params=params.txt"
     energy = json.loads((tmp_path / "status.json").read_text())["energy"]
     assert json.loads(run(*evaluate, "--json").stdout)["energy"] == pytest.approx(energy, abs=1e-10)

@@ -23,13 +23,14 @@ from qshard.api.inputs import (
     load_operator,
     load_point,
     load_state,
+    read_operator,
 )
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.questions import Questions
 from qshard.api.run_states import StateSource, state_of
 from qshard.api.sector import SectorAnalysis, sector_from, sector_operators
-from qshard.api.spin_order import order_of_states
+from qshard.api.spin_order import DoubtfulOrderError, order_of_states
 from qshard.arrays import Complexes, Floats
 from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder, qubit_map
 from qshard.chemistry.molecule import MAX_ORBITALS, electron_counts
@@ -58,7 +59,7 @@ class Analysis(Simulation, frozen=True, eq=False):
     variance: float | None
     observables: list[float]
     sector: SectorAnalysis | None
-    """None for an odd number of qubits, which cannot be spin orbitals."""
+    """None for an odd number of qubits, and where their order as spin orbitals is in doubt."""
     one_rdm: Floats | Complexes | None
     two_rdm: Floats | Complexes | None
     """Summed over spin, in PySCF's order. Complex if the state is.
@@ -115,7 +116,16 @@ def analyze(
         )
         subject, values = source.problem, source.params
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
-        order = order_of_states([source], spin_order, electrons)
+        contents, has_sector = [*map(read_operator, observables)], True
+        questions = Questions(subject.circuit, amplitudes, largest, marginals, shots, seed)
+        needs_order = density_matrices or electrons or Molecule in map(type, contents)
+        try:
+            order = order_of_states([source], spin_order, electrons, contents, not needs_order)
+        except DoubtfulOrderError as doubt:
+            if needs_order or not (contents or variance or correlations or questions.is_chosen):
+                raise
+            log.warning("warning: the electrons and spin are left out, since %s.", doubt)
+            order, has_sector = "interleaved", False
         notes = replace(notes, spin_order=order, orbitals=notes.orbitals or qubits // 2)
         operator = subject.hamiltonian and notes.without_penalties(subject.hamiltonian)
         fermionic = qubits == 2 * notes.orbitals and not notes.spin_sites
@@ -147,8 +157,8 @@ def analyze(
 
             spread, variance = measured_root(connection, options, source).residual ** 2, False
 
-        own = [load_operator(each, order) for each in observables]
-        spins = sector_operators(notes) if fermionic else []
+        own = [load_operator(each, order) for each in contents]
+        spins = sector_operators(notes) if fermionic and has_sector else []
         basis = (
             hamiltonian.orbital_basis if isinstance(hamiltonian, Molecule) else orbitals_of(subject)
         )
@@ -161,7 +171,6 @@ def analyze(
         problem = replace(problem, space=subject.space and replace(subject.space, vectors=1))
         if variance and _keeps_more_than_its_pool(subject):
             problem = replace(problem, adaptation=subject.adaptation)
-        questions = Questions(subject.circuit, amplitudes, largest, marginals, shots, seed)
         queries: tuple[Query, ...] = *questions.queries, Expectations(), *pairs.queries
         if over_orbitals:
             queries = *queries, DensityMatrices(of_orbitals or not is_shared)

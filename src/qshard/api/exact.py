@@ -17,7 +17,7 @@ from qshard.api.search_problem import System, Wanted, require_whole_search, sear
 from qshard.api.search_results import measured_roots, wanted_states
 from qshard.api.search_runs import recipe_of, start_search
 from qshard.api.sources import load_system
-from qshard.api.spin_order import known_order, order_of_search
+from qshard.api.spin_order import known_order, order_of_new_search, order_of_search
 from qshard.api.wanted import Question, resolve
 from qshard.api.warm_start import is_start_of
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
@@ -173,11 +173,9 @@ def exact(  # type: ignore[misc]
             if warm_start:
                 origin = client.snapshot(run_ref(warm_start.run))
                 warm = state_of(connection, options, origin, warm_start.state)
-            order = spin_order or (known_order(warm.problem) if warm else None)
-            if electrons and isinstance(loaded, PauliSum):
-                order = order or order_of_search(loaded, electrons)
+            order = spin_order or order_of_new_search(loaded, electrons, warm)
             choices = electrons, options.storage or "auto", vectors, tolerance
-            wanted = Wanted(states or 1, order or "interleaved", *choices)
+            wanted = Wanted(states or 1, order, *choices)
             events = start_search(
                 connection, options, ref, question or loaded, wanted, warm, steps, save_state
             )

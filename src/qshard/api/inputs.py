@@ -154,7 +154,7 @@ def load_point(circuit: CircuitLike, params: ParamsLike) -> tuple[Circuit, Float
     """Load a circuit and its values. The circuit takes over the spin order that they carry."""
     loaded = load_circuit(circuit)
     values = load_params(params, loaded)
-    return in_order_of(loaded, values), np.asarray(values)
+    return in_order_of(loaded, values), values
 
 
 def show_reference(molecule: Molecule) -> None:

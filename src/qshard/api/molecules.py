@@ -52,6 +52,7 @@ from qshard.api.warm_start import (
     EarlierResult,
     continued_circuit,
     lowest_start,
+    require_same_order,
     require_same_source,
     warm_starts,
 )
@@ -291,6 +292,7 @@ def solve(  # type: ignore[misc]
                     connection, options, warm, problem, start, ways, first, as_trained
                 )
             elif warm:
+                require_same_order(warm, problem)
                 starts = warm_starts(warm, problem, start)
                 starts = [as_trained(problem, each)[1] for each in starts]
                 problem, start = as_trained(problem, start)

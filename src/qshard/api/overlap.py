@@ -12,7 +12,7 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
 from qshard.api.run_states import RunState, StateSource, finer_shape, snapshots_of, state_of
 from qshard.api.sameness import same_orbitals
-from qshard.api.spin_order import known_order
+from qshard.api.spin_order import order_of_state
 from qshard.arrays import Numbers
 from qshard.chemistry.nonorthogonal import differ_comparably, overlap_and_dipole
 from qshard.cluster.protocol.calls import RunRef
@@ -126,7 +126,7 @@ def check_alike(bra: Problem, ket: Problem) -> None:
     """Refuse two states whose qubits are known to mean different things."""
     if bra.circuit.qubits != ket.circuit.qubits:
         raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
-    left, right = map(known_order, (bra, ket))
+    left, right = map(order_of_state, (bra, ket))
     if left and right and left != right:
         raise InputError(
             f"one state has {left} spins and the other {right} ones, so their "

@@ -61,6 +61,8 @@ class Questions:
             (shots, Counts(whole_number(shots, "shots"), self._seed or 0)),
         ]
         self.queries = tuple(query for wanted, query in asked if wanted)
+        self.is_chosen = bool(indices or chosen or shots)
+        """Whether more is asked than the largest amplitudes, which are the default."""
         self.is_first_amplitude = indices == (0,) and len(self.queries) == 1
         for query in self.queries:
             check_query(query, qubits)

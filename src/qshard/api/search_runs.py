@@ -7,8 +7,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.api.connection import Connection, log
-from qshard.api.notes import ChemistryNotes
-from qshard.api.run_states import StateSource
+from qshard.api.run_states import StateSource, order_of_results
 from qshard.api.sameness import same_orbitals
 from qshard.api.search_problem import System, Wanted, search_problem
 from qshard.api.stored_orbitals import with_request
@@ -41,7 +40,7 @@ def start_search(
     """Describe, plan and submit a search. Lanczos's method makes its state only when asked to."""
     if warm and warm.stored:
         raise InputError("a warm start is a trained run, and this one is itself exact")
-    if warm and (order := ChemistryNotes.order_of(warm.problem)) not in (None, wanted.spin_order):
+    if warm and (order := order_of_results(warm.problem)) not in (None, wanted.spin_order):
         raise InputError(f"the warm start has {order} spins, not {wanted.spin_order}")
     wanted = wanted._replace(memory_bytes=partial(_memory_size, connection))
     system = asked.system if isinstance(asked, Question) else asked

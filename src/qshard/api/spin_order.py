@@ -1,15 +1,27 @@
 """Settles the spin order of a state or an operator for which no molecule gives one."""
 
+from collections.abc import Sequence
+
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource, order_of_results
-from qshard.chemistry.spin_terms import order_of_interaction, spin_changes
+from qshard.chemistry import Molecule
+from qshard.chemistry.spin_terms import (
+    is_spin_model,
+    order_of_interaction,
+    order_of_molecular_terms,
+    spin_changes,
+)
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.spin_order import SpinOrder, agreed_order
 
 _STATE_IT = "Give --spin-order blocked or --spin-order interleaved (spin_order=)"
+
+
+class DoubtfulOrderError(InputError):
+    """A state's terms or gates suggest the blocked order, but do not settle it."""
 
 
 def known_order(problem: Problem, stated: SpinOrder | None = None) -> SpinOrder | None:
@@ -25,16 +37,56 @@ def order_label(problem: Problem) -> dict[str, str | int | float]:
 
 
 def order_of_states(
-    sources: list[StateSource], stated: SpinOrder | None, electrons: tuple[int, int] | None = None
+    sources: list[StateSource],
+    stated: SpinOrder | None,
+    electrons: tuple[int, int] | None = None,
+    operators: Sequence[PauliSum | Molecule] = (),
+    may_be_spins: bool = False,
 ) -> SpinOrder:
     """Return the states' known order, or else the one that their terms and gates show.
 
-    If they show none it is interleaved. If they only suggest the other, they are refused.
+    If they show none it is interleaved. If they only suggest the other, they are refused, unless
+    the qubits `may_be_spins` and the terms are a spin model's. `operators` are to be measured.
     """
     orders = [known_order(source.problem, stated) for source in sources]
+    measured = {} if stated else molecular_terms(sources[0].problem, operators)
     if not any(orders):
-        orders = [_shown_order(source, electrons) for source in sources]
-    return agreed_order({f"state {k}": x for k, x in enumerate(orders, 1)}) or "interleaved"
+        terms = next(iter(measured.values()), None)
+        orders = [_shown_order(source, terms, electrons, may_be_spins) for source in sources]
+    elif not stated:
+        orders = [order_of_state(source.problem) for source in sources]
+    named = {f"state {k}": order for k, order in enumerate(orders, 1)}
+    return agreed_order(named | {f"the {x} operator": x for x in measured}) or "interleaved"
+
+
+def order_of_state(problem: Problem) -> SpinOrder | None:
+    """Return the order that is known, or else that of the molecule's terms that made the state."""
+    return known_order(problem) or order_of_results(problem)
+
+
+def molecular_terms(
+    problem: Problem, operators: Sequence[PauliSum | Molecule]
+) -> dict[SpinOrder, PauliSum]:
+    """Find for each order an operator that is a molecule's terms on the problem's qubits."""
+    return {
+        order: operator
+        for operator in operators
+        if isinstance(operator, PauliSum)
+        and (order := order_of_molecular_terms(operator, problem.circuit.qubits))
+        and not ChemistryNotes.of(problem).spin_sites
+    }
+
+
+def order_of_new_search(
+    system: object, electrons: tuple[int, int] | None, warm: StateSource | None
+) -> SpinOrder:
+    """Return the order that the terms to be searched show, or else that of the warm start."""
+    inherited = order_of_state(warm.problem) if warm else None
+    if isinstance(system, PauliSum) and electrons:
+        return order_of_search(system, electrons, inherited)
+    if isinstance(system, PauliSum) and warm:
+        inherited = order_of_molecular_terms(system, warm.problem.circuit.qubits) or inherited
+    return inherited or "interleaved"
 
 
 def order_of_search(
@@ -56,10 +108,15 @@ def order_of_search(
     return _announced(order) or stored or "interleaved"
 
 
-def _shown_order(source: StateSource, electrons: tuple[int, int] | None) -> SpinOrder | None:
+def _shown_order(
+    source: StateSource,
+    measured: PauliSum | None,
+    electrons: tuple[int, int] | None,
+    may_be_spins: bool,
+) -> SpinOrder | None:
     from qshard.compiler.circuit_fit import order_of_gates  # It needs Numba.
 
-    circuit, operator = source.problem.circuit, source.problem.hamiltonian
+    circuit, operator = source.problem.circuit, source.problem.hamiltonian or measured
     orbitals, is_odd = divmod(circuit.qubits, 2)
     if is_odd or orbitals < 2 or ChemistryNotes.of(source.problem).spin_sites:
         return None
@@ -67,6 +124,8 @@ def _shown_order(source: StateSource, electrons: tuple[int, int] | None) -> Spin
     if operator:
         changes = spin_changes(operator, orbitals)
         proved = order_of_interaction(operator, orbitals, changes)
+        if may_be_spins and not proved and is_spin_model(operator, orbitals, changes):
+            return None
         by_terms = proved or _only_kept(changes)
         may_be_electrons = bool(electrons) or not all(changes.values())
     by_gates = None
@@ -76,7 +135,7 @@ def _shown_order(source: StateSource, electrons: tuple[int, int] | None) -> Spin
         return by_terms or by_gates
     if by_terms == by_gates or (proved and not by_gates):
         return _announced("blocked")
-    raise InputError(
+    raise DoubtfulOrderError(
         f"the {'circuit' if by_gates == 'blocked' else 'operator'} seems to be in blocked spin "
         f"order, as Qiskit and ffsim write it, but the default is interleaved. {_STATE_IT}"
     )

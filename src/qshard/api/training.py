@@ -39,6 +39,7 @@ from qshard.api.warm_start import (
     inherited_order,
     is_start_of,
     lowest_start,
+    require_same_order,
     warm_starts,
 )
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
@@ -133,6 +134,8 @@ def train(
         if entry and source and not warm and entry.spec.labels.items() >= labels.items():
             start = entry.spec.initial_params
         elif warm:
+            if not entry:
+                require_same_order(warm, problem)
             starts = warm_starts(warm, problem, start)
             if entry and is_start_of(entry.spec.initial_params, starts):
                 start = entry.spec.initial_params

@@ -16,7 +16,7 @@ from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.overlap import StateLike, across_orbitals, check_alike, load_states, paired
 from qshard.api.run_states import finer_shape
 from qshard.api.sameness import hamiltonian_of
-from qshard.api.spin_order import order_of_states
+from qshard.api.spin_order import molecular_terms, order_of_states
 from qshard.arrays import Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder
 from qshard.errors import InputError
@@ -71,8 +71,10 @@ def transition(
             right.problem, left.problem, key=lambda x: (bool(orbitals_of(x)), bool(x.notes))
         )
         notes, basis, qubits = ChemistryNotes.of(known), orbitals_of(known), known.circuit.qubits
-        if density_matrices or spin_order or any(isinstance(x, Molecule) for x in contents):
-            notes = replace(notes, spin_order=order_of_states([left, right], spin_order))
+        has_molecule = any(isinstance(each, Molecule) for each in contents)
+        if density_matrices or spin_order or has_molecule or molecular_terms(known, contents):
+            order = order_of_states([left, right], spin_order, operators=contents)
+            notes = replace(notes, spin_order=order)
         notes = replace(notes, orbitals=notes.orbitals or qubits // 2)
         order, orbitals = notes.spin_order, notes.orbitals
         if density_matrices and (qubits != 2 * orbitals or notes.spin_sites or notes.spinors):

@@ -28,6 +28,7 @@ from qshard.chemistry.orbital_matching import (
     orbital_integrals,
     refine_match,
 )
+from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -116,7 +117,6 @@ def warm_starts(warm: EarlierResult, problem: Problem, cold: Floats) -> list[Flo
     """
     run, names = warm.run, problem.circuit.parameters
     earlier, params = _as_one_state(warm.problem, warm.params)
-    _require_same_order(run, earlier, problem.circuit)
     trained = dict(zip(earlier.circuit.parameters, params.tolist(), strict=True))
     starts = _transferred_starts(earlier, params, problem)
     # What the earlier run lacked, such as excitations to further orbitals, may start cold.
@@ -129,17 +129,20 @@ def warm_starts(warm: EarlierResult, problem: Problem, cold: Floats) -> list[Flo
     return [each for place, each in enumerate(starts) if not _is_among(each, starts[:place])]
 
 
-def _require_same_order(run: FilePath, earlier: Problem, circuit: Circuit) -> None:
+def require_same_order(warm: EarlierResult, problem: Problem) -> None:
     """Refuse two spin orders, but for one ansatz built in each, whose names speak of orbitals."""
+    (earlier, _), circuit = _as_one_state(warm.problem, warm.params), problem.circuit
     before, now = order_of_results(earlier), circuit.spin_order
+    if problem.hamiltonian and not problem.notes:  # An inherited order does not change the terms.
+        now = order_of_molecular_terms(problem.hamiltonian, circuit.qubits) or now
     if not (before and now) or before == now:
         return
     old, new = MolecularCircuit(earlier.circuit, before), MolecularCircuit(circuit, now)
     is_rebuilt = [x.qubits for x in old.circuit.gates] != [x.qubits for x in circuit.gates]
     if not (is_rebuilt and old.family == new.family not in (None, "hardware-efficient")):
         raise InputError(
-            f"the parameters of the run {run} are for {before} spin order, and this circuit is "
-            f"read as {now}. Give --spin-order {before}, or start without --warm-start"
+            f"the parameters of the run {warm.run} are for {before} spin order, and this run's is "
+            f"{now}. Give --spin-order {before} with inputs in that order, or no --warm-start"
         )
 
 

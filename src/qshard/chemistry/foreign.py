@@ -52,10 +52,13 @@ def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Mol
         return molecule
     if not (kind.startswith("ffsim.") and "Hamiltonian" in kind):
         raise InputError(
-            f"a {kind} is not a molecule; give a MolecularData or ffsim's Hamiltonians"
+            f"a {kind} is not a molecule; give a MolecularData or ffsim's Hamiltonians. Where an "
+            "operator is taken, qshard.adapters.operators.from_openfermion converts a QubitOperator"
         )
     if electrons is None:
-        raise InputError(f"a {kind} has no electron count; give electrons=(alpha, beta)")
+        raise InputError(
+            f"a {kind} has no electron count; give electrons=(alpha, beta) to qshard.load_molecule"
+        )
     if kind == "ffsim.DiagonalCoulombHamiltonian":
         one, two = np.array([source.one_body_tensor] * 2), np.zeros((3, *[source.norb] * 4))
         np.einsum("sppqq->spq", two)[:] = source.diag_coulomb_mats[[0, 1, 0]]

@@ -51,6 +51,18 @@ def order_of_molecular_terms(operator: PauliSum, qubits: int) -> SpinOrder | Non
     return order_of_interaction(operator, orbitals, spin_changes(operator, orbitals))
 
 
+def is_spin_model(operator: PauliSum, orbitals: int, changes: dict[SpinOrder, float]) -> bool:
+    """Tell whether terms that show no interacting electrons are not those of free ones either.
+
+    Free electrons hop alike in both spins, keep their counts, and have no energy of pairs.
+    """
+    if not any(changes.values()) or (np.bitwise_count(operator.x | operator.z) > 2).any():
+        return False
+    order = min(SPIN_ORDERS, key=changes.__getitem__)
+    both_hop = all((operator.x & (1 << own).sum()).any() for own in qubit_map(orbitals, order))
+    return bool(changes[order] or not both_hop or pair_energies(operator, 2 * orbitals).any())
+
+
 def _spins_meet(operator: PauliSum, orbitals: int, order: SpinOrder) -> bool:
     up, down = qubit_map(orbitals, order)
     return bool(pair_energies(operator, 2 * orbitals)[up, down].any())

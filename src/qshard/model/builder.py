@@ -111,7 +111,8 @@ class CircuitBuilder:
         """The circuit so far. Gates that are added later do not change it."""
         circuit = self._circuit
         gates = [*map(_copied, circuit.gates)]
-        return self._measured(Circuit(circuit.qubits, list(circuit.parameters), gates))
+        built = Circuit(circuit.qubits, list(circuit.parameters), gates)
+        return self._measured(built).with_spin_order(circuit.spin_order)
 
     def _measured(self, circuit: Circuit) -> Circuit:
         """Attach what the gates since the last `extend` have left of its measurements."""

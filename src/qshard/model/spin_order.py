@@ -13,44 +13,31 @@ SpinOrder: TypeAlias = Literal["interleaved", "blocked"]
 SPIN_ORDERS: tuple[SpinOrder, SpinOrder] = "interleaved", "blocked"
 
 
-class ParamsInSpinOrder(np.ndarray[Any, np.dtype[np.float64]]):
-    """Parameter values that know the spin order in which they were trained.
+class _OrderedValues(np.ndarray[Any, np.dtype[np.float64]]):
+    """The base of a plain array whose values were trained in a spin order.
 
-    Copies and arithmetic keep it, and `numpy.asarray` drops it.
+    Users never get this type, since autograd and many encoders go by an array's exact type.
     """
 
-    spin_order: SpinOrder | None
-
-    def __array_finalize__(self, source: object) -> None:
-        self.spin_order = order_of_params(source)
-
-    def __array_wrap__(self, array: Any, context: Any = None, return_scalar: bool = False) -> Any:
-        if return_scalar:
-            return array[()]
-        return array if array is self else in_spin_order(array, self.spin_order)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return in_spin_order, (np.asarray(self), self.spin_order)
-
-    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
-        return self.__reduce__()
-
-    def __repr__(self) -> str:
-        return repr(np.asarray(self))
+    spin_order: SpinOrder | None = None
 
 
 def in_spin_order(values: Floats, order: SpinOrder | None) -> Floats:
-    """Return a view of the values that carries this order, or none."""
-    if order is None:
-        return np.asarray(values)
-    view = np.asarray(values).view(ParamsInSpinOrder)
-    view.spin_order = order
-    return view
+    """Return a plain array of the values that carries this order, or none. Its copies have none."""
+    if order_of_params(values) == order:
+        return values
+    base = _OrderedValues(np.shape(values))
+    base[...], base.spin_order = values, order
+    return base.view(np.ndarray)
 
 
 def order_of_params(values: object) -> SpinOrder | None:
     """Return the order that parameter values carry, if any."""
-    return values.spin_order if isinstance(values, ParamsInSpinOrder) else None
+    while isinstance(values, np.ndarray):
+        if isinstance(values, _OrderedValues):
+            return values.spin_order
+        values = values.base
+    return None
 
 
 def checked_order(word: object) -> SpinOrder:
@@ -70,6 +57,6 @@ def agreed_order(orders: Mapping[str, SpinOrder | None]) -> SpinOrder | None:
             f"the spin order is {one} for {first}, but {other} for {second}, so the same qubit "
             "would be two spin orbitals. Use one --spin-order. To read a circuit or parameters in "
             "another order on purpose, delete the file's spin_order, or in Python give "
-            "circuit.with_spin_order(None) and numpy.asarray(params)"
+            "circuit.with_spin_order(None) and params.copy()"
         )
     return next(iter(owners), None)
