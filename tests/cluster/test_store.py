@@ -19,6 +19,8 @@ from tests.support.clusters import (
     StandingCluster,
     StoreCluster,
     assert_matches_reference_run,
+    descendant,
+    logged,
     said,
     steps_in,
     train,
@@ -125,6 +127,25 @@ def test_another_clusters_runs_and_amplitudes_are_imported(cluster, tmp_path):
     cluster.client.stop("waiting")
     seen += cluster.client.watch("waiting", reached + 2)
     assert_matches_reference_run(cluster.client, "waiting", seen)
+
+
+@pytest.mark.parametrize("location", ["folder"], indirect=True)
+def test_no_amplitudes_go_to_an_empty_mount_point(cluster, arm, tmp_path):
+    store, elsewhere = tmp_path / "store", tmp_path / "elsewhere"
+    cluster.start(0)
+    held = arm("rank.request", "pause", step=2)
+    events = train(cluster.client, "a", 2, ranks=1)
+    seen = until_step(events, step=1)
+    rank = descendant(eventually(lambda: held.firings)[0].pid)
+    eventually(lambda: rank.status() == "stopped")
+    store.rename(elsewhere)
+    store.mkdir()
+    rank.resume()
+    eventually(lambda: logged("rank 0: .* is not the cluster's store") or list(store.iterdir()))
+    assert not list(store.iterdir())
+    elsewhere.rename(store)
+    assert_matches_reference_run(cluster.client, "a", [*seen, *events], planned_ranks=1)
+    assert not cluster.client.verify("a").problems
 
 
 def saved_step(cluster, run):

@@ -108,7 +108,9 @@ def test_a_sites_etcd_whose_positions_were_deleted_keeps_its_identity(tmp_path, 
     """A folder in a wrapper stands for a ledger of another kind."""
 
     def lead_site(folder):
-        (positions := CountedPositions(Mock(wraps=DirectoryLedger(folder)))).found()
+        (
+            positions := CountedPositions(Mock(wraps=DirectoryLedger(folder), position_file=None))
+        ).found()
         positions.read()
         return positions
 

@@ -7,6 +7,7 @@ from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import Ledger, WitnessedLedger
 from qshard.storage.places import DiskPlace, FilePlace
 from qshard.storage.store.bucket_place import BucketPlace
+from qshard.storage.store.folder import FolderStore
 from qshard.storage.store.opening import open_bucket, open_store, require_store
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
@@ -18,6 +19,12 @@ def require_reachable(cluster: ClusterFile) -> None:
     place = cluster.ledger
     if isinstance(place, SharedDirectory) and not Path(place.path).is_dir():
         raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
+
+
+def require_mounted(cluster: ClusterFile) -> None:
+    """Raise `UnavailableError` if amplitudes would go to a store's empty mount point."""
+    if cluster.store and cluster.shard_folder:
+        FolderStore(Path(cluster.store.location), cluster.store.identity).require_label()
 
 
 def shards_in_bucket(cluster: ClusterFile, run: str) -> FilePlace | None:

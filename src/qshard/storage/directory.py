@@ -50,6 +50,8 @@ class DirectoryLog:
     It is refused if it has gone back behind its `tally`.
     """
 
+    inode: int | None = None
+
     def __init__(self, folder: Path, tally: LogTally | None = None) -> None:
         self.damaged_copies: dict[int, str] = {}
         self._folder, self._tally = folder.absolute(), tally
@@ -286,9 +288,6 @@ class RunFolder(DirectoryLog):
     for its nested logs, since a copy that is put in the folder's place has the same identity.
     """
 
-    inode: int | None = None
-    """Of the `log` folder that it keeps open, by which ranks and agents know the run too."""
-
     def __init__(self, folder: Path, tally: LogTally | None = None) -> None:
         if not tally and _is_in_a_ledger(real := Path(os.path.realpath(folder))):
             tally = LogTally.of_name(real)
@@ -329,7 +328,7 @@ class DirectoryLedger:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder.absolute()
-        self.position_file = self._folder / "cluster" / "leader" / "position"
+        self.position_file: Path | None = self._folder / "cluster" / "leader" / "position"
         """Has the last position, in case the log `cluster/position` is lost."""
         with disk_access("create", folder):
             make_folder(self._folder, mode=0o700)
@@ -364,7 +363,6 @@ class DirectoryLedger:
         return {folder: _newest_entry(folder) for folder, _ in self._tallied_logs()}
 
     def lower_tallies(self) -> None:
-        """Accept every run as it now is, even if it has gone back or has gone."""
         for folder, tally in self._tallied_logs():
             tally.lower_to(_newest_entry(folder))
         self.forget_lost_names(LogTally.names_in(self._folder))

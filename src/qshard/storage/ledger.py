@@ -1,6 +1,8 @@
 """What a ledger back end provides, and how it can fail."""
 
 import re
+from collections.abc import Iterable
+from pathlib import Path
 from typing import Protocol, TypeAlias
 
 from qshard.errors import AttemptError, InputError, QshardError
@@ -65,6 +67,8 @@ class Log(Protocol):
 
     damaged_copies: dict[int, str]
     """Of the entries last read: a message for each that had a bad copy beside an intact one."""
+    inode: int | None
+    """Of a log that is a user's folder, by which ranks and agents know its run too."""
 
     def require_room(self) -> None:
         """Refuse a new run if it could leave no room to go on with the others, or delete them."""
@@ -135,6 +139,9 @@ class Ledger(Protocol):
     def run_logs(self) -> dict[str, int]:
         """Every name that a run has had, with the number of its log's newest entry, or -1."""
 
+    def forget_lost_names(self, names: Iterable[str]) -> None:
+        """Let those of these names be used again that are refused because their logs have gone."""
+
     def free_bytes(self) -> int | None:
         """Measure the room that is left, if the back end can."""
 
@@ -159,6 +166,18 @@ class StoreLedger(Ledger, Protocol):
 
 class WitnessedLedger(Ledger, Protocol):
     """The ledger of a cluster with fixed coordinators, which they compare with what they knew."""
+
+    position_file: Path | None
+    """Where the last position can be noted outside every log, if anywhere."""
+
+    def log_ends(self) -> dict[Path, int | None]:
+        """Find the newest entry's number of each log that can be written while others cannot."""
+
+    def raise_tallies(self) -> None:
+        """Note the end of each log that could go back by itself."""
+
+    def lower_tallies(self) -> None:
+        """Accept every run as it now is, even if it has gone back or has gone."""
 
     def position(self) -> Position:
         """Of a committed entry, in a ledger that is replicated."""

@@ -7,7 +7,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.errors import InputError
-from qshard.storage.directory import RunFolder
 from qshard.storage.envelope import format_of, get_blob
 from qshard.storage.history import (
     PAGE_ROWS,
@@ -113,7 +112,7 @@ class RunView:
     @property
     def inode(self) -> int | None:
         """Of a run that is a user's folder."""
-        return self._name_log.inode if isinstance(self._name_log, RunFolder) else None
+        return self._name_log.inode
 
     @property
     def entry(self) -> RunEntry:

@@ -12,7 +12,6 @@ from qshard.cluster.etcd.stored_folders import disks_under, in_histories, open_h
 from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.errors import InputError
 from qshard.storage.backends import open_any_ledger, open_ledger, require_reachable
-from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.gate import GatedClient, serving_key
 from qshard.storage.etcd.generation_record import GenerationRecord, read_record, update_record
 from qshard.storage.etcd.old_ledger import OldLedger
@@ -65,8 +64,7 @@ def _shortfall(history: StoredHistory) -> str:
 def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger) -> ImportReport:
     """Import one generation. The cluster's own etcd records that, for the nodes that miss it."""
     with closing(open_any_ledger(cluster)) as ledger:
-        if isinstance(ledger, DirectoryLedger):
-            ledger.forget_lost_names(old.names())
+        ledger.forget_lost_names(old.names())
         if not isinstance(cluster.ledger, OwnEtcd):
             return import_ledger(ledger, old, deletions="undone")
 

@@ -25,9 +25,8 @@ from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
-from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import GenerationRecord
-from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, Log, UnavailableError
+from qshard.storage.ledger import NOWHERE, DamagedError, Log, UnavailableError, WitnessedLedger
 from qshard.storage.register import Register
 from qshard.storage.spare_room import has_spare_room
 from qshard.wire import clock
@@ -54,7 +53,7 @@ class Alarm:
     def __init__(
         self,
         settings: NodeSettings,
-        ledger: Ledger,
+        ledger: WitnessedLedger,
         positions: LedgerPositions,
         witnesses: Witnesses,
     ) -> None:
@@ -211,8 +210,7 @@ class Alarm:
         names = self._witnesses.objection(
             lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
         )
-        if isinstance(self._ledger, DirectoryLedger):
-            self._ledger.lower_tallies()
+        self._ledger.lower_tallies()
         # Another leader's clock may have been ahead of this one's.
         shown = (seen.stamp for _, seen in self._witnesses.testimonies())
         register.store(1 + max(before, _stamp_now(), *shown))

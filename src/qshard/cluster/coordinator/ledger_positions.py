@@ -14,7 +14,6 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard.cluster.etcd.witness import Testimony, recall, remember
-from qshard.storage.directory import DirectoryLedger
 from qshard.storage.disk import is_full_disk, leave_to_backup
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import (
@@ -118,7 +117,7 @@ class CountedPositions:
     def __init__(self, ledger: WitnessedLedger) -> None:
         self._ledger = ledger
         self._own = self._open()
-        self._folder = ledger if isinstance(ledger, DirectoryLedger) else None
+        self._note_file = ledger.position_file
         self._ends_at_failure: object = None
         """Where the ledger's other logs ended when `advance` began to fail."""
         self._noted = ""
@@ -176,9 +175,9 @@ class CountedPositions:
     def _store(self, register: Register[CountedRecord], record: CountedRecord) -> None:
         """Add an entry, and note outside the log its position, or in etcd only its generation."""
         register.store(record)
-        if self._folder:
+        if self._note_file:
             with suppress(OSError):
-                (path := self._folder.position_file).parent.mkdir(exist_ok=True)
+                (path := self._note_file).parent.mkdir(exist_ok=True)
                 leave_to_backup(path)
                 remember(path, Testimony(_position_of(register), record.generation))
         elif self._noted != record.generation:
@@ -196,16 +195,16 @@ class CountedPositions:
 
     def _recovered(self) -> CountedRecord | None:
         """Make the record with which a lost log goes on from its last position, if it was noted."""
-        if not self._folder:
+        if not self._note_file:
             return note.successor() if (note := self._notes().value) else None
-        if not (last := recall(self._folder.position_file)).generation:
+        if not (last := recall(self._note_file)).generation:
             return None
         generation, (term, _) = _generation_after(last.generation), last.position
         return CountedRecord(generation, forgotten=last.position, term=term + 1)
 
     def _has_rest_gone_on(self) -> bool:
         lease = max(self._ledger.cluster_log("leader").entries(), default=-1)
-        ends = lease, self._folder.log_ends() if self._folder else {}
+        ends = lease, self._ledger.log_ends()
         self._ends_at_failure = self._ends_at_failure or ends
         return ends != self._ends_at_failure
 

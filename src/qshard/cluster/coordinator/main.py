@@ -40,7 +40,6 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.releases import MixedReleasesError
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
-from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import (
     LEASE_LOG,
@@ -87,7 +86,7 @@ def main(settings: NodeSettings, supervisor: socket.socket) -> None:
     run(CoordinatorProcess(settings).run(supervisor))
 
 
-async def _note_runs(ledger: DirectoryLedger) -> None:
+async def _note_runs(ledger: WitnessedLedger) -> None:
     """Guard the runs that came with a copy or from an earlier release, and then rest."""
     with suppress(UnavailableError):
         await asyncio.to_thread(ledger.raise_tallies)
@@ -208,7 +207,7 @@ class CoordinatorProcess:
         if self._alarm:
             self._alarm.inherit_objection()
         await self._election.win(self._agents.values(), prepare)
-        await self._hold(ledger, clones)
+        await self._exit_after_first(self._hold(ledger, clones), _note_runs(ledger))
 
     async def _hold(self, ledger: Ledger | None, clones: CloneGuard | None = None) -> NoReturn:
         election, membership = self._election, Membership(self._timeouts, self._heard_at)
@@ -230,8 +229,6 @@ class CoordinatorProcess:
         ]
         if ledger:
             duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
-        if isinstance(ledger, DirectoryLedger):
-            duties.append(_note_runs(ledger))
         if ledger and clones and isinstance(election, LedgerElection):
             duties.append(clones.keep_noting(ledger, self._owner, election, membership))
         if self._alarm:

@@ -40,7 +40,7 @@ from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Operate, PositionReply, Step
 from qshard.rank.trace import tracing
 from qshard.rank.worker import Worker
-from qshard.storage.backends import shards_in_bucket
+from qshard.storage.backends import require_mounted, shards_in_bucket
 from qshard.storage.directory import require_same_run
 from qshard.storage.ledger import checked_name
 
@@ -239,7 +239,14 @@ class Rank:
         self._shard_folder = (
             shards_in_bucket(self._setup.settings.cluster, self._launch.run) or folder
         )
-        is_still_the_run = partial(require_same_run, folder.parent, self._launch.inode)
+        inode, cluster = self._launch.inode, self._setup.settings.cluster
+        if self._launch.run:  # Or its saved files would pass for lost.
+            require_mounted(cluster)
+
+        def require_folder() -> None:
+            require_same_run(folder.parent, inode)
+            require_mounted(cluster)
+
         operations = {kind: procedure.operate for kind, procedure in KINDS.items()}
         settings = self._setup.settings
         may_move = self._launch.run and not settings.private
@@ -248,7 +255,7 @@ class Rank:
             self._mesh,
             self._team,
             self._shard_folder,
-            is_still_the_run,
+            require_folder,
             operations,
             self._at_pause_point if may_move else None,
             settings.name,

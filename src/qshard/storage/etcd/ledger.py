@@ -3,8 +3,9 @@
 import re
 import struct
 from base64 import b64decode
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
+from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import xxhash
@@ -94,6 +95,7 @@ class EtcdLog:
         require_room: Callable[[], None] = lambda: None,
     ) -> None:
         self.damaged_copies: dict[int, str] = {}
+        self.inode: int | None = None
         self.require_room = require_room
         self._client, self._gate = client, gate
         self._pin: dict[str, bytes] = {}
@@ -314,6 +316,8 @@ class EtcdLedger:
     With `voters` it is the cluster's own: its endpoints are members, and its quota `QUOTA_BYTES`.
     """
 
+    position_file: Path | None = None
+
     def __init__(
         self,
         client: EtcdClient,
@@ -347,6 +351,18 @@ class EtcdLedger:
         return {
             n: int(text) - 1 if text.isdigit() else 0 for n, text in names.items() if "/" not in n
         }
+
+    def forget_lost_names(self, names: Iterable[str]) -> None:
+        """Do nothing, since etcd's logs go back only all together."""
+
+    def raise_tallies(self) -> None:
+        """Do nothing, for the same reason."""
+
+    def lower_tallies(self) -> None:
+        """Do nothing, for the same reason."""
+
+    def log_ends(self) -> dict[Path, int | None]:
+        return {}
 
     def free_bytes(self) -> None:
         """Return nothing, since each member has a disk of its own."""

@@ -1,6 +1,7 @@
 """A store's ledger in a bucket. `docs/internals/formats.md` lists the keys."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from qshard.faults import Where, fault_point
 from qshard.storage.disk import disk_access
@@ -28,6 +29,7 @@ class BucketLog:
 
     def __init__(self, bucket: Bucket, folder: str, heads: str, is_polled: bool = False) -> None:
         self.damaged_copies: dict[int, str] = {}
+        self.inode: int | None = None
         self._bucket, self._folder, self._head = bucket, folder, Head(bucket, heads)
         self._objects, self._is_polled = f"{folder}/objects", is_polled
 
@@ -156,6 +158,9 @@ class BucketStore:
                 entries = Head(self._bucket, f"names/{name}").read()
                 self._newest[name] = now, max(entries, default=-1)
         return {name: self._newest[name][1] for name in etags}
+
+    def forget_lost_names(self, names: Iterable[str]) -> None:
+        """Do nothing, since a store keeps no tallies."""
 
     def free_bytes(self) -> None:
         """Return nothing, since a bucket has no size."""

@@ -1,7 +1,7 @@
 """A store in a folder that all machines share."""
 
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -47,15 +47,18 @@ class FolderStore:
         self._folder, self._identity = folder, identity
 
     def run_log(self, name: str) -> DirectoryLog:
-        return _MountedLog(self._folder / "runs" / checked_name(name), self._require_label)
+        return _MountedLog(self._folder / "runs" / checked_name(name), self.require_label)
 
     def cluster_log(self, name: str) -> DirectoryLog:
-        return _MountedLog(self._folder / "cluster" / checked_name(name), self._require_label)
+        return _MountedLog(self._folder / "cluster" / checked_name(name), self.require_label)
 
     def run_logs(self) -> dict[str, int]:
         if not (found := newest_entries(self._folder / "runs")):
-            self._require_label()
+            self.require_label()
         return found
+
+    def forget_lost_names(self, names: Iterable[str]) -> None:
+        """Do nothing, since a store keeps no tallies."""
 
     def free_bytes(self) -> int:
         with disk_access("measure", self._folder):
@@ -82,6 +85,7 @@ class FolderStore:
     def hazards(self) -> list[str]:
         return []
 
-    def _require_label(self) -> None:
+    def require_label(self) -> None:
+        """Raise `UnavailableError` unless this machine finds the store at its path."""
         if self.read_label() != self._identity:
             raise UnavailableError(f"{self._folder} is not the cluster's store. Is it mounted?")
