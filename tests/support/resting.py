@@ -237,12 +237,8 @@ class Trial:
     def _store(self):
         return PositionStore(self.worker, self._mesh, self._folder / f"position-{self._pauses}")
 
-    @property
-    def _partners(self):
-        return [*range(1, self._mesh.ranks), 0] if self._mesh.ranks > 1 else []
-
     def _save(self):
-        replies = self._gather(self._store.save(self._request, self._partners), PositionReply)
+        replies = self._gather(self._store.save(self._request), PositionReply)
         if problems := [reply.problem for reply in replies if reply.problem]:
             raise CorruptionError(problems[0])
         self._saved = SavedPosition(
@@ -258,7 +254,7 @@ class Trial:
 
     def _restore(self):
         """Return the request that the files hold, which the leader sends in place of its own."""
-        first, *_ = self._gather(self._store.restore(self._saved, self._partners), PositionReply)
+        first, *_ = self._gather(self._store.restore(self._saved), PositionReply)
         if first.problem:
             raise CorruptionError(first.problem)
         return first.request
