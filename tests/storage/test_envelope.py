@@ -10,7 +10,7 @@ from tests.support.runs import begun_run
 
 
 def test_a_reader_of_format_6_refuses_a_new_run(tmp_path, monkeypatch):
-    """It would drop the optimizer's `drops_noise`, and go on with other bits."""
+    """It would drop an entry's `audit`, and go on with steps that are in doubt."""
     begun_run(DirectoryLog(tmp_path))
     monkeypatch.setattr(envelope, "FORMAT_VERSION", 6)
     with pytest.raises(InputError, match="has format 7, and this release reads formats up to 6"):
