@@ -29,22 +29,27 @@ if ((workers < 1)); then
 fi
 
 if [[ -e $home/cluster.toml || -L $home/cluster.toml ]] &&
-    [[ $(readlink "$home/cluster.toml") != job-*.toml ]]; then
+    [[ $(readlink "$home/cluster.toml") != job*.toml ]]; then
     echo "error: $home/cluster.toml belongs to another cluster; set QSHARD_HOME to another folder" >&2
     exit 2
 fi
 
-# Each allocation has other nodes, so it gets a new cluster file on the same ledger.
-cluster=$home/job-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}.toml
-first_three=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1,3p)
-coordinators=$(for name in $first_three; do
-    scontrol show node "$name" | sed -n 's/.*NodeAddr=\([^ ]*\).*/\1/p'
-done)
-rm -f "$cluster" # An ended job may have had this ID.
-# A node keeps no run in its data folder. That is local, as shared storage may have no locks.
-qshard cluster init "$cluster" --hosts "$coordinators" --ledger directory \
-    --ledger-folder "$home/ledger" --shard-folder "$home/shards" \
-    --data-folder "$(mktemp --dry-run --tmpdir qshard-XXXXXXXXXX)"
+address_of() {
+    scontrol show node "$1" | sed -n 's/.*NodeAddr=\([^ ]*\).*/\1/p'
+}
+
+# The cluster lives in a store and names no machine, so one file serves every allocation.
+cluster=$home/jobs.toml
+if [[ ! -e $cluster ]]; then
+    # Up to release 0.4.1 the amplitudes lay beside the ledger.
+    [[ ! -d $home/shards || ! -d $home/ledger ]] || ln -sfn ../shards "$home/ledger/shards"
+    case $(address_of "$SLURMD_NODENAME") in
+    127.0.0.1) listen=127.0.0.1 ;;
+    *:*) listen=:: ;;
+    *) listen=0.0.0.0 ;;
+    esac
+    qshard cluster init "$cluster" --store "$home/ledger" --listen "$listen"
+fi
 ln -sfn "$(basename "$cluster")" "$home/cluster.toml"
 
 # With --no-kill, SLURM keeps the job even if this script dies with its node. So every node looks
@@ -60,16 +65,20 @@ requeue_if_lost() {
     done
 }
 run_node() {
-    local cluster=$1 slots=$2 script_node=$3
+    local cluster=$1 slots=$2 script_node=$3 data=$4 address
     requeue_if_lost "$script_node" </dev/null &>/dev/null &
-    exec qshard node --cluster "$cluster" --name "$SLURMD_NODENAME" --slots "$slots" --notice 90
+    address=$(address_of "$SLURMD_NODENAME")
+    exec qshard node --cluster "$cluster" --name "$SLURMD_NODENAME" --slots "$slots" --notice 90 \
+        --data-folder "$data" ${address:+--advertise "$address"}
 }
+# A node keeps no run in its data folder. That is local, as shared storage may have no locks.
+data=$(mktemp --dry-run --tmpdir qshard-XXXXXXXXXX)
 
 # --wait=0 and --kill-on-bad-exit=0 keep the other nodes alive when one ends.
 srun --ntasks-per-node=1 --nodes="$SLURM_JOB_NUM_NODES" --whole --cpu-bind=none \
     --no-kill --kill-on-bad-exit=0 --wait=0 \
-    bash -c "$(declare -f requeue_if_lost run_node); run_node \"\$@\"" qshard-node \
-    "$cluster" "$slots" "$SLURMD_NODENAME" &
+    bash -c "$(declare -f address_of requeue_if_lost run_node); run_node \"\$@\"" qshard-node \
+    "$cluster" "$slots" "$SLURMD_NODENAME" "$data" &
 nodes=$!
 
 end_cluster() {
@@ -77,7 +86,7 @@ end_cluster() {
     # The client, if it still runs, only watches.
     kill "${client:-}" 2>/dev/null || true
     scancel --signal=TERM "$SLURM_JOB_ID" || true
-    # The coordinators stay until the ranks have finished their step, or saved a position in it.
+    # The leader stays until the ranks have finished their step, or saved a position in it.
     local deadline=$((SECONDS + notice))
     while ((SECONDS < deadline)) && timeout 10 qshard cluster status "$cluster" &>/dev/null; do
         sleep 1

@@ -115,3 +115,16 @@ def test_the_time_limit_requeues_a_job_that_still_waits_for_its_cluster(
     job.wait(60)
     assert "scontrol requeue 5" in calls_in(tmp_path)
     assert "time limit is near" in capfd.readouterr().out
+
+
+def test_the_runs_and_amplitudes_of_an_earlier_release_become_the_store(start, tmp_path):
+    home = tmp_path / "qshard-runs"
+    for folder in "ledger/runs/a", "shards/a":
+        (home / folder).mkdir(parents=True)
+    (home / "job-4-0.toml").touch()
+    (home / "cluster.toml").symlink_to("job-4-0.toml")
+    assert start(0).wait() == 7
+    assert f"cluster init {home}/jobs.toml --store {home}/ledger " in calls_in(tmp_path)
+    assert (home / "ledger/shards/a").samefile(home / "shards/a")
+    assert (home / "cluster.toml").samefile(home / "jobs.toml")
+    assert start(1).wait() == 7 and "cluster init" not in calls_in(tmp_path)
