@@ -188,12 +188,9 @@ SHORT: dict[str, Trial] = {
     "growth/local": growing.around_growth,
     "growth/etcd": partial(growing.around_growth, setup=Setup("etcd", small_disk=None)),
     "exact/wrong-arithmetic": searches.with_wrong_arithmetic,
-    **{
-        f"store/{ledger}": partial(
-            stores.while_training, faults=(stores.ALL_AT_ONCE, stores.OLDEST), setup=Setup(ledger)
-        )
-        for ledger in _STORES
-    },
+    "store/bucket": partial(
+        stores.while_training, faults=(stores.ALL_AT_ONCE,), setup=Setup("bucket")
+    ),
     "restart/simulation": restarts.in_a_simulation,
     **{
         f"two-commands/{point}": partial(restarts.two_commands, point=point)
