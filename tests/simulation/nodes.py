@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from contextlib import suppress
+from ipaddress import ip_address
 from types import SimpleNamespace
 
 from qshard.cluster.coordinator.main import CoordinatorProcess
@@ -63,7 +64,7 @@ class Cluster:
         ]
 
     def add_host(self, name):
-        host = Host(self.world, name, f"192.0.2.{len(self.hosts) + 1}")
+        host = Host(self.world, name, str(ip_address("192.0.2.1") + len(self.hosts)))
         self.hosts[host.address] = host
         return host
 

@@ -3,6 +3,7 @@
 import os
 import secrets
 import threading
+from collections import Counter
 from contextlib import contextmanager
 from http.client import HTTPConnection
 
@@ -193,6 +194,23 @@ def test_a_server_on_which_two_writers_win_is_refused(minio, bucket, tmp_path, s
     with through_proxy(minio, server()), pytest.raises(InputError, match="conditional writes"):
         qshard.cluster_init(tmp_path / "cluster.toml", store=bucket.url)
     assert not list(tmp_path.iterdir()) and bucket.get("store") is None
+
+
+@pytest.mark.parametrize("mishap", ["dropped", "unanswered", "failed", "repeated"])
+def test_a_store_is_made_though_each_of_its_writes_is_mistreated_once(
+    minio, bucket, tmp_path, mishap
+):
+    seen, lock = Counter(), threading.Lock()
+
+    def mistreat_the_first_of_each_kind(request, forward):
+        with lock:
+            seen[kind := (request.command, request.path, request.headers["If-Match"])] += 1
+            is_first = seen[kind] == 1
+        return suffer(mishap, forward, None) if is_first else forward()
+
+    with through_proxy(minio, mistreat_the_first_of_each_kind):
+        made = qshard.cluster_init(tmp_path / "cluster.toml", store=bucket.url)
+    assert bucket.get("store").data.decode().strip() == made.store.identity
 
 
 def test_what_keeps_a_store_from_being_made_is_named(minio, bucket, tmp_path):

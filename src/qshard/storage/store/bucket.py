@@ -52,7 +52,7 @@ class ObjectInfo(NamedTuple):
 class Bucket:
     """The objects under `s3://BUCKET/PREFIX`, by their keys within it.
 
-    Any method may raise `UnavailableError`. All but `swap` first repeat a request that has failed.
+    Any method may raise `UnavailableError`. It first repeats a request that has failed.
     """
 
     def __init__(self, url: str, send: Send, sleep: Callable[[float], None] = time.sleep) -> None:
@@ -74,17 +74,17 @@ class Bucket:
         with disk_access("write", self.locate(key)):
             self._repeat("put_object", Key=self._prefix + key, Body=data)
 
-    def swap(self, key: str, data: bytes, etag: str | None) -> str | None:
+    def swap(self, key: str, data: bytes, etag: str | None, tries: int = TRIES) -> str | None:
         """Replace the object that has this ETag, or with None create it. Return the new ETag.
 
         None means that the condition has failed. After that, as after an error, only a read shows
-        whether the data is stored: a proxy may have sent the request twice.
+        whether the data is stored: an earlier try, or a proxy's, may have landed.
         """
         condition = {"IfMatch": etag} if etag else {"IfNoneMatch": "*"}
-        request = {"Bucket": self._name, "Key": self._prefix + key, "Body": data, **condition}
+        request = {"Key": self._prefix + key, "Body": data, **condition}
         with disk_access("write", self.locate(key)):
             try:
-                return str(self._send("put_object", request)["ETag"])
+                return str(self._repeat("put_object", tries, **request)["ETag"])
             except RequestError as error:
                 has_lost = error.status in (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.CONFLICT)
                 if has_lost or error.code == "NoSuchKey":
@@ -185,9 +185,9 @@ class Bucket:
                 return
             request["ContinuationToken"] = page["NextContinuationToken"]
 
-    def _repeat(self, method: str, **request: Any) -> dict[str, Any]:
+    def _repeat(self, method: str, tries: int = TRIES, /, **request: Any) -> dict[str, Any]:
         send = partial(self._send, method, {"Bucket": self._name, **request})
-        for attempt in range(TRIES - 1):
+        for attempt in range(tries - 1):
             try:
                 return send()
             except RequestError as error:

@@ -147,7 +147,7 @@ class Head:
         raise failure or self._contended(self._copy_key)
 
     def _swap(self, key: str, old: _Version, entries: dict[int, bytes]) -> _Version | None:
-        etag = self._bucket.swap(key, seal(key, codec.encode(entries)), old.etag)
+        etag = self._bucket.swap(key, seal(key, codec.encode(entries)), old.etag, tries=1)
         return _Version(entries, etag) if etag else None
 
     def _fetch(self, key: str) -> _Version:
