@@ -9,9 +9,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from qshard.cluster.coordinator.leader_runs import LeaderRuns
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.cluster.coordinator.run_changes import RunChanges
-from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.calls import RunRef, Stop
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.storage.manifest import Activity
@@ -23,6 +24,18 @@ from tests.support.runs import begun_run, delete_run
 TERMS = 6
 
 
+def small_disk(folder):
+    (disk := Path(folder, "disk")).mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk], check=True)
+    return disk
+
+
+def fill(disk):
+    with suppress(OSError), (disk / "filler").open("ab", buffering=0) as filler:
+        while True:
+            filler.write(bytes(4096))
+
+
 def lead_in_turn(folder):
     """Leave a file for each term that begins."""
 
@@ -30,15 +43,11 @@ def lead_in_turn(folder):
         (lease := Register(ledger.cluster_log("leader"), int)).load()
         lease.store(0)
 
-    (disk := Path(folder, "disk")).mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk], check=True)
-    begun_run((ledger := DirectoryLedger(disk)).run_log("a"))
+    begun_run((ledger := DirectoryLedger(disk := small_disk(folder))).run_log("a"))
     shutil.rmtree(disk / "reached")
     for _ in range(3):
         store_lease()
-    with suppress(OSError), (disk / "filler").open("wb", buffering=0) as filler:
-        while True:
-            filler.write(bytes(4096))
+    fill(disk)
     with suppress(UnavailableError):
         for term in range(TERMS):
             (positions := CountedPositions(ledger)).read()
@@ -67,6 +76,38 @@ def test_a_run_that_waits_for_room_gives_up_its_copies_to_be_deleted(tmp_path):
         changes._scheduler.unreadable = waiting
         asyncio.run(RunChanges._make_room_to_delete(changes, RunRef("a")))
         assert any(tmp_path.glob("runs/a/*/objects/*.copy")) != bool(waiting)
+
+
+def stop_on_a_full_disk(folder, state):
+    """The lease and the run have writers whose first entries, which need no room, are behind."""
+
+    async def end(*_):
+        run.acknowledge("request")
+        run.begin_epoch(Activity(state="stopped"))
+        job.entry = run.entry
+
+    ledger = DirectoryLedger(disk := small_disk(folder))
+    run, lease = begun_run(ledger.run_log("a")), Register(ledger.cluster_log("leader"), int)
+    CountedPositions(ledger).found()
+    for _ in range(3):
+        run.begin_epoch(Activity(state="running"))
+        lease.store(0)
+    fill(disk)
+    job = AsyncMock(run="a", is_ending=False) if state == "running" else None
+    scheduler = AsyncMock(changing=asyncio.Lock(), unreadable={state == "waiting" and "a"}, end=end)
+    scheduler.store_queue.side_effect = lambda: lease.store(1)
+    runs = LeaderRuns(ledger, scheduler, Mock(), Mock(is_private=False, term=1))
+    runs.job_of = lambda *_: job
+    copies = {*disk.glob("runs/a/*/objects/*.copy")}
+    asyncio.run(RunChanges(runs).stop(Stop(run=RunRef("a"), request="request")))
+    assert lease.value == (0 if job else 1)
+    assert state == "waiting" or Run(ledger.run_log("a")).activity.state == "stopped"
+    assert copies and all(copy.exists() for copy in copies)
+
+
+@pytest.mark.parametrize("state", ["waiting", "resting", "running"])
+def test_a_run_is_stopped_on_a_full_disk(tmp_path, state):
+    call_in_namespaces(stop_on_a_full_disk, tmp_path, state)
 
 
 def test_it_is_led_term_after_term(tmp_path):

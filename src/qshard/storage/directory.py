@@ -189,11 +189,12 @@ class DirectoryLog:
     def discard_objects(self) -> None:
         _remove_folder(self._objects)
 
-    def drop_copies(self) -> None:
+    def drop_copies(self, of_objects: bool) -> None:
         with disk_access("remove copies in", self._folder):
             for folder in self._folder, *self._folder.glob(f"{NESTED}*"):
                 drop_older_copies(folder / "log")
-                _drop_copies((folder / "objects").glob("*.copy"))
+                if of_objects:
+                    _drop_copies((folder / "objects").glob("*.copy"))
 
     def nested(self, identity: str) -> "DirectoryLog":
         name = checked_name(NESTED + identity)

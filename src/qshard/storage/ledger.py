@@ -109,8 +109,11 @@ class Log(Protocol):
 
     def discard_objects(self) -> None: ...
 
-    def drop_copies(self) -> None:
-        """Make room on a full disk, in a name's log and its run, which is to be deleted."""
+    def drop_copies(self, of_objects: bool) -> None:
+        """Make room on a full disk: drop second copies of older entries, in nested logs too.
+
+        Only a run that is to be deleted can spare those `of_objects`.
+        """
 
     def nested(self, identity: str) -> "Log":
         """A log of its own, for one of the runs that this log's name has pointed to."""

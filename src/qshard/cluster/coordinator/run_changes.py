@@ -1,7 +1,9 @@
 """The calls that change a run or the queue. Each takes effect once, and one after the other."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -21,7 +23,13 @@ from qshard.faults import fault_point
 from qshard.procedures.kinds import procedure_at
 from qshard.storage.disk import is_full_disk
 from qshard.storage.history import Receipt, StoredEvent
-from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
+from qshard.storage.ledger import (
+    LEASE_LOG,
+    DamagedError,
+    FencedError,
+    UnavailableError,
+    is_of_one_file,
+)
 from qshard.storage.names import RunName
 from qshard.storage.retention import Retention
 from qshard.storage.run import Run
@@ -170,7 +178,7 @@ class RunChanges:
             name, run, receipts = call.run.name, None, []
             if name in self._scheduler.unreadable and not call.run.identity:
                 self._scheduler.unreadable.discard(name)  # Its log may take no write.
-                await self._scheduler.store_queue()
+                await self._with_room(name, self._scheduler.store_queue)
                 return calls.Done()
             self._scheduler.unreadable.discard(name)
             with suppress(InputError, DamagedError):
@@ -179,7 +187,8 @@ class RunChanges:
             job = self._runs.job_of(name, call.run.identity)
             is_overtaken = has_receipt(receipts[:-1], call.request)
             if job is None or is_overtaken:
-                await self._scheduler.store_queue()  # A later leader may have the run.
+                # A later leader may have the run.
+                await self._with_room(name, self._scheduler.store_queue)
                 if run and not (is_overtaken or self._context.is_private):
                     term = self._context.term
                     await asyncio.to_thread(records.stop_at_rest, run, call.request, term)
@@ -195,13 +204,27 @@ class RunChanges:
 
     async def _end_stopped(self, job: RunJob, request: str) -> None:
         try:
-            await self._scheduler.end(job, "stopped")
+            await self._with_room(job.run, partial(self._scheduler.end, job, "stopped"))
         except (UnavailableError, FencedError):
             await job.acknowledge(None)
             self._scheduler.start(job, in_place_of=job)
             raise
         if not (self._context.is_private or has_receipt(job.entry.receipts.recent, request)):
             raise NotYetError("the ledger has not recorded that the run is stopped")
+
+    async def _with_room(self, name: str, write: Callable[[], Awaitable[None]]) -> None:
+        """On a full disk, write again in the room of the lease's and the run's older copies.
+
+        Otherwise a run could not be stopped, and so not be deleted to make room.
+        """
+        try:
+            await write()
+        except UnavailableError as error:
+            if not (is_full_disk(error.__cause__) and (ledger := self._runs.ledger)):
+                raise
+            for log in ledger.run_log(name), ledger.cluster_log(LEASE_LOG):
+                await asyncio.to_thread(log.drop_copies, of_objects=False)
+            await write()
 
     async def remark(self, call: calls.Remark) -> calls.Done:
         async with self._scheduler.changing:
@@ -240,7 +263,7 @@ class RunChanges:
                         _require_not_ending(job)
                         raise InputError(f"{run.name} is {job.state}. Stop it before deleting it")
                     try:
-                        await self._scheduler.store_queue()
+                        await self._with_room(run.name, self._scheduler.store_queue)
                         fault_point("run.deleting")
                         await asyncio.to_thread(delete)
                     except UnavailableError as error:
@@ -270,7 +293,7 @@ class RunChanges:
             retention = Retention(run.retention().runs, (), (run.epoch + 1, 0))
             pruning = self._context.store.prune(ref.name, retention, saved=run.saved)
             await pruning.wait(self._context.ledger_s)
-        await asyncio.to_thread(self._runs.log_of(ref.name).drop_copies)
+        await asyncio.to_thread(self._runs.log_of(ref.name).drop_copies, of_objects=True)
 
     async def keep_removing_deleted(self) -> None:
         """From the disks of machines that missed a deletion, or the replacement of a state."""

@@ -182,7 +182,7 @@ class EtcdLog:
         objects = f"{self._root}/objects"
         self._remove([keys_under(objects), keys_under(self._parts_of(objects))])
 
-    def drop_copies(self) -> None:
+    def drop_copies(self, of_objects: bool) -> None:
         """Do nothing, since the copies are the members' own."""
 
     def nested(self, identity: str) -> "EtcdLog":

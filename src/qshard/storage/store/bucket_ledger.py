@@ -95,7 +95,7 @@ class BucketLog:
         for name in self._bucket.listing(self._objects):
             self._bucket.delete(f"{self._objects}/{name}")
 
-    def drop_copies(self) -> None:
+    def drop_copies(self, of_objects: bool) -> None:
         """Do nothing, since a deletion's entry takes the place of a larger one."""
 
     def nested(self, identity: str) -> "BucketLog":
