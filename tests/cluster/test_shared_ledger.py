@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import signal
 from contextlib import suppress
+from pathlib import Path
 
 import psutil
 import pytest
@@ -51,6 +52,24 @@ def test_a_new_cluster_file_keeps_the_ledger_folder_beside_it(tmp_path):
     init_cluster(tmp_path / "cluster.toml", ["a", "b", "c"])
     ledger = read_cluster_file(tmp_path / "cluster.toml").ledger
     assert ledger == SharedDirectory(str(tmp_path / "cluster-data/ledger"))
+
+
+def test_a_new_machine_that_lacks_the_mount_begins_no_ledger(tmp_path, monkeypatch):
+    def require(machine, *mounts):
+        monkeypatch.setattr(Path, "is_mount", lambda path: path in mounts)
+        (tmp_path / machine).mkdir()
+        SharingProof(cluster, 0, open_ledger(cluster), tmp_path / machine).require()
+
+    shared = tmp_path / "shared"
+    monkeypatch.setattr(Path, "is_mount", lambda path: path == shared)
+    init_cluster(tmp_path / "cluster.toml", ledger_folder=str(shared / "ledger"))
+    cluster = read_cluster_file(tmp_path / "cluster.toml")
+    with pytest.raises(QshardError, match=f"has nothing mounted at {shared}"):
+        require("replacement")
+    require("mended", shared)
+    require("container", shared / "ledger")
+    open_ledger(cluster).cluster_log("leader").append(0, b"")
+    require("file server")
 
 
 @pytest.mark.parametrize("size", [2, 3])

@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from qshard.cluster.admin import backups
 from qshard.cluster.admin import standing as admin
 from qshard.cluster.client import Client
 from qshard.cluster.client.trouble import LedgerTrouble
@@ -20,6 +21,7 @@ from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import QshardError
+from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import OwnEtcd, as_toml
 from tests.support.clusters import logged, train
 from tests.support.etcd import eventually, free_ports
@@ -123,6 +125,23 @@ def test_replaced_machines_wait_though_the_first_ones_needed_no_word(
         client._backend.leader().ask_once(calls.Survey(), ClusterStatus)
     assert not [*tmp_path.glob("nodes/n0/etcd/[dp]*")]
     assert qshard.cluster_found(cluster.path).ledger
+
+
+def test_an_import_passes_the_permit_on_and_names_a_wait(standing, tmp_path, monkeypatch):
+    def import_folders(*_):
+        if not (tmp_path / "nodes/n0/etcd/data").exists():
+            raise UnavailableError("etcd gave no answer")
+
+    monkeypatch.setattr(backups, "import_folders", import_folders)
+    cluster = standing(1, "etcd")
+    cluster.path.write_bytes(as_toml(replace(cluster.file, ledger=OwnEtcd(needs_permit=True))))
+    cluster.start(0)
+    original = Path(shutil.copy(cluster.path, tmp_path / "original.toml"))
+    with pytest.raises(UnavailableError, match="cluster status says what they wait for"):
+        qshard.cluster_import(tmp_path, original)
+    Permit.beside(original).give()
+    qshard.cluster_import(tmp_path, original)
+    assert not Permit.beside(original).is_given()
 
 
 def test_a_permit_that_cannot_be_used_up_does_not_count(tmp_path, monkeypatch):

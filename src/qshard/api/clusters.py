@@ -162,11 +162,12 @@ def cluster_import(
     from qshard.cluster.admin.moving import import_cluster
 
     named = [folders] if isinstance(folders, str | PathLike) else folders
-    require_clusters_ledger(file := read_cluster_file(Path(local_path(cluster))))
+    require_clusters_ledger(file := read_cluster_file(path := Path(local_path(cluster))))
     paths = [Path(local_path(folder)) for folder in named]
     if len(paths) == 1 and paths[0].is_file() and (file.store or paths[0].suffix == ".toml"):
         return import_cluster(file, paths[0])
-    return import_folders(file, paths)
+    with standing.asking_members(path):
+        return import_folders(file, paths)
 
 
 def _time_until(deadline: float) -> float:

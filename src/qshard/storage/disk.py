@@ -70,6 +70,12 @@ def file_stamp(path: Path) -> str:
     return f"{status.st_ino} {status.st_ctime_ns}"
 
 
+def mount_of(path: Path) -> Path:
+    """Find the mount point of the disk on which a file is, or would be made."""
+    path = path.resolve()
+    return next((each for each in (path, *path.parents) if each.is_mount()), Path("/"))
+
+
 @contextmanager
 def held_open(folder: Path) -> Iterator[Path]:
     """A path that stays with the folder, whatever is later put in its place."""

@@ -49,6 +49,8 @@ class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
 
     medium: ClassVar[Medium] = "directory"
     path: str
+    mount: str | None = None
+    """The mount point that `cluster init` found above `path`. No ledger is begun without it."""
 
     def __post_init__(self) -> None:
         self._expand_paths("path")

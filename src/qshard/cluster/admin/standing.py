@@ -10,8 +10,8 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Sequence
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Literal, TypeAlias
 
@@ -28,7 +28,8 @@ from qshard.cluster.protocol.seats import SeatFinder
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError
 from qshard.permissions import private_opener
-from qshard.storage.disk import disk_access, sync_ancestors
+from qshard.storage.disk import disk_access, mount_of, sync_ancestors
+from qshard.storage.ledger import UnavailableError
 from qshard.storage.store.opening import found_store, open_store
 from qshard.wire.addresses import listen_address
 from qshard.wire.cluster_file import (
@@ -96,7 +97,9 @@ def init_cluster(
         names = ("etcd_client_port", "etcd_peer_port", "etcd_supervisor_port")
         extra = {name: base + 1 + i for i, name in enumerate(names)} if ledger == "etcd" else {}
         coordinators.append(Coordinator(host=host, port=base, **extra))
-    directory = SharedDirectory(path=str(Path(ledger_folder or home / "ledger").absolute()))
+    folder = Path(ledger_folder or home / "ledger").absolute()
+    is_mounted = ledger_folder and mount_of(folder).parents
+    directory = SharedDirectory(str(folder), str(mount_of(folder)) if is_mounted else None)
     cluster = ClusterFile(
         listen=listen_address(hosts, listen),
         exchange_network=exchange_network,
@@ -183,6 +186,22 @@ def cluster_found(path: Path) -> ClusterStatus:
     with closing(Leader(read_cluster_file(path))) as leader:
         leader.permit = SpokenPermit.beside(path)
         return leader.ask(calls.Survey(), ClusterStatus)
+
+
+@contextmanager
+def asking_members(path: Path) -> Iterator[None]:
+    """Surround work that goes to etcd past the coordinators, who alone take a permit."""
+    is_own_etcd = isinstance(read_cluster_file(path).ledger, OwnEtcd)
+    if is_own_etcd and Permit.beside(path).is_given():
+        with suppress(QshardError):  # The work may be what a leader waits for.
+            cluster_found(path)
+    try:
+        yield
+    except UnavailableError as error:
+        if not is_own_etcd:
+            raise
+        advice = "If its members run, qshard cluster status says what they wait for"
+        raise UnavailableError(f"{error}. {advice}") from error
 
 
 def cluster_down(path: Path) -> None:

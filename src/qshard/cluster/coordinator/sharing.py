@@ -8,7 +8,7 @@ while a shared one can later be led by any coordinator alone.
 That shows nothing if there is one coordinator, or if all lose their mount at once. So each also
 leaves a mark in the ledger and keeps its name, and leads nothing at that place that lacks it. Nor
 does it help another to. A coordinator that has no mark yet heeds that objection, and also that of
-one which still finds its mark, in another ledger.
+one which still finds its mark, in another ledger. It also requires the mount that its file names.
 """
 
 import asyncio
@@ -24,8 +24,8 @@ from qshard import codec
 from qshard.cluster.etcd.labels import read_label, write_label
 from qshard.cluster.protocol import orders
 from qshard.errors import QshardError
-from qshard.storage.disk import disk_access
-from qshard.storage.ledger import UnavailableError, WitnessedLedger
+from qshard.storage.disk import disk_access, mount_of
+from qshard.storage.ledger import LEASE_LOG, UnavailableError, WitnessedLedger
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
@@ -147,6 +147,7 @@ class SharingProof:
             raise UnsharedLedgerError(objection)
         if is_new := self._is_new():
             self._heed_objections()
+            self._require_mount()
         if self._others:
             self._require_notes()
         if is_new:
@@ -164,6 +165,20 @@ class SharingProof:
                     f"{objection}. If the one that objects is gone for good, or a site's endpoints "
                     f"have been mended, restart the node of {self._describe([self._index])}"
                 )
+
+    def _require_mount(self) -> None:
+        """If all coordinators are new, only the file tells a missing disk from a first start."""
+        choice = self._cluster.ledger
+        if not (isinstance(choice, SharedDirectory) and choice.mount):
+            return
+        folder, mount = Path(choice.path).resolve(), Path(choice.mount)
+        is_missing = folder.is_relative_to(mount) and mount_of(folder) in mount.parents
+        if is_missing and not self._ledger.cluster_log(LEASE_LOG).entries():
+            raise UnsharedLedgerError(
+                f"{self._describe([self._index])} has nothing mounted at {mount}, and finds no "
+                f"ledger in {choice.path}. Mount it. To begin an empty ledger on the local disk, "
+                "remove the line `mount` from the cluster file and restart the node"
+            )
 
     def _claim(self, newcomer: int) -> str:
         """Empty unless this node still finds the ledger that it knew."""

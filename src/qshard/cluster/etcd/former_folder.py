@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec import Struct, field
 
 from qshard.cluster.etcd.labels import read_label, write_label
+from qshard.storage.disk import mount_of
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.ledger import OWN_PREFIX, keys_under
 from qshard.storage.ledger import UnavailableError
@@ -70,9 +71,7 @@ class FormerFolder:
 
 
 def _place_of(folder: Path) -> _Place:
-    folder = folder.resolve()
-    mount = next((each for each in (folder, *folder.parents) if each.is_mount()), Path("/"))
-    return _Place(_printable(folder), _printable(mount))
+    return _Place(_printable(folder.resolve()), _printable(mount_of(folder)))
 
 
 def _printable(path: Path) -> str:
