@@ -63,6 +63,9 @@ Machines were network namespaces on four shared cores, with the default timeouts
 | --- | --- | --- |
 | All six machines, three times | 11.2, 11.3, 11.4 | 18.2, 15.7, 15.1, on busier cores |
 | The same during `exact` | 10.8, 11.5, 11.7 | 12.9, 14.5, 14.8 |
-| Each of six in turn | 7.7 to 9.0 | 7.7 to 8.5, and the 34 above |
-| The leader and both standbys, of six | 9.8 | 10.4 |
+| Each of six in turn | 7.7 to 9.0 | 8.1 to 9.1. Before the fix above, 7.7 to 8.5 and once 34 |
+| The leader and both standbys, of six | 9.8 | 10.4, and 19.0 in a second run |
 | Those three are cut off from five others, and reach the store | 14.2 | 14.4 |
+
+Through a proxy that mistreated 3% of MinIO's requests, a run met 16 losses of machines, and its record passed the checker.
+On the virtual clock, 3,500 seeds with a bucket broke no promise. There 1,000 nodes made 3.95 requests a second at rest. When all were replaced, 90% followed a new leader after 11 s and 2,020 requests.
