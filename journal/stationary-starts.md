@@ -20,4 +20,7 @@ but their change with the energy shows the sign, so those that lead down come fi
 
 **The notice** is committed with its step. It first reached the history but not the client, which drops notices from before the last step that it has seen. A step's own events now stand after it.
 
-**Cost.** A start at a true minimum is left too, and L-BFGS needs some steps to return. A saddle that training runs into later is not tested.
+**Cost.** A start at a true minimum is left too. Adam, SGD and SPSA never quite return: after 100 steps one qubit was 3e-8, 3e-4 and 1e-3 above its start, where 0.4.1 had stayed. So the start remains the result until an iterate is lower.
+That is the procedure's rule, and the optimizer's path is the same. A growing circuit and relaxing orbitals go on from the result, so they are exempt.
+
+**Limits.** A saddle that training runs into later is not tested, nor an angle that symmetry holds while others have a slope. Hartree-Fock under `ry` and `cz` is flat beyond the move: Adam at its default rate needs 400 to 600 steps to leave it.

@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** We first held that only second derivatives could help. But it is enough to [begin beside such a start](../stationary-starts.md).
 
+**Independent attempt** (by a model). A run from a true minimum ended above its start. The start now stays the result until it is beaten. Ranks that were killed at and after the move changed no bit.
+
 **Test.** `tests/api/test_stationary_starts.py`, `tests/chemistry/test_wanted_state.py::test_solve_does_not_call_an_excited_stationary_start_converged`

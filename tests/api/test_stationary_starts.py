@@ -36,6 +36,11 @@ def notices(where):
     return [each for each in events if getattr(each, "kind", "") == "stationary"]
 
 
+def energies(where):
+    events = qshard.history(where["run"], cluster=where["cluster"])
+    return [each.energy for each in events if hasattr(each, "accepted")]
+
+
 def layered_hydrogen():
     """Hartree-Fock under `ry` and `cz`, where every derivative is 0."""
     names = [f"t{k}" for k in range(12)]
@@ -64,19 +69,38 @@ def test_stretched_hydrogen_leaves_hartree_fock(where):
 
 
 @pytest.mark.parametrize("optimizer", ["lbfgs", "adam", "spsa"])
-def test_the_move_has_the_same_bits_after_a_resume_on_other_ranks(optimizer, where, tmp_path):
+@pytest.mark.parametrize("is_maximum", [False, True])
+def test_the_move_has_the_same_bits_after_a_resume_on_other_ranks(optimizer, is_maximum, where):
     problem, options = layered_hydrogen(), {"optimizer": optimizer, "ranks": 2}
-    whole = qshard.train(*problem, steps=5, **options, **where | {"run": tmp_path / "whole"})
+    if is_maximum:  # Only there do five steps get below the start, and so change the result.
+        problem = problem[0], qshard.PauliSum.from_terms([(-1.0, "Z0"), (1.0, "Z3")])
+    other = where | {"run": where["run"].with_name("whole")}
+    whole = qshard.train(*problem, steps=5, **options, **other)
     qshard.train(*problem, steps=1, **options, **where)
     for steps in 2, 3, 5:
         parts = qshard.resume(steps=steps, ranks=1, **where)
-    assert whole.params.any() and parts.params.tobytes() == whole.params.tobytes()
+    assert whole.params.any() == is_maximum and parts.params.tobytes() == whole.params.tobytes()
+    assert energies(where) == energies(other) and energies(where)[-1] != energies(where)[0]
     assert len(notices(where)) == 1
 
 
 def test_a_start_at_a_minimum_is_found_again(where):
     found = qshard.train(circuit_of("ry(a) q;"), Z, [np.pi], optimizer="lbfgs", steps=40, **where)
     assert found.converged and found.energy == pytest.approx(-1, abs=1e-12)
+
+
+@pytest.mark.parametrize("optimizer", ["adam", "sgd", "spsa", "lbfgs"])
+def test_a_run_from_a_minimum_never_ends_above_it(optimizer, where):
+    found = qshard.train(circuit_of("ry(a) q;"), Z, [np.pi], optimizer=optimizer, steps=4, **where)
+    for each in found, qshard.resume(steps=10, **where):
+        assert each.energy == -1 and each.params.tolist() == [np.pi] and notices(where)
+    assert qshard.analyze(**where).energy == -1
+
+
+def test_an_iterate_below_the_start_replaces_it_for_good(where):
+    optimizer = {"name": "adam", "learning_rate": 0.5}
+    found = qshard.train(circuit_of("ry(a) q;"), Z, optimizer=optimizer, steps=12, **where)
+    assert found.energy == energies(where)[-1] > min(energies(where))
 
 
 def test_a_trained_minimum_is_not_left(where):

@@ -91,11 +91,15 @@ class Training(Procedure):
         outcome, state, before = answer.outcome, answer.vectors[PSI], entry.manifest
         has_ended = (outcome.converged or outcome.stalled) and self._is_circuit_final
         saved = answer.vectors.get(WHOLE, state)
-        if (has_ended or step >= self.steps) and not outcome.accepted:
-            saved = state = replace(state, attempt=None, file_hashes=b"", nodes=())
         assert outcome.energy is not None
+        is_result, keeps_start = outcome.accepted, False
+        if before and self._has_left_start(before):  # That may have been a minimum.
+            is_result = is_result and outcome.energy < before.result.energy
+            keeps_start = not is_result
+        if (has_ended or step >= self.steps) and not is_result:
+            saved = state = replace(state, attempt=None, file_hashes=b"", nodes=())
         result = best = Point(step, params, outcome.energy, state.digest)
-        if before and not outcome.accepted:
+        if before and not is_result:
             result = before.result
         if before and not (outcome.accepted and outcome.energy < before.best.energy):
             best = before.best
@@ -116,11 +120,20 @@ class Training(Procedure):
             best=best,
             orbitals=outcome.orbitals,
             gradient_sum=measured.gradient_sum,
+            keeps_start=keeps_start,
         )
         vectors = {PSI: SavedState(step, params, saved)} if saved.attempt else None
         following = () if has_ended else map(self._ask_step, range(step + 1, self.steps + 1))
         events = (StoredEvent("stationary", _LEFT_START),) * (manifest.optimizer.start == "left")
         return Commit(Advance(manifest=manifest, vectors=vectors, events=events), True, following)
+
+    def _has_left_start(self, last: Manifest) -> bool:
+        """Tell whether the result is a stationary start, which an iterate must beat to replace it.
+
+        A circuit that grows and orbitals that relax go on from the result, so theirs cannot wait.
+        """
+        is_fixed = not (self.entry.spec.grows or self.entry.spec.relaxes)
+        return is_fixed and (last.keeps_start or last.optimizer.start == "left")
 
     @property
     def _is_circuit_final(self) -> bool:

@@ -105,6 +105,8 @@ class Manifest(Struct, frozen=True, eq=False, kw_only=True):
     """Those of the `result`, if they relax."""
     gradient_sum: float | None = field(name="gradient_sum", default=None)
     """What a new machine must reproduce of the gradient. If orbitals relax, of the `result`'s."""
+    keeps_start: bool = field(name="keeps_start", default=False)
+    """Whether the `result` is still a stationary start, since no iterate beside it was lower."""
 
 
 class SavedState(Struct, frozen=True, eq=False):
