@@ -4,12 +4,12 @@
 [The first test](bugs/targets-K131-unasked-point-group-kept.md) is a classical CASSCF with its Hessian. It ends at ten orbitals, and qshard's own spaces begin there.
 
 **Beyond ten orbitals.** MP2's natural occupations tell which irreps correlate most, at any size. They cannot decide alone, since they know only one determinant. So a calculation in the active space must confirm each exchange.
-CCSD would do for a closed shell, but not for several states or an open-shell singlet. qshard's selected CI handles every target that `solve` has, so it is the judge. It works in the natural orbitals, which stand in for the relaxation.
+CCSD would do for a closed shell, but not for several states or an open-shell singlet. qshard's selected CI handles every target that `solve` has, so it is the judge. At first it worked in the natural orbitals, as a stand-in for the relaxation.
 For several states, their mean occupations are added to MP2's, or the orbitals that only the higher states need would look idle.
 
 We ran both tests on small spaces in 6-31G, and relaxed each result by PySCF's CASSCF. The figures are gains over the unchanged order, in mHa.
 
-| Case | CASSCF and Hessian | MP2's ranking, confirmed | Four likeliest exchanges in each round (chosen) |
+| Case | CASSCF and Hessian | MP2's ranking, confirmed | Four likeliest exchanges in each round |
 | --- | --- | --- | --- |
 | Water (4, 4) | 37.2 | 37.2 | 37.2 |
 | H2S (4, 4) | 28.1 | 28.1 | 28.1 |
@@ -29,7 +29,24 @@ We ran both tests on small spaces in 6-31G, and relaxed each result by PySCF's C
 | Formaldehyde (6, 6), two states | 0 | 0 | -5.1 |
 
 Following MP2's ranking alone missed too much, so an orbital is also tried if it has a quarter of its rival's correlation. That has one miss and one loss, both for several states, whose orbitals relax furthest from the natural ones.
-A selected CI that relaxes its orbitals would mend that, but it has no density matrices yet. In cc-pVDZ on one core the test took 7 s for water (6, 12), 16 s for its cation, 29 s for two states in (8, 12), and 34 s for N2 (10, 16).
+In cc-pVDZ on one core that test took 7 s for water (6, 12), 16 s for its cation, 29 s for two states in (8, 12), and 34 s for N2 (10, 16).
+
+**So each trial relaxes (chosen).** The selected CI's density matrices go to the same Newton's method that a run uses, and the two take turns, mostly two or three. Relaxed orbitals have several minima, so each order on the way is relaxed again from the orbitals that the run will start in, and the lowest is kept.
+That matters: for triplet formaldehyde the last order gains 26 mHa from the natural orbitals, and the test sees none from the run's. A real run in that order gained 3 mHa, after a long plateau.
+Starting runs in the relaxed orbitals would get the rest, we expect, but a run's note holds only an order.
+
+| Case | In natural orbitals | Relaxed |
+| --- | --- | --- |
+| Formaldehyde (6, 6), two states | -5.1 | 0 |
+| Formaldehyde (6, 6), three states | -10.5 | 0 |
+| Formaldehyde (4, 4), two states | 6.7 | 10.7 |
+| Water (6, 6), three states | 0 | 19.4 |
+| H2S (6, 6), three states | 0 | 2.6 |
+| Ethylene (4, 4) | 1.9 | 0 |
+| Triplet formaldehyde (6, 6) | 18.4 | 0 |
+
+The other eleven of 18 cases were the same, and none ended above the unchanged order. In spaces this small the selected CI is exact. In large ones its error remains, which the margin of 1 mHa must cover.
+Water (6, 12) now takes 27 s of processor time, measured on an overloaded machine. The larger spaces were not timed again.
 
 **A wrong guess.** Each irrep's natural orbitals first took its places in rising order of correlation. The energies were right, but the run then set out without N2's own pi* orbitals. The most correlated now take the places nearest to the Fermi level.
 

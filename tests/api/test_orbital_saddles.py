@@ -5,14 +5,16 @@ from pyscf import gto, mcscf
 
 import qshard
 from qshard.api import relaxation
+from qshard.api.wanted import resolve
 from qshard.chemistry import active_irreps
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 
 WATER = "O 0 0 0.1173; H 0 0.7572 -0.4692; H 0 -0.7572 -0.4692"
+FORMALDEHYDE = "C 0 0 -0.5297; O 0 0 0.677; H 0 0.9349 -1.1153; H 0 -0.9349 -1.1153"
 HYDROXYL = "O 0 0 0; H 0 0 0.97"
 
 
-def held_by_symmetry(atoms, space, states, spin):
+def held_by_symmetry(atoms, space, states, spin, orbitals=None):
     """PySCF's CASSCF, which keeps the irreps that Hartree-Fock's order gives the active space."""
     with single_threaded_pyscf("these tests"):
         field = gto.M(atom=atoms, basis="6-31g", spin=spin, symmetry="C2v", verbose=0).RHF().run()
@@ -20,7 +22,7 @@ def held_by_symmetry(atoms, space, states, spin):
         if states > 1:
             cas.fcisolver = mcscf.casci.fci.direct_spin1.FCI(field.mol)
             cas.fix_spin_(ss=0).state_average_([1 / states] * states)
-        return cas.run().e_tot
+        return cas.kernel(orbitals)[0]
 
 
 @pytest.mark.parametrize(
@@ -47,6 +49,22 @@ def test_a_geometry_leaves_the_saddle(
     assert found.energies.mean() < saddle - gain
     monkeypatch.delattr(relaxation, "stable_order")
     assert qshard.solve(molecule, **where).status.energy == found.status.energy
+
+
+@pytest.mark.parametrize(
+    ("atoms", "states", "least_gain"),
+    [(FORMALDEHYDE, 2, 0), (FORMALDEHYDE, 3, 0), (WATER, 3, 0.019)],
+)
+def test_a_large_space_is_judged_in_relaxed_orbitals(atoms, states, least_gain, monkeypatch):
+    """In the natural orbitals, formaldehyde's exchanges lost 5 and 10 mHa, and water had none."""
+    monkeypatch.setattr(active_irreps, "is_exact_quick", lambda _: False)
+    molecule = qshard.load_molecule(atoms, basis="6-31g", active_space=(6, 6))
+    question, found, _ = relaxation.first_orbitals(resolve(molecule, states), None)
+    if least_gain:
+        end = held_by_symmetry(atoms, (6, 6), states, 0, found.basis.mo_coeff)
+        assert end < held_by_symmetry(atoms, (6, 6), states, 0) - least_gain
+    else:
+        assert question.system.point_group == molecule.point_group
 
 
 def test_a_geometry_that_an_earlier_release_began_keeps_its_orbitals(

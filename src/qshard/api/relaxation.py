@@ -18,10 +18,12 @@ from qshard.api.orbitals import (
 from qshard.api.sameness import in_orbitals_of
 from qshard.api.targets import Aim
 from qshard.api.wanted import Question
+from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.active_irreps import stable_order
 from qshard.chemistry.active_space import surroundings_in
 from qshard.chemistry.axial import wanted_momentum
+from qshard.chemistry.natural_irreps import Relaxer
 from qshard.chemistry.relaxing import in_order, kept_irreps, mixes_irreps, require_own_integrals
 from qshard.chemistry.states.momenta import first_intruder
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
@@ -36,6 +38,7 @@ MOST_INTEGRAL_BYTES = 200 << 20
 RELAXING_TOLERANCES = 1e-4, 1e-7
 """Of the gradient and the energy, near those of PySCF. Rotations among the active orbitals nearly
 repeat a circuit's singles, so the last microhartrees lie in a long, flat valley."""
+_LAST_GAIN = 1e-4
 
 
 def all_orbitals_of(system: Molecule | SpinLattice) -> AllOrbitals:
@@ -68,7 +71,7 @@ def first_orbitals(
         is_chosen = bool(earlier and not stored)
     if target.keeps_reference or is_chosen or _has_orbitals_of(earlier, found):
         return question, found, {ORBITAL_ORDER: "null"}
-    order = stored or stable_order(molecule, found, question.states)
+    order = stored or stable_order(molecule, found, question.states, _relaxer)
     if order != given == sorted(order):
         moved, reordered = in_order(molecule, found, order)
         if wanted_momentum(moved) is None or first_intruder(moved, question.states) is None:
@@ -79,6 +82,28 @@ def first_orbitals(
             question = question._replace(system=in_orbitals_of(earlier, moved))
             return question, reordered, {ORBITAL_ORDER: json.dumps(order)}
     return question, found, {ORBITAL_ORDER: json.dumps(None if has_labels else given)}
+
+
+def _relaxer(found: AllOrbitals, active: int) -> Relaxer:
+    """Let this process relax the orbitals as a run's ranks would."""
+    from qshard.kernels.team import Team
+    from qshard.orbitals.derivatives import Densities
+    from qshard.orbitals.newton import relaxed
+    from qshard.orbitals.transformation import Transformation
+
+    space = Relaxation(found.irreps, found.core, active, "blocked", 0.0)
+    source = Transformation(_packed(found, found.irreps), space, Team(1))
+
+    def relax(rotation: Floats, one: Floats, two: Floats) -> tuple[Floats, float]:
+        at, _, gain = relaxed(source, source.at(rotation), Densities(one, two), _LAST_GAIN)
+        return at.rotation, gain
+
+    return relax
+
+
+def _packed(found: AllOrbitals, irreps: tuple[int, ...]) -> PackedIntegrals:
+    one_body = np.where(np.equal.outer(irreps, irreps), found.one_body + found.one_body.T, 0) / 2
+    return PackedIntegrals(irreps, found.constant, one_body, found.packed(irreps))
 
 
 def _has_orbitals_of(earlier: Problem | None, found: AllOrbitals) -> bool:
@@ -127,16 +152,13 @@ def with_relaxation(
     if molecule.target.irrep is None and mixes_irreps(problem.circuit, active, notes.spin_order):
         irreps = (0,) * len(irreps)  # Symmetric orbitals would not be stationary for such a state.
     _require_room(irreps)
-    two_body = found.packed(irreps)
-    one_body = np.where(np.equal.outer(irreps, irreps), found.one_body + found.one_body.T, 0) / 2
-    log.info(
-        "%s relax, whose integrals take %s.", counted(len(irreps), "orbital"), size(two_body.nbytes)
-    )
+    integrals, orbitals = _packed(found, irreps), counted(len(irreps), "orbital")
+    log.info("%s relax, whose integrals take %s.", orbitals, size(integrals.two_body.nbytes))
     penalty = float(notes.penalties.spin_squared)
     space = OrbitalSpace(
         Relaxation(irreps, found.core, molecule.orbitals, notes.spin_order, penalty),
         notes.penalties.operator(molecule, notes.spin_order),
-        PackedIntegrals(irreps, found.constant, one_body, two_body),
+        integrals,
     )
     if found.has_own_terms:
         problem = replace(problem, notes={**problem.notes, OWN_TERMS: "true"})

@@ -4,14 +4,14 @@ Symmetric orbitals relax only within their irreps, and so can end at a saddle. I
 Hessian of a classical CASSCF shows that. Each trial keeps the symmetry, so rounding has no say.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import Molecule, log
-from qshard.chemistry.natural_irreps import natural_order
+from qshard.chemistry.natural_irreps import Relaxer, natural_order
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.relaxing import kept_irreps
@@ -23,7 +23,12 @@ _FLAT, _LEAST_GAIN = 1e-4, 1e-5
 _MOST_EXCHANGES = 3
 
 
-def stable_order(molecule: Molecule, found: AllOrbitals, count: int) -> list[int]:
+def stable_order(
+    molecule: Molecule,
+    found: AllOrbitals,
+    count: int,
+    relaxer_of: Callable[[AllOrbitals, int], Relaxer],
+) -> list[int]:
     """Order all orbitals so that those of `count` states do not relax to a saddle.
 
     They stay as they are if they have relaxed already. A minimum of broken symmetry is not sought:
@@ -42,8 +47,14 @@ def stable_order(molecule: Molecule, found: AllOrbitals, count: int) -> list[int
     log.info("A classical calculation tests whether symmetry would hold the orbitals at a saddle.")
     with single_threaded_pyscf("optimised orbitals") as pyscf:
         field = _mean_field(pyscf, molecule, found)
-        search = _relaxed_order if is_exact_quick(molecule) else natural_order
-        return search(pyscf, field, molecule, count, irreps, filled)
+        if is_exact_quick(molecule):
+            return _relaxed_order(pyscf, field, molecule, count, irreps, filled)
+        labelled = found._replace(irreps=tuple(irreps.tolist()))
+
+        def relaxer_in(order: list[int]) -> Relaxer:
+            return relaxer_of(labelled.permuted(order), molecule.orbitals)
+
+        return natural_order(pyscf, field, molecule, count, irreps, filled, relaxer_in)
 
 
 def _relaxed_order(

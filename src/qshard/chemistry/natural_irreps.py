@@ -1,11 +1,13 @@
 """Chooses the irreps of an active space that is too large for a classical CASSCF.
 
 The natural occupations of MP2 propose which orbitals should change places, and a selected CI of the
-wanted states must confirm that this lowers their energy. See journal/orbital-saddles.md.
+wanted states must confirm that this lowers their energy once the orbitals have relaxed. See
+journal/orbital-saddles.md.
 """
 
+from collections.abc import Callable
 from itertools import product
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,10 +24,21 @@ _LEAST_GAIN = 1e-3
 _MOST_EXCHANGES, _MOST_TRIALS = 4, 4
 _RIVAL = 0.25
 """An orbital is tried in place of another if it has this share of its correlation."""
+_MOST_RELAXATIONS, _SETTLED = 8, 2e-4
+
+Relaxer: TypeAlias = Callable[[Floats, Floats, Floats], tuple[Floats, float]]
+"""Takes a rotation of all orbitals and the two density matrices. Returns the rotation that suits
+those best, and the energy gained."""
 
 
 def natural_order(
-    pyscf: Any, field: Any, molecule: Molecule, count: int, irreps: Ints, filled: Ints
+    pyscf: Any,
+    field: Any,
+    molecule: Molecule,
+    count: int,
+    irreps: Ints,
+    filled: Ints,
+    relaxer_in: Callable[[list[int]], Relaxer],
 ) -> list[int]:
     """Order all orbitals so that the active ones have the irreps of the most correlated.
 
@@ -39,16 +52,26 @@ def natural_order(
 
     density = _mp2_density(pyscf, field, filled)
     if count > 1:  # The higher states need orbitals that hardly correlate the lowest.
-        own = [_occupations(each, cas.ncas) for each in states_in(np.eye(len(places)), places)]
+        states = states_in(np.eye(len(places)), places)
+        own = [_densities(pyscf, each, molecule)[0].diagonal() for each in states]
         density[active, active] += np.mean(own, axis=0) - own[0]
     filling, is_active = filled.sum(axis=0), np.isin(places, active)
     natural, weights = _natural_orbitals(density, irreps, filling, is_active)
 
-    def energy(order: Ints) -> float:
-        estimates = [each.estimate for each in states_in(natural, order)]
-        return float(np.mean(estimates)) if len(estimates) == count else np.inf
+    def energy(order: Ints, start: Floats = natural) -> float:
+        """Solve for the states and relax their orbitals in turns."""
+        relax, back = relaxer_in(order.tolist()), np.argsort(order)
+        rotation = start[np.ix_(order, order)]
+        for _ in range(_MOST_RELAXATIONS):
+            if len(states := states_in(rotation[np.ix_(back, back)], order)) < count:
+                return np.inf
+            ones, twos = zip(*(_densities(pyscf, each, molecule) for each in states), strict=True)
+            rotation, gain = relax(rotation, np.mean(ones, axis=0), np.mean(twos, axis=0))
+            if gain < _SETTLED:
+                break
+        return float(np.mean([each.estimate for each in states])) - gain
 
-    order, lowest = places, None
+    order, lowest, path = places, None, [places]
     for _ in range(_MOST_EXCHANGES):
         if not (
             trials := [
@@ -61,6 +84,10 @@ def natural_order(
         if not gains.max() > _LEAST_GAIN:
             break
         order, lowest = trials[gains.argmax()], lowest - gains.max()
+        path.append(order)
+    if len(path) > 1:  # A run sets out from the given orbitals, and may end in another minimum.
+        ends = [energy(each, np.eye(len(places))) for each in path]
+        order = next(x for x, end in zip(path, ends, strict=True) if end <= min(ends) + _LEAST_GAIN)
     return order.tolist()
 
 
@@ -130,6 +157,13 @@ def _lowest_states(
     return lowest_guesses(trial, count, "blocked")[:count]
 
 
-def _occupations(state: Guess, orbitals: int) -> Floats:
-    bits = state.states[:, None] >> np.arange(2 * orbitals) & 1
-    return np.asarray((abs(state.amplitudes) ** 2 @ bits).reshape(2, orbitals).sum(axis=0))
+def _densities(pyscf: Any, state: Guess, molecule: Molecule) -> tuple[Floats, Floats]:
+    """Compute a guess's density matrices, summed over spin."""
+    solver, size = pyscf.fci.selected_ci, molecule.orbitals
+    (beta, columns), (alpha, rows) = (
+        np.unique(strings, return_inverse=True) for strings in np.divmod(state.states, 1 << size)
+    )
+    vector = np.zeros((len(alpha), len(beta))).view(solver.SCIvector)
+    vector[rows, columns], vector._strs = state.amplitudes, (alpha, beta)
+    given = vector, size, molecule.electrons
+    return solver.make_rdm1(*given), solver.make_rdm2(*given)
