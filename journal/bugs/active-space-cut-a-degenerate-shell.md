@@ -8,6 +8,8 @@ State: fixed
 
 **Cause.** The space takes two of three orbitals in each of two shells, and rounding chose which.
 
-**Fix.** [Such a cut is refused](../cut-shells.md) where qshard has found the orbitals and the choice matters.
+**Fix.** [Such a cut is refused](../cut-shells.md) where the choice matters, unless the caller lists its own orbitals.
+
+**Independent attempt** (by a model). Geometries held, with three or more decimals. A solved mean field only warned, and an FCIDUMP, a loaded `Molecule`, spinors and k-points were cut in silence. They are refused now.
 
 **Test.** `tests/chemistry/test_degenerate_shells.py`

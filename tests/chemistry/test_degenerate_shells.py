@@ -2,7 +2,8 @@
 
 import numpy as np
 import pytest
-from pyscf import gto, mcscf
+from pyscf import gto, mcscf, pbc
+from pyscf.tools import fcidump
 from scipy.spatial.transform import Rotation
 
 import qshard
@@ -65,8 +66,63 @@ def test_what_is_taken_does_not_depend_on_how_the_molecule_lies(atoms, choice):
     assert turned == pytest.approx(upright, abs=1e-7, rel=0)
 
 
-def test_a_mean_field_s_own_orbitals_have_the_energy_of_its_casci(caplog):
-    field = mole(text(METHANE)).RHF().run()
+def solved(_):
+    return mole(text(METHANE)).RHF().run(conv_tol=1e-12)
+
+
+def fcidump_of(folder, atoms=METHANE):
+    field = mole(text(atoms)).RHF().run(conv_tol=1e-12)
+    fcidump.from_scf(field, str(folder / "FCIDUMP"))
+    return folder / "FCIDUMP"
+
+
+def helium_crystal(_):
+    """Its p bands are degenerate at the zone's centre."""
+    cell = pbc.M(atom="He 0 0 0", a=3 * np.eye(3), basis="cc-pvdz", verbose=0)
+    return cell.KRHF(kpts=cell.make_kpts([1, 1, 1])).density_fit("weigend").run()
+
+
+@pytest.mark.parametrize(
+    ("make", "size", "whole"),
+    [
+        (solved, (4, 4), (6, 6)),
+        (lambda _: mole(text(METHANE)).UHF().run(), (4, 4), (6, 6)),
+        (fcidump_of, (4, 4), (6, 6)),
+        (lambda _: qshard.load_molecule(text(METHANE)), (4, 4), (6, 6)),
+        (lambda _: qshard.load_molecule(mole(text(METHANE)).UHF().run()), (2, 4), (6, 6)),
+        (lambda _: mole(text(METHANE)).GHF(), (4, 8), (6, 12)),
+        (lambda _: mole(text(METHANE)).GHF().run(), (4, 8), (6, 12)),
+        (helium_crystal, (2, 3), (2, 5)),
+    ],
+    ids=["RHF", "UHF", "FCIDUMP", "Molecule", "two spins", "unsolved GHF", "GHF", "k-points"],
+)
+def test_no_source_s_shell_is_cut_by_a_size(make, size, whole, tmp_path):
+    source, way_out = make(tmp_path), "--active-space {},{} ".format(*whole)
+    with pytest.raises(qshard.InputError, match=f"some of the degenerate orbitals.*{way_out}"):
+        qshard.load_molecule(source, active_space=size)
+    assert sum(qshard.load_molecule(source, active_space=whole).electrons) == whole[0]
+
+
+def test_a_list_chooses_only_among_orbitals_that_the_caller_has_brought(tmp_path):
+    field, chosen = solved(None), [3, 4, 5, 6]
+    fcidump.from_scf(field, str(tmp_path / "FCIDUMP"))
+    for source in field, tmp_path / "FCIDUMP":
+        found = exact_energy(qshard.load_molecule(source, orbitals=chosen))
+        assert found == pytest.approx(mcscf.CASCI(field, 4, 4).kernel()[0], abs=1e-9, rel=0)
+    with pytest.raises(qshard.InputError, match="degenerate"):
+        qshard.load_molecule(qshard.load_molecule(text(METHANE)), orbitals=chosen)
+
+
+def test_sorted_orbitals_are_not_judged_by_their_old_energies():
+    field = solved(None)
+    field.mo_coeff = field.mo_coeff[:, [0, 2, 1, 3, 4, 5, 6, 8, 7]]
     found = exact_energy(qshard.load_molecule(field, active_space=(4, 4)))
     assert found == pytest.approx(mcscf.CASCI(field, 4, 4).kernel()[0], abs=1e-9, rel=0)
-    assert "hold only for this mean field" in caplog.text
+
+
+def test_one_pi_pair_of_an_fcidump_may_be_cut(tmp_path):
+    found, own = (
+        exact_energy(qshard.load_molecule(source, active_space=(2, 3)))
+        for source in (fcidump_of(tmp_path, LITHIUM_HYDRIDE), text(LITHIUM_HYDRIDE))
+    )
+    assert found == pytest.approx(own, abs=1e-7, rel=0)

@@ -91,12 +91,13 @@ def test_a_hydrogen_chain_with_k_points_has_the_energy_of_its_supercell(count, c
         (lambda: k_point_field(2, pyscf.pbc.scf.KROHF, 0.2, spin=2), (2, 3)),
         (lambda: chain_cell().RHF(kpt=[0, 0, 0.2]).density_fit().run(), None),
         (lambda: gto.M(atom=CHAIN, verbose=0).GHF().run(), None),
-        (lambda: pyscf.x2c.UHF(gto.M(atom=CHAIN, verbose=0)).run(), (3, 6)),
+        (lambda: pyscf.x2c.UHF(gto.M(atom=CHAIN, verbose=0)).run(), range(1, 7)),
         (spin_orbit_field, (6, 8)),
     ],
 )
 def test_a_mean_field_keeps_its_energy_and_survives_a_file(make, size):
-    molecule = qshard.load_molecule(field := make(), active_space=size)
+    choice = {"orbitals" if isinstance(size, range) else "active_space": size}
+    molecule = qshard.load_molecule(field := make(), **choice)
     assert chemistry.reference_energy(molecule) == pytest.approx(field.e_tot, abs=1e-7)
     again = formats.parse_fcidump(formats.write_fcidump(molecule))
     difference = chemistry.jordan_wigner(again) - chemistry.jordan_wigner(molecule)

@@ -97,6 +97,7 @@ def test_the_same_call_resumes_with_or_without_stored_orbitals(
     with monkeypatch.context() as earlier:
         if not has_orbitals:
             earlier.setattr(molecules, "with_orbitals", lambda problem, _: problem)
+            earlier.setattr(molecules, "with_request", lambda problem, _: problem)
         solved("run", 2)
     if is_damaged:
         damage_problem(tmp_path / "run", here["cluster"])

@@ -43,8 +43,8 @@ def as_advised(source, size):
     ("kind", "atoms", "options", "unconfirmed"),
     [
         ("natural", WATER, {}, []),
-        ("natural", NITROGEN, {"symmetry": True}, []),
-        ("natural", CARBON, {}, []),
+        ("natural", NITROGEN, {"symmetry": True}, [2]),
+        ("natural", CARBON, {}, [4]),
         ("casscf", WATER, {"symmetry": True}, [2, 4, 6]),
         ("kohn-sham", NITROGEN, {}, [2, 4]),
         ("kohn-sham", "Be 0 0 0; O 0 0 1.33", {"symmetry": True}, []),

@@ -11,6 +11,14 @@ from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.basis_sets import minimal_basis
+from qshard.chemistry.degenerate_shells import (
+    ActiveTerms,
+    arbitrary_cut,
+    cut_shells,
+    depends_on_mixing,
+    is_degenerate,
+    whole_size,
+)
 from qshard.chemistry.hartree_fock import overlap_error
 from qshard.chemistry.molecule import Molecule, Occupation, check_size, log
 from qshard.chemistry.occupation import fock_operators
@@ -21,6 +29,7 @@ from qshard.errors import InputError
 from qshard.model.numbers import whole_numbers
 
 _ORTHONORMAL = 1e-10
+_TURN = "pqrs,pi,qj,rk,sl->ijkl"
 
 
 class OrbitalList(Struct, frozen=True):
@@ -69,12 +78,9 @@ def selected_space(mean_field: Any, selection: OrbitalChoice) -> ActiveSpace:
         mean_field, selection = _with_avas_orbitals(mean_field, selection)
     coefficients = np.real_if_close(np.asarray(mean_field.mo_coeff))
     coefficients = coefficients.reshape(-1, *coefficients.shape[-2:])
-    occupations = np.asarray(mean_field.mo_occ).reshape(len(coefficients), -1)
-    fullest_first = np.argsort(-occupations, kind="stable")
-    core, active, occupied = partition(
-        fullest_first, _electron_counts(mean_field, occupations), selection
-    )
-    empty = np.array([np.setdiff1d(fullest_first[0], row) for row in np.hstack([core, active])])
+    core, active, occupied = chosen_numbers(mean_field, selection)
+    every = np.arange(coefficients.shape[2])
+    empty = np.array([np.setdiff1d(every, row) for row in np.hstack([core, active])])
     return ActiveSpace(
         np.take_along_axis(coefficients, core[:, None], axis=2),
         np.take_along_axis(coefficients, active[:, None], axis=2),
@@ -82,6 +88,13 @@ def selected_space(mean_field: Any, selection: OrbitalChoice) -> ActiveSpace:
         np.take_along_axis(coefficients, empty[:, None], axis=2),
         names_atoms,
     )
+
+
+def chosen_numbers(mean_field: Any, selection: OrbitalChoice) -> tuple[Ints, Ints, Occupation]:
+    """Return the `partition` of a mean field's orbitals."""
+    occupations = np.reshape(mean_field.mo_occ, (-1, np.shape(mean_field.mo_coeff)[-1]))
+    fullest_first = np.argsort(-occupations, kind="stable")
+    return partition(fullest_first, _electron_counts(mean_field, occupations), selection)
 
 
 def partition(
@@ -151,14 +164,11 @@ def active_part(
         )
     if molecule.restricted and any({*up} != {*down} for up, down in (core, active)):
         raise InputError("the active orbitals must include all that are singly occupied")
-    frozen = np.array([np.isin(range(molecule.orbitals), core[s]) for s in (0, -1)], float)
-    one, two = fock_operators(molecule, frozen), molecule.two_body
-    energy = np.einsum("spp,sp->", molecule.one_body + one, frozen).real / 2
-    a, b = active[0], active[-1]
+    if window or molecule.is_from_geometry:
+        _check_whole_shells(molecule, core, active, occupied, is_size=bool(window))
+    a = active[0]
     part = Molecule.from_integrals(
-        molecule.constant + energy,
-        [one[0][np.ix_(a, a)], one[1][np.ix_(b, b)]],
-        [block[np.ix_(p, p, q, q)] for block, p, q in zip(two, (a, a, b), (a, b, b), strict=True)],
+        *_part_terms(molecule, core, active),
         (len(occupied[0]), len(occupied[1])),
         real_orbitals=molecule.real_orbitals,
     )
@@ -174,6 +184,45 @@ def active_part(
     if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:
         return part
     return part.with_reference(*occupied)
+
+
+def _part_terms(molecule: Molecule, core: Ints, active: Ints) -> ActiveTerms:
+    frozen = np.array([np.isin(range(molecule.orbitals), core[s]) for s in (0, -1)], float)
+    one, a, b = fock_operators(molecule, frozen), active[0], active[-1]
+    energy = np.einsum("spp,sp->", molecule.one_body + one, frozen).real / 2
+    blocks = zip(molecule.two_body, (a, a, b), (a, b, b), strict=True)
+    return (
+        molecule.constant + energy,
+        np.array([one[0][np.ix_(a, a)], one[1][np.ix_(b, b)]]),
+        np.array([block[np.ix_(p, p, q, q)] for block, p, q in blocks]),
+    )
+
+
+def _check_whole_shells(
+    molecule: Molecule, core: Ints, active: Ints, occupied: Occupation, is_size: bool
+) -> None:
+    """Refuse an active space that takes an arbitrary part of a shell of the reference's levels."""
+    filled = np.zeros((2, molecule.orbitals))
+    for spin in 0, -1:
+        filled[spin, [*core[spin], *active[spin][list(occupied[spin])]]] = 1
+    fock = fock_operators(molecule, filled) / molecule.energy_unit
+    if molecule.restricted:
+        fock, filled, core, active = fock.mean(0)[None], filled.sum(0)[None], core[:1], active[:1]
+    cut = cut_shells(np.einsum("spp->sp", fock).real, filled, active)
+    if not (cut := [shell for shell in cut if is_degenerate(fock[shell.spin], shell)]):
+        return
+
+    def terms_of(turn: Floats) -> ActiveTerms:
+        a, b = (turn[spin][:, np.append(core[spin], active[spin])] for spin in (0, -1))
+        blocks = zip(molecule.two_body, (a, a, b), (a, b, b), strict=True)
+        two = [np.einsum(_TURN, block, p, p, q, q, optimize=True) for block, p, q in blocks]
+        one = [x.T @ block @ x for block, x in zip(molecule.one_body, (a, b), strict=True)]
+        turned = replace(molecule, one_body=np.array(one), two_body=np.array(two))
+        return _part_terms(turned, *np.hsplit(np.arange(a.shape[1])[None], [core.shape[1]]))
+
+    if depends_on_mixing(cut, (len(fock), molecule.orbitals), terms_of, molecule.energy_unit):
+        whole = whole_size(cut, core, active, sum(map(len, occupied)))
+        raise arbitrary_cut(cut, active, molecule.is_from_geometry, whole if is_size else None)
 
 
 def surroundings_in(molecule: Molecule, core: list[int], active: list[int]) -> Surroundings | None:

@@ -4,106 +4,104 @@ An eigensolver may return any mixtures of a shell's orbitals. That is harmless i
 another's image, as for one pi pair of a linear molecule. See journal/cut-shells.md.
 """
 
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
-from qshard.arrays import Floats, Ints
-from qshard.chemistry.active_space import ActiveSpace, OrbitalChoice, OrbitalList, selected_space
-from qshard.chemistry.molecule import log
-from qshard.chemistry.pyscf_integrals import active_terms
+from qshard.arrays import Floats, Ints, Numbers
 from qshard.errors import InputError
 
-_DEGENERATE, _SPLIT_BY_ROUNDING = 1e-4, 2e-3
-"""Hartree. Positions with three decimals split a shell by up to the second."""
-_SAME_MOMENT = 5e-3
+DEGENERATE = 1e-4
+"""Hartree."""
 _SAME_INTEGRAL = 1e-6
 
-
-def check_whole_shells(pyscf: Any, field: Any, selection: OrbitalChoice, is_own: bool) -> None:
-    """Refuse a cut that matters, if the orbitals are qshard's `own`. A caller's get a warning.
-
-    Those are part of the input, and so have one right energy. AVAS takes shells whole.
-    """
-    if not isinstance(selection, tuple | OrbitalList) or field.mo_energy is None:
-        return
-    space, shells = selected_space(field, selection), [*_shells(pyscf, field)]
-    cut = [(spin, shell) for spin, shell in shells if _is_cut(field, space, spin, shell)]
-    if not cut or not _depends_on_mixing(pyscf, field, space, selection, cut):
-        return
-    names = " and of ".join(dict.fromkeys(",".join(map(str, shell)) for _, shell in cut))
-    cause = f"the active space takes only some of the degenerate orbitals {names}"
-    if not is_own:
-        log.warning("warning: %s, so its energies hold only for this mean field's.", cause)
-        return
-    raise InputError(
-        f"{cause} (counted from 0), so its energy would depend on how the molecule lies in space. "
-        f"Take all of a shell or none{_whole_size(field, selection, cut)}. Or choose the orbitals "
-        "in a PySCF mean field, and give that"
-    )
+ActiveTerms: TypeAlias = tuple[float, Numbers, Numbers]
+"""An active space's constant, and its one- and two-electron integrals with a leading spin axis."""
 
 
-def _shells(pyscf: Any, field: Any) -> Iterator[tuple[int, Ints]]:
-    """Yield each spin's sets of orbitals that have one energy and filling."""
-    width = _SPLIT_BY_ROUNDING if _has_rounded_symmetry(pyscf, field.mol) else _DEGENERATE
-    levels, fillings = np.atleast_2d(field.mo_energy, field.mo_occ)
-    if levels.shape != fillings.shape:
-        return
+class Shell(NamedTuple):
+    """Orbitals of one energy and filling. Restricted ones count as those of the first spin."""
+
+    spin: int
+    orbitals: Ints
+    splitting: float
+
+
+def cut_shells(
+    levels: Floats, fillings: Floats, active: Ints, width: float = DEGENERATE
+) -> list[Shell]:
+    """List the shells of which only a part is active. Each array has a row for each spin."""
+    cut = []
     for spin, (energies, filling) in enumerate(zip(levels, fillings, strict=True)):
         order = np.lexsort((energies, filling))
         is_apart = (abs(np.diff(energies[order])) > width) | (np.diff(filling[order]) != 0)
-        yield from ((spin, np.sort(x)) for x in np.split(order, np.flatnonzero(is_apart) + 1))
+        for shell in np.split(order, np.flatnonzero(is_apart) + 1):
+            if 0 < np.isin(shell, active[spin]).sum() < len(shell):
+                cut.append(Shell(spin, np.sort(shell), float(np.ptp(energies[shell]))))
+    return cut
 
 
-def _has_rounded_symmetry(pyscf: Any, system: Any) -> bool:
-    """Tell whether the nuclei are nearly a symmetric top, though PySCF finds no axis for that."""
-    if system.natm < 3:
-        return False
-    charges, places = system.atom_charges(), system.atom_coords()
-    places = places - charges @ places / charges.sum()
-    moments = np.linalg.eigvalsh((charges * places.T) @ places)
-    is_top = (np.diff(moments) < _SAME_MOMENT * moments[1:]).any()
-    return bool(is_top) and system.topgroup in pyscf.symm.param.POINTGROUP
+def is_degenerate(fock: Numbers, shell: Shell) -> bool:
+    """Tell whether this matrix over all orbitals has one eigenvalue in the shell.
+
+    It has several for equivalent sites or bonds, and for orbitals that were sorted since.
+    """
+    spread = np.ptp(np.linalg.eigvalsh(fock[np.ix_(shell.orbitals, shell.orbitals)]))
+    return bool(spread < shell.splitting + DEGENERATE)
 
 
-def _is_cut(field: Any, space: ActiveSpace, spin: int, shell: Ints) -> bool:
-    orbitals = np.reshape(field.mo_coeff, (len(space.active), space.active.shape[1], -1))[spin]
-    overlaps = space.active[spin].conj().T @ field.get_ovlp() @ orbitals[:, shell]
-    return 0 < round(float(np.sum(abs(overlaps) ** 2))) < len(shell)
-
-
-def _depends_on_mixing(
-    pyscf: Any,
-    field: Any,
-    space: ActiveSpace,
-    selection: OrbitalChoice,
-    cut: list[tuple[int, Ints]],
+def depends_on_mixing(
+    cut: list[Shell],
+    shape: tuple[int, int],
+    terms_of: Callable[[Floats], ActiveTerms],
+    unit: float = 1.0,
 ) -> bool:
-    """Mix the cut shells at random, and compare what no turn within the active space changes."""
-    orbitals, random = np.array(field.mo_coeff), np.random.default_rng(0)
-    by_spin, levels = orbitals.reshape(-1, *orbitals.shape[-2:]), np.atleast_2d(field.mo_energy)
-    for spin, shell in cut:
-        turn = np.linalg.qr(random.normal(size=(len(shell),) * 2))[0]
-        by_spin[spin][:, shell] = by_spin[spin][:, shell] @ turn
-    mixed = selected_space(field.copy().set(mo_coeff=orbitals), selection)
-    change = _invariants(pyscf, field, mixed) - _invariants(pyscf, field, space)
-    splitting = max(np.ptp(levels[spin, shell]) for spin, shell in cut)
+    """Mix the cut shells at random, and compare what no turn within the active space changes.
+
+    `shape` counts spins and orbitals. `terms_of` takes new orbitals at [spin, old one, new one].
+    """
+    same, random = np.tile(np.eye(shape[1]), (shape[0], 1, 1)), np.random.default_rng(0)
+    mixed = same.copy()
+    for spin, shell, _ in cut:
+        mixed[spin][np.ix_(shell, shell)] = np.linalg.qr(random.normal(size=(len(shell),) * 2))[0]
+    change = (_invariants(*terms_of(mixed)) - _invariants(*terms_of(same))) / unit
+    splitting = max(shell.splitting for shell in cut)
     return bool(abs(change).max() > _SAME_INTEGRAL + 10 * min(splitting, _SAME_INTEGRAL))
 
 
-def _invariants(pyscf: Any, field: Any, space: ActiveSpace) -> Floats:
-    constant, one_body, two_body = active_terms(pyscf, field, space)
+def arbitrary_cut(
+    cut: list[Shell], active: Ints, is_own: bool, whole: tuple[int, int] | None
+) -> InputError:
+    """Word the refusal. The size `whole` has all of the shells, and `is_own` orbitals are qshard's.
+
+    A list of those is no way out, since rounding decides what its numbers mean.
+    """
+    names = " and of ".join(dict.fromkeys(",".join(map(str, each.orbitals)) for each in cut))
+    size = f", as --active-space {whole[0]},{whole[1]} does" if whole else ""
+    source = "of a solved PySCF mean field " * is_own
+    given = f". In the given order they are {','.join(map(str, active[0]))}" * (not is_own)
+    return InputError(
+        f"the active space takes only some of the degenerate orbitals {names} (counted from 0), "
+        "so its energy would depend on how the molecule lies in space. Take all of a shell or "
+        f"none{size}. Or choose the orbitals {source}with --orbitals (orbitals=){given}"
+    )
+
+
+def whole_size(
+    cut: list[Shell], core: Ints, active: Ints, electrons: int, capacity: int = 2
+) -> tuple[int, int]:
+    """Widen an active space of so many `electrons` to have the cut shells whole."""
+    added = [
+        np.concatenate([active[spin], *(x.orbitals for x in cut if x.spin == spin)])
+        for spin in range(len(active))
+    ]
+    below = max(np.isin(frozen, own).sum() for frozen, own in zip(core, added, strict=True))
+    above = max(len({*own} - {*frozen}) for frozen, own in zip(core, added, strict=True))
+    return int(electrons + capacity * below), int(below + above)
+
+
+def _invariants(constant: float, one_body: Numbers, two_body: Numbers) -> Floats:
     by_pairs = two_body.reshape(len(two_body), one_body[0].size, -1)
     spectra = np.linalg.eigvalsh(one_body), np.linalg.svdvals(by_pairs)
     return np.concatenate([constant, *spectra], None)
-
-
-def _whole_size(field: Any, selection: OrbitalChoice, cut: list[tuple[int, Ints]]) -> str:
-    """Name the least size that has the cut shells whole."""
-    if not isinstance(selection, tuple):
-        return ""
-    electrons, orbitals = selection
-    first = (round(np.sum(field.mo_occ)) - electrons) // 2
-    ends = np.concatenate([[first, first + orbitals - 1], *(shell for _, shell in cut)])
-    return f", as --active-space {electrons + 2 * (first - ends.min())},{np.ptp(ends) + 1} does"

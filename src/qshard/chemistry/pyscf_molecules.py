@@ -20,13 +20,13 @@ from qshard.chemistry.basis_sets import (
     basis_by_atom,
     core_potentials,
 )
-from qshard.chemistry.degenerate_shells import check_whole_shells
 from qshard.chemistry.geometry import parse_geometry
 from qshard.chemistry.molecule import MAX_ORBITALS, Molecule, log
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.chemistry.pyscf_integrals import molecule_from_cas, molecule_from_mean_field
 from qshard.chemistry.pyscf_periodic import molecule_from_k_points
+from qshard.chemistry.pyscf_shells import check_whole_shells
 from qshard.chemistry.pyscf_spinors import molecule_from_two_components
 from qshard.chemistry.states.pyscf_labels import nearest_irreps
 from qshard.errors import InputError
@@ -138,9 +138,9 @@ def molecule_from_pyscf(
         elif not system.converged:
             log.warning("warning: the mean field has not converged. Its orbitals are used anyway.")
         if _has_k_points(system):
-            return molecule_from_k_points(pyscf, system, active_space)
+            return molecule_from_k_points(pyscf, system, active_space, is_own)
         if _has_two_components(pyscf, system):
-            return molecule_from_two_components(pyscf, system, active_space)
+            return molecule_from_two_components(pyscf, system, active_space, is_own)
         check_whole_shells(pyscf, system, active_space, is_own)
         if may_be_linear:
             molecule = _in_full_group(pyscf, system, active_space, cylindrical)

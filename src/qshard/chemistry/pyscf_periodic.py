@@ -11,6 +11,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.active_space import OrbitalChoice, partition
+from qshard.chemistry.degenerate_shells import Shell, arbitrary_cut, cut_shells, whole_size
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.pyscf_copies import private_copy
 from qshard.chemistry.pyscf_integrals import (
@@ -29,7 +30,9 @@ _SAME_POINT = 1e-9
 """In units of the reciprocal lattice, as in PySCF's integrals."""
 
 
-def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice) -> Molecule:
+def molecule_from_k_points(
+    pyscf: Any, mean_field: Any, selection: OrbitalChoice, is_own: bool
+) -> Molecule:
     """An active space counts the electrons and orbitals of all k-points together."""
     from pyscf.pbc.scf.addons import convert_to_kscf
 
@@ -41,6 +44,9 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
     bands, cells = _Bands(mean_field), len(mean_field.kpts)
     bands.require_orthonormal(np.asarray(mean_field.get_ovlp()))
     core, active, occupied = partition(bands.fullest_first, bands.electrons, selection)
+    if (is_own or isinstance(selection, tuple)) and (cut := bands.cut_shells(active)):
+        whole = whole_size(cut, core, active, sum(map(len, occupied)))
+        raise arbitrary_cut(cut, active, is_own, whole)
 
     bare = np.asarray(mean_field.get_hcore())
     operator, constant = np.array([bare] * len(core)), cells * mean_field.energy_nuc()
@@ -105,6 +111,11 @@ class _Bands:
         )
         self.fullest_first: Ints = np.lexsort((levels.round(_SAME_LEVEL), -filling.round(9)))
         self.electrons = _electrons(mean_field, filling)
+        self._levels, self._filling = levels, filling
+
+    def cut_shells(self, active: Ints) -> list[Shell]:
+        """List the partly active shells within one k-point. Those of different ones cannot mix."""
+        return cut_shells(self._levels, self._filling + 3 * self._points, active)
 
     def require_orthonormal(self, overlaps: Numbers) -> None:
         """Refuse orbitals that are not orthonormal under each k-point's overlap."""

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.chemistry.active_space import Avas, OrbitalChoice, OrbitalList, checked_numbers
+from qshard.chemistry.degenerate_shells import arbitrary_cut, cut_shells, is_degenerate, whole_size
 from qshard.chemistry.molecule import Molecule, check_size
 from qshard.chemistry.pyscf_copies import with_one_set_of_integrals
 from qshard.chemistry.pyscf_integrals import (
@@ -24,7 +25,9 @@ from qshard.errors import InputError
 from qshard.model.numbers import whole_number
 
 
-def molecule_from_two_components(pyscf: Any, mean_field: Any, selection: OrbitalChoice) -> Molecule:
+def molecule_from_two_components(
+    pyscf: Any, mean_field: Any, selection: OrbitalChoice, is_own: bool
+) -> Molecule:
     """An active space counts spinors, as the mean field's `mo_coeff` does."""
     if hasattr(mean_field, "with_solvent"):
         raise InputError("a solvent needs an RHF, ROHF or UHF mean field")
@@ -33,6 +36,8 @@ def molecule_from_two_components(pyscf: Any, mean_field: Any, selection: Orbital
     filled = fullest_first[: round(np.sum(mean_field.mo_occ))]
     chosen = _active_spinors(fullest_first, len(filled), selection)
     check_size(-(-len(chosen) // 2), (0, 0))
+    if is_own or isinstance(selection, tuple):
+        _check_whole_shells(mean_field, filled, chosen, is_own)
     core, active = orbitals[:, np.setdiff1d(filled, chosen)], orbitals[:, chosen]
     check_orthonormal(mean_field, np.hstack([core, active]))
 
@@ -58,6 +63,20 @@ def molecule_from_two_components(pyscf: Any, mean_field: Any, selection: Orbital
         determinant = orbitals[:, filled]
         check_determinant_energy(mean_field, determinant @ adjoint(determinant), molecule)
     return replace(molecule, orbital_basis=spinor_basis(mean_field, core, active))
+
+
+def _check_whole_shells(mean_field: Any, filled: Ints, chosen: Ints, is_own: bool) -> None:
+    """Refuse any cut of a shell. Even two spinors of a pi level need not be a Kramers pair."""
+    if np.shape(mean_field.mo_energy) != np.shape(mean_field.mo_occ):
+        return
+    levels, fillings = np.atleast_2d(mean_field.mo_energy, mean_field.mo_occ)
+    if cut := cut_shells(levels, fillings, chosen[None]):
+        orbitals = np.asarray(mean_field.mo_coeff)
+        fock = adjoint(orbitals) @ mean_field.get_fock() @ orbitals
+        if cut := [shell for shell in cut if is_degenerate(fock, shell)]:
+            core, electrons = np.setdiff1d(filled, chosen), int(np.isin(chosen, filled).sum())
+            whole = whole_size(cut, core[None], chosen[None], electrons, capacity=1)
+            raise arbitrary_cut(cut, chosen[None], is_own, whole)
 
 
 def _active_spinors(fullest_first: Ints, electrons: int, selection: OrbitalChoice) -> Ints:
