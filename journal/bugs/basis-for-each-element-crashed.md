@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** Each atom gets its entry and that entry's potential. `--basis "Li: sto-3g, H: 6-31g"` does the same. An atom without an entry is refused, since PySCF would leave it without functions.
 
+**Independent attempt** (by a model). Fifteen forms of the basis gave PySCF's energy or a refusal.
+
 **Test.** `tests/chemistry/test_basis_by_atom.py`

@@ -16,4 +16,6 @@ With `--save-state never`, the search's own vectors first stored all irreps, at 
 We thought that only the square of the breaking terms could do without them. But a training's variance already applies such terms for one irrep at a time, in the second vector. The last step of every such search now does the same.
 A search that has not converged still adds those terms' whole weight, since its state is not in a vector.
 
+**Independent attempt** (by a model). Ranks that were killed in the last step changed no bit of the residual, and searches that 0.4.1 began went on.
+
 **Test.** `tests/api/test_asked_states.py::test_the_variances_of_rough_states_are_measured`, `tests/api/test_asked_states.py::test_the_residual_of_a_rough_state_that_is_not_saved_lacks_the_penalty`, and `tests/api/test_asked_states.py::test_a_residual_has_the_true_part_of_a_broken_symmetry` with the test after it

@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** For a run without the later notes, in such a basis, `nuclear_gradient` and `to_casscf` need `mean_field=`. `solve` does not, since it has just compared the run with its source.
 
+**Independent attempt** (by a model). It only read the change, and saw the test fail on 0.4.1.
+
 **Test.** `tests/api/test_whole_pyscf_objects.py::test_a_run_that_has_not_noted_such_charges_needs_the_mean_field`

@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** The run notes what was asked, and [the integrals are computed in its own orbitals](../stored-orbitals.md).
 
+**Independent attempt** (by a model). Six solves, five of them with optimised orbitals and three with an irrep, went on under another BLAS kernel, and from 0.4.1. A molecule with this note could not be encoded, which is mended.
+
 **Test.** `tests/api/test_stored_orbitals.py`, `tests/api/test_sameness.py::test_a_square_goes_on_where_hartree_fock_ends_in_another_solution`

@@ -261,6 +261,16 @@ def test_no_penalty_moves_a_state_in_nearly_cylindrical_orbitals(irrep, where):
         qshard.analyze(state=1, **where)
 
 
+def test_no_penalty_moves_the_state_of_pyscf_s_solver():
+    molecule, mole = uneven_oxygen("A1g"), gto.M(atom=OXYGEN, spin=2, symmetry=True, verbose=0)
+    problem = molecule.one_body[0], molecule.two_body[0], molecule.orbitals, molecule.electrons
+    with FciSolver(mole, spin_penalty=0.1) as solver:
+        solver.set(orbsym=molecule.point_group.orbitals, wfnsym="A1g")
+        for solve in solver.kernel, solver.kernel, solver.approx_kernel:  # The later ones go on.
+            energy, _ = solve(*problem, ecore=molecule.constant)
+            assert solver.converged and abs(energy - target_energy(molecule)) < 2e-8
+
+
 @pytest.mark.parametrize(
     ("atoms", "spin", "electrons"), [("C 0 0 0; N 0 0 1.4", 1, 9), ("B 0 0 0; C 0 0 1.4", 1, 7)]
 )
@@ -367,7 +377,7 @@ def test_a_symmetry_without_a_guess_is_searched_too(where, monkeypatch):
 
 def test_two_electrons_in_half_of_a_pi_pair_make_no_sigma_state(where):
     field = gto.M(atom="N 0 0 0; N 0 0 1.1", basis="6-31g", symmetry=True, verbose=0).RHF().run()
-    molecule = qshard.load_molecule(field, active_space=(2, 2), irrep="A1g")
+    molecule = qshard.load_molecule(field, orbitals=[6, 7], irrep="A1g")
     assert qshard.exact(molecule, **where).converged
     cas = mcscf.CASCI(field, 2, 2)
     with FciSolver().set(nroots=2, wfnsym="A1g") as cas.fcisolver:

@@ -127,10 +127,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         question = resolve(molecule, wishes.nroots, any_spin=True)
         observables = momentum_operators(question, self.ansatz.spin_order)
         search = dataclasses.replace(self._search(molecule), observables=observables)
-        if wishes.nroots == 1:
-            states = [search.lowest(question, earlier if earlier and earlier.count == 1 else None)]
-        else:
-            states = lowest_states(search, question, earlier)
+        states = lowest_states(search, question, earlier)
         self._last = states[0]
         self.converged = self._last.doubt is None
         if self._last.doubt:

@@ -7,12 +7,13 @@ import numpy as np
 from msgspec import structs
 
 from qshard.api.lowest_state import REFIT_STEPS, RESPONSE_STEPS, StateSearch, TrainedState
-from qshard.api.several_states import aim_at_several, with_starts
+from qshard.api.several_states import aim_at_several, with_other_momenta, with_starts
 from qshard.api.subspace import diagonalised
 from qshard.api.targets import Aim
 from qshard.api.verdict import doubts
 from qshard.api.wanted import Question
 from qshard.chemistry import Ansatz, Molecule, jordan_wigner
+from qshard.chemistry.axial import momentum_meter, with_any_momentum
 from qshard.chemistry.fci import is_cheap, target_energies
 from qshard.chemistry.states.start import with_random_gates, without_forbidden_gates
 from qshard.model.pauli import PauliSum
@@ -23,6 +24,32 @@ def lowest_states(
     search: StateSearch, question: Question, earlier: TrainedState | None
 ) -> list[TrainedState]:
     """Find the states that are asked for. They share one `doubt`, and go on from `earlier`."""
+    if search.ansatz.name == "adapt" and (wider := with_other_momenta(question)):
+        return _above_other_momenta(search, question, wider, earlier)
+    if question.states == 1:
+        return [search.lowest(question, earlier if earlier and earlier.count == 1 else None)]
+    return _several(search, question, earlier)
+
+
+def _above_other_momenta(
+    search: StateSearch, question: Question, wider: Question, earlier: TrainedState | None
+) -> list[TrainedState]:
+    """Train the `wider` question's states, and keep those of the wanted Lz."""
+    molecule, count = question.system, question.states
+    assert isinstance(molecule, Molecule)
+    meter = momentum_meter(molecule)
+    assert meter
+    earlier = earlier and replace(earlier, molecule=with_any_momentum(earlier.molecule))
+    states = _several(search, wider, earlier)
+    is_other = [not meter.is_wanted(state.analysis.observables[-1]) for state in states]
+    kept = np.sort(np.argsort(is_other, kind="stable")[:count])
+    doubt = "a state has another angular momentum" if any(is_other[k] for k in kept) else None
+    return [replace(states[k], molecule=molecule, doubt=states[k].doubt or doubt) for k in kept]
+
+
+def _several(
+    search: StateSearch, question: Question, earlier: TrainedState | None
+) -> list[TrainedState]:
     molecule, order = question.system, search.spin_order
     assert isinstance(molecule, Molecule)
     aim = aim_at_several(question, search.ansatz.name, order)

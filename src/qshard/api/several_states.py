@@ -7,7 +7,7 @@ from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.targets import Aim, group_of_irrep
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
-from qshard.chemistry import SpinLattice, SpinOrder, build_ansatz
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder, build_ansatz
 from qshard.chemistry.axial import axial_momentum, is_nearly_cylindrical, with_any_momentum
 from qshard.chemistry.determinants import Determinants, without_reference
 from qshard.chemistry.operators import spin_weight
@@ -77,20 +77,29 @@ def aim_at_several(question: Question, ansatz: str, spin_order: SpinOrder) -> Ai
     return Aim(wanted, state, penalties, start)
 
 
-def aim_above_other_momenta(question: Question, spin_order: SpinOrder) -> Aim | None:
-    """Aim also at the lower states of another Lz, if a penalty on those would move the wanted ones.
+def with_other_momenta(question: Question) -> Question | None:
+    """Ask also for lower states of another Lz, if a penalty on those would move the wanted ones.
 
     That is so in nearly cylindrical orbitals, where an eigenstate has a trace of another Lz.
     """
     molecule, count = question.system, question.states
     if isinstance(molecule, SpinLattice) or molecule.is_complex:
         return None
-    if not ((axial := axial_momentum(molecule)) and is_nearly_cylindrical(molecule)):
+    if not is_nearly_cylindrical(molecule):
         return None
     if not count < (total := count_with_intruders(molecule, count)) <= MOST_STATES:
         return None
-    aim = aim_at_several(Question(with_any_momentum(molecule), total), "adapt", spin_order)
-    assert aim.state
+    return Question(with_any_momentum(molecule), total)
+
+
+def aim_above_other_momenta(question: Question, spin_order: SpinOrder) -> Aim | None:
+    """Aim at all the states of `with_other_momenta`, and note which of them are wanted."""
+    if not (wider := with_other_momenta(question)):
+        return None
+    molecule, count = question.system, question.states
+    assert isinstance(molecule, Molecule)
+    aim, axial = aim_at_several(wider, "adapt", spin_order), axial_momentum(molecule)
+    assert aim.state and axial
     name, group = state_name(molecule), group_of_irrep(molecule)
     return aim._replace(state=replace(aim.state, name=name, group=group, wanted=(count, axial)))
 
