@@ -2,16 +2,20 @@
 
 import asyncio
 import shutil
+import threading
 import tracemalloc
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 import xxhash
 
+from qshard.cluster.node import file_copier
 from qshard.cluster.node.file_copier import PIECE_BYTES, FileCopier
 from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.storage import hashed_files
 from qshard.storage.retention import Retention, collect_garbage
 from qshard.storage.saved_files import SavedFile
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
@@ -70,12 +74,12 @@ class Disks:
 
 
 def test_a_large_file_takes_the_memory_of_a_few_pieces(disks):
-    file = disks.write(0, bytes(range(251)) * (PIECE_BYTES // 4))
+    file = disks.write(0, bytes(range(251)) * (PIECE_BYTES // 10))
     tracemalloc.start()
     problems = disks.fetch(file)
     _, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert not problems and peak_bytes < 24 * PIECE_BYTES < file.size_bytes / 2
+    assert not problems and peak_bytes < 8 * PIECE_BYTES < file.size_bytes / 2
     assert disks.arrived == {"0.shard": (disks.there / file.name).read_bytes()}
 
 
@@ -92,6 +96,34 @@ def test_a_copy_leaves_the_room_that_is_asked_for(disks):
     file = disks.write(0, b"data")
     problems = disks.fetch(file, spare_bytes=shutil.disk_usage(disks.there).total)
     assert "No space left" in problems[file.name] and not disks.arrived
+
+
+@pytest.fixture
+def side_by_side(monkeypatch):
+    """Let no piece be written until three are about to be."""
+    together = threading.Barrier(3, timeout=60)
+    monkeypatch.setattr(file_copier, "_BYTES_PER_LINE", PIECE_BYTES)
+    monkeypatch.setattr(hashed_files, "fault_point", lambda *_, **__: together.wait())
+
+
+def test_large_files_move_side_by_side(disks, side_by_side):
+    contents = {f"{shard}.shard": bytes([shard]) * 2 * PIECE_BYTES for shard in range(3)}
+    assert not disks.fetch(*(disks.write(*each) for each in enumerate(contents.values())))
+    assert disks.arrived == contents
+
+
+def test_files_that_are_written_side_by_side_leave_the_last_of_a_disk(tmp_path, monkeypatch):
+    def disk_usage(_):
+        return SimpleNamespace(total=100, free=100 - sum(map(len, written())))
+
+    def written():
+        return [path.read_bytes() for path in tmp_path.iterdir()]
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+    writers = [hashed_files.HashedWriter(tmp_path / name, 50, int) for name in "ab"]
+    for writer in writers * 50:
+        writer.move(memoryview(b"x"))
+    assert disk_usage(tmp_path).free >= 5 and "No space left" in writers[1].problem
 
 
 def test_a_copy_that_lands_after_its_run_was_deleted_is_removed(disks):

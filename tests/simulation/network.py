@@ -5,7 +5,10 @@ from collections import deque
 from random import Random
 from types import SimpleNamespace
 
+from qshard import codec
+from qshard.cluster.node.file_copier import FileCopier
 from qshard.cluster.protocol import calls
+from qshard.wire.channel import Channel
 from qshard.wire.cluster_file import LOOPBACK
 from qshard.wire.errors import SilenceError
 from qshard.wire.frames import Frames
@@ -62,6 +65,8 @@ class HostProcess(Process):
         """There is no TLS here, so callers pass the gate at once."""
         port = port or COORDINATOR_PORT + 1
         self.host.listeners[port] = self, gate.make_protocol
+        if gate.lines:
+            self.host.listeners[-port] = self, lambda: StandInLine(gate.lines.start).channel
         return SimpleNamespace(sockets=[SimpleNamespace(getsockname=lambda: (host, port))])
 
     async def create_connection(self, factory, host, port, **_):
@@ -71,6 +76,30 @@ class HostProcess(Process):
             await asyncio.sleep(1)
         protocol.connection_made(end)
         return end, protocol
+
+
+class StandInLine:
+    """A `Line` without its socket and thread. It has the negative of its channels' port."""
+
+    def __init__(self, on_open=lambda _: None):
+        self.channel = Channel(bytes, lambda _: on_open(self))
+
+    async def send(self, data, timeout_s):
+        await self.channel.send(codec.encode(bytes(data)), timeout_s)
+
+    async def receive(self, timeout_s, on_bytes=None):
+        return memoryview(await self.channel.receive(timeout_s))
+
+    def close(self):
+        self.channel.abort()
+
+
+class StandInCopier(FileCopier):
+    async def _dial(self, source):
+        line, (host, port) = StandInLine(), source
+        async with asyncio.timeout(self._timeouts.silence_s):
+            await asyncio.get_running_loop().create_connection(lambda: line.channel, host, -port)
+        return line
 
 
 class End(asyncio.Transport):

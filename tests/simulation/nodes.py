@@ -13,7 +13,7 @@ from qshard.wire import cluster_file
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SiteEtcd
 from tests.simulation import bucket
 from tests.simulation.etcd import Line, Store
-from tests.simulation.network import COORDINATOR_PORT, Host, HostProcess
+from tests.simulation.network import COORDINATOR_PORT, Host, HostProcess, StandInCopier
 from tests.simulation.positions import OwnDiskSettings, StandInDisks
 from tests.simulation.ranks import StandInForkServer
 from tests.simulation.world import Killed
@@ -156,7 +156,7 @@ class Node:
             await agent.run(supervisor)
             self.on_agent_end()
 
-        agent = self._agent = Agent(self._settings, StandInForkServer)
+        agent = self._agent = Agent(self._settings, StandInForkServer, StandInCopier)
         self.agent = self._start("agent", run)
 
     def _start_coordinator(self):

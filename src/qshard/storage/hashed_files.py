@@ -20,8 +20,6 @@ from qshard.storage.saved_files import SavedFile
 from qshard.storage.saved_position import PositionFile
 
 PIECE_BYTES = 4 << 20
-_UNSYNCED_BYTES = 128 << 20
-"""Bounds the page cache that one writer fills, and the length of its last sync."""
 _FREE_SHARE, _MOST_FREE_BYTES = 0.05, 1 << 30
 """No position or copy takes the last of a disk, which the ledger may need."""
 
@@ -102,6 +100,8 @@ class HashedWriter(HashedFile):
     path: Path
     _fault_point = "position.writing"
     _spare_bytes = 0
+    _unsynced_bytes = 128 << 20
+    """Bounds the page cache that one writer fills, and the length of its last sync."""
 
     def __init__(self, path: Path, size_bytes: int, on_progress: Callable[[], None]) -> None:
         super().__init__(path, on_progress)
@@ -109,12 +109,14 @@ class HashedWriter(HashedFile):
 
     def _access(self, piece: memoryview) -> int:
         if not self._offset:
-            self._make_room()
+            make_folder(self.path.parent)
+            self.path.unlink(missing_ok=True)
+        self._require_room()
         fault_point(self._fault_point, file=self.path.name)
         end = self._offset + len(piece)
         with open(self.path, "ab", opener=private_opener) as file:
             file.write(piece)
-            if end == self._size_bytes or end - self._synced >= _UNSYNCED_BYTES:
+            if end == self._size_bytes or end - self._synced >= self._unsynced_bytes:
                 file.flush()
                 os.fsync(file.fileno())
                 self._synced = end
@@ -122,12 +124,11 @@ class HashedWriter(HashedFile):
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         return len(piece)
 
-    def _make_room(self) -> None:
-        make_folder(self.path.parent)
-        self.path.unlink(missing_ok=True)
+    def _require_room(self) -> None:
+        """Look before each piece, since files that are written side by side count the same room."""
         disk = shutil.disk_usage(self.path.parent)
         margin_bytes = self._spare_bytes + min(_FREE_SHARE * disk.total, _MOST_FREE_BYTES)
-        if disk.free < self._size_bytes + margin_bytes:
+        if disk.free < self._size_bytes - self._offset + margin_bytes:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def finish(self) -> None:
@@ -147,6 +148,8 @@ class HashedCopy(HashedWriter):
     """Writes a copy of a saved file, which takes that file's name only if it has its hash."""
 
     _fault_point = "copy.writing"
+    _unsynced_bytes = 32 << 20
+    """The leader takes a long sync for a hung disk, and eight copies may sync at once."""
 
     def __init__(
         self, path: Path, file: SavedFile, spare_bytes: int, on_progress: Callable[[], None]

@@ -9,10 +9,11 @@ from functools import partial
 from typing import Any, Generic, cast
 
 from qshard.wire.addresses import EVERY_ADDRESS
-from qshard.wire.errors import AuthenticationError, WireError
+from qshard.wire.errors import WireError
 from qshard.wire.frames import Frames, Incoming
 from qshard.wire.gate import CallerQueue
-from qshard.wire.lookups import addresses_of
+from qshard.wire.lines import LineServer
+from qshard.wire.lookups import dial_in_turn
 from qshard.wire.tcp_info import TcpInfo, tcp_info
 from qshard.wire.timeouts import scaled_timeout_s
 from qshard.wire.tls import checking_the_secret, tls_context
@@ -212,15 +213,7 @@ async def connect(
         return channel
 
     async with asyncio.timeout(timeout_s):
-        *preferred, last = await addresses_of(host)
-        for address in preferred:
-            try:
-                return await dial(address)
-            except AuthenticationError:
-                raise
-            except OSError:
-                continue
-        return await dial(last)
+        return await dial_in_turn(host, dial)
 
 
 async def listen(
@@ -232,10 +225,12 @@ async def listen(
     label: str,
     kind: Any,
     timeout_s: float,
+    lines: LineServer | None = None,
 ) -> asyncio.Server:
     """Call `serve` for each caller that authenticates within `timeout_s`, and drop the rest.
 
-    The channel is closed when `serve` returns, or raises an `OSError`.
+    The channel is closed when `serve` returns, or raises an `OSError`. With `lines`, the port
+    serves those too.
     """
     serving: set[asyncio.Task[None]] = set()
 
@@ -254,6 +249,6 @@ async def listen(
         task.add_done_callback(serving.remove)
 
     context = tls_context(key, label, is_server=True)
-    gate = CallerQueue(lambda: Channel(kind, start), context, timeout_s)
+    gate = CallerQueue(lambda: Channel(kind, start), context, timeout_s, lines)
     bound = None if host == EVERY_ADDRESS else host  # asyncio would take it for IPv6 alone.
     return await asyncio.get_running_loop().create_server(gate, bound, port, backlog=4096)

@@ -7,6 +7,8 @@ import ssl
 from collections.abc import Callable
 from contextlib import suppress
 
+from qshard.wire.lines import MARK, LineServer
+
 MOST_HANDSHAKES = 128
 """asyncio gives each 0.3 MiB of buffers. Until its turn a caller costs little but a descriptor."""
 _MOST_CALLERS = 4096
@@ -27,7 +29,9 @@ class CallerQueue:
         make_protocol: Callable[[], asyncio.Protocol],
         context: ssl.SSLContext,
         timeout_s: float,
+        lines: LineServer | None = None,
     ) -> None:
+        self.lines = lines
         self.make_protocol, self._context, self._timeout_s = make_protocol, context, timeout_s
         self._most_callers = min(_MOST_CALLERS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._callers: dict[asyncio.Task[None], None] = {}
@@ -55,6 +59,9 @@ class CallerQueue:
             with suppress(OSError):
                 async with asyncio.timeout(self._timeout_s):
                     await _readable(line)
+                    if self.lines and line.recv(1, socket.MSG_PEEK) == MARK:
+                        await self.lines.admit(line)
+                        return
                     self._waiting[turn] = None
                     self._give_turns()
                     await turn.wait()

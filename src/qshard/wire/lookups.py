@@ -3,10 +3,15 @@
 import asyncio
 import socket
 import threading
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from ipaddress import ip_address
+from typing import TypeVar
+
+from qshard.wire.errors import AuthenticationError
+
+T = TypeVar("T")
 
 _under_way: dict[tuple[asyncio.AbstractEventLoop, str], asyncio.Future[list[str]]] = {}
 
@@ -29,6 +34,19 @@ async def addresses_of(host: str) -> list[str]:
         _under_way[loop, host] = asyncio.wrap_future(_begin_lookup(host))
         _under_way[loop, host].add_done_callback(forget)
     return await asyncio.shield(_under_way[loop, host])
+
+
+async def dial_in_turn(host: str, dial: Callable[[str], Awaitable[T]]) -> T:
+    """Dial a host's addresses until one answers."""
+    *preferred, last = await addresses_of(host)
+    for address in preferred:
+        try:
+            return await dial(address)
+        except AuthenticationError:
+            raise
+        except OSError:
+            continue
+    return await dial(last)
 
 
 def failed_lookups(hosts: Iterable[str], timeout_s: float) -> dict[str, OSError]:

@@ -24,7 +24,7 @@ from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.file_copier import FileCopier
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
-from qshard.cluster.node.heap import keep_freed_pages, map_large_buffers
+from qshard.cluster.node.heap import map_large_buffers
 from qshard.cluster.node.hearsay import Hearsay
 from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
@@ -63,7 +63,6 @@ log = logging.getLogger(__name__)
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
     map_large_buffers()
-    keep_freed_pages()
     os._exit(asyncio.new_event_loop().run_until_complete(Agent(settings).run(supervisor)))
 
 
@@ -71,7 +70,10 @@ class Agent:
     """A machine's voice. It is connected to every coordinator, so a new leader has it at once."""
 
     def __init__(
-        self, settings: NodeSettings, monitor: type[ForkServerMonitor] = ForkServerMonitor
+        self,
+        settings: NodeSettings,
+        monitor: type[ForkServerMonitor] = ForkServerMonitor,
+        copier: type[FileCopier] = FileCopier,
     ) -> None:
         self._settings = settings
         self._timeouts = settings.cluster.timeouts
@@ -93,7 +95,7 @@ class Agent:
         self._has_seen_more, self._record_ticket = asyncio.Event(), 0
         self._read_runs: deque[str] = deque()
         """The run of each block that was checked or copied since the last heartbeat."""
-        self._copier = FileCopier(settings, self._read_runs.append, self._collect_in_turn)
+        self._copier = copier(settings, self._read_runs.append, self._collect_in_turn)
         self._shutdown, self._leaves_at = asyncio.Event(), math.inf
         self._stays_until, self._drained_at = -math.inf, math.inf
         self._background: set[asyncio.Task[None]] = set()

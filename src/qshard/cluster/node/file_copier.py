@@ -7,26 +7,28 @@ once it is whole and synced, so ranks never see a part of one.
 import asyncio
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
+from qshard import codec
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
-from qshard.cluster.protocol.files import FilePiece, FileRequest
+from qshard.cluster.protocol.files import PIECE, PROBLEM, FileRequest
 from qshard.faults import fault_point
 from qshard.storage.hashed_files import HashedCopy, HashedReader, sizes_in
 from qshard.storage.ledger import checked_name
 from qshard.storage.saved_files import SavedFile
-from qshard.wire.channel import Channel, connect
+from qshard.wire.lines import Line, dial_line
 
 T = TypeVar("T")
 
-PIECE_BYTES = 768 << 10
-"""Just too small for pages of its own, which would have to be cleared for each piece."""
-_THREADS = 16
+PIECE_BYTES = 2 << 20
+_MOST_LINES, _BYTES_PER_LINE = 8, 32 << 20
+"""A large order's files move side by side, since one thread cannot fill a quick link or disk."""
+_THREADS = 32
 _KEPT_REMOVALS = 256
 
 
@@ -43,7 +45,7 @@ class FileCopier:
         collect: Callable[[orders.CollectGarbage], Awaitable[object]],
     ) -> None:
         self.callers = 0
-        """The machines that are fetching from this one now."""
+        """The lines on which other machines are fetching from this one now."""
         self.has_files = False
         """Whether this machine may have files of which the leader would want another copy."""
         self._settings, self._timeouts = settings, settings.cluster.timeouts
@@ -78,34 +80,47 @@ class FileCopier:
         self.has_files |= bool(sizes)
         return orders.Stock(order.ticket, sizes)
 
-    async def serve(self, channel: Channel[Any], request: FileRequest) -> None:
+    async def serve(self, line: Line) -> None:
         """Send each file that the caller asks for, until it hangs up."""
         self.callers, self.has_files = self.callers + 1, True
+        buffer = memoryview(bytearray(1 + PIECE_BYTES))
+        buffer[0] = PIECE
         try:
             while True:
-                await self._send(channel, request.run, request.file)
-                request = await channel.receive(self._timeouts.setup_s)
+                request = codec.decode(
+                    bytes(await line.receive(self._timeouts.setup_s)), FileRequest
+                )
+                await self._send(line, request, buffer)
         finally:
             self.callers -= 1
 
     async def _fetch(self, order: orders.FetchFiles) -> orders.Fetched:
         """Get the files that this machine lacks. A full disk or a broken link ends the order."""
-        problems, ending, channel, self.has_files = {}, "", None, True
-        with ExitStack() as held:
-            for file in order.files:
-                path = self._path_of(order.run, file)
-                async with self._turns.setdefault(path, asyncio.Lock()):
-                    problem = ending or await self._on_disk(self._flaw_of, order, file)
-                    if problem and order.source and not ending:
-                        try:
-                            if channel is None:
-                                channel = await self._dial(order.source)
-                                held.callback(channel.abort)
-                            problem = await self._receive(channel, order, file)
-                        except OSError as error:
-                            problem = ending = str(error) or "the sender does not answer"
-                if problem:
-                    problems[file.name] = problem
+        problems, ending, files, self.has_files = {}, "", iter(order.files), True
+
+        async def fetch_in_turn() -> None:
+            nonlocal ending
+            line = None
+            with ExitStack() as held:
+                for file in files:
+                    path = self._path_of(order.run, file)
+                    async with self._turns.setdefault(path, asyncio.Lock()):
+                        problem = ending or await self._on_disk(self._flaw_of, order, file)
+                        if problem and order.source and not ending:
+                            try:
+                                line = line or held.enter_context(
+                                    closing(await self._dial(order.source))
+                                )
+                                problem = await self._receive(line, order, file)
+                            except OSError as error:
+                                problem = ending = (
+                                    ending or str(error) or "the sender does not answer"
+                                )
+                    if problem:
+                        problems[file.name] = problem
+
+        lines = 1 + sum(file.size_bytes for file in order.files) // _BYTES_PER_LINE
+        await asyncio.gather(*(fetch_in_turn() for _ in range(min(lines, _MOST_LINES))))
         return orders.Fetched(order.ticket, problems)
 
     def _flaw_of(self, order: orders.FetchFiles, file: SavedFile) -> str:
@@ -114,38 +129,36 @@ class FileCopier:
             return reader.check(file)
         return "" if reader.has_size(file.size_bytes) else f"{reader.path} is missing"
 
-    async def _dial(self, source: orders.Endpoint) -> Channel[FilePiece]:
+    async def _dial(self, source: orders.Endpoint) -> Line:
         key, timeout_s = self._settings.cluster.key, self._timeouts.silence_s
-        return await connect(
-            *source, key=key, label=orders.LABEL, kind=FilePiece, timeout_s=timeout_s
-        )
+        return await dial_line(*source, key=key, label=orders.LABEL, timeout_s=timeout_s)
 
-    async def _send(self, channel: Channel[Any], run: str, file: SavedFile) -> None:
-        reader = self._reader_of(run, file)
+    async def _send(self, line: Line, request: FileRequest, buffer: memoryview) -> None:
+        file, timeout_s = request.file, self._timeouts.ledger_s
+        reader = self._reader_of(request.run, file)
         for at in range(0, file.size_bytes or 1, PIECE_BYTES):
-            piece = bytearray(min(PIECE_BYTES, file.size_bytes - at))
-            await self._on_disk(reader.move, memoryview(piece))
-            if at + len(piece) == file.size_bytes:
+            record = buffer[: 1 + min(PIECE_BYTES, file.size_bytes - at)]
+            await self._on_disk(reader.move, record[1:])
+            if at + PIECE_BYTES >= file.size_bytes:
                 reader.require(file)
             if reader.problem:
-                return channel.post(FilePiece(b"", reader.problem))
+                problem = reader.problem.encode(errors="replace")
+                return await line.send(bytes([PROBLEM]) + problem, timeout_s)
             fault_point("copy.sending", file=Path(file.name).name)
-            await channel.send(FilePiece(bytes(piece)), self._timeouts.ledger_s)
+            await line.send(record, timeout_s)
         return None
 
-    async def _receive(
-        self, channel: Channel[FilePiece], order: orders.FetchFiles, file: SavedFile
-    ) -> str:
+    async def _receive(self, line: Line, order: orders.FetchFiles, file: SavedFile) -> str:
         """Return why the sender has no intact copy, if so. Raise `OSError` for all else."""
-        note = partial(self._on_progress, order.run)
+        note, timeout_s = partial(self._on_progress, order.run), self._timeouts.silence_s
         copy = HashedCopy(self._path_of(order.run, file), file, order.spare_bytes, note)
         note()
-        channel.post(FileRequest(order.run, file))
+        await line.send(codec.encode(FileRequest(order.run, file)), timeout_s)
         try:
             for _ in range(0, file.size_bytes or 1, PIECE_BYTES):
-                if (piece := await channel.receive(self._timeouts.silence_s)).problem:
-                    return piece.problem
-                await self._on_disk(copy.move, memoryview(piece.data))
+                if (record := await line.receive(timeout_s, note))[0] == PROBLEM:
+                    return str(record[1:], "utf-8")
+                await self._on_disk(copy.move, record[1:])
                 if copy.problem:
                     break
         finally:

@@ -2,8 +2,7 @@
 
 import ctypes
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
-_KEPT_BYTES = 8 << 20
+_M_MMAP_THRESHOLD = -3
 _LARGE_BYTES = 1 << 20
 
 
@@ -14,8 +13,3 @@ def map_large_buffers() -> None:
     small blocks that stay, and ever more of their room is too broken up to be used again.
     """
     ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, _LARGE_BYTES)
-
-
-def keep_freed_pages() -> None:
-    """Keep a little free heap, or each piece of a file that is copied would need new pages."""
-    ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, _KEPT_BYTES)

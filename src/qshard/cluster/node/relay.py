@@ -18,7 +18,6 @@ from qshard import codec
 from qshard.cluster.node.kernel_sharing import serve_kernels
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
-from qshard.cluster.protocol.files import FileRequest
 from qshard.cluster.protocol.kernels import KernelRequest
 from qshard.faults import fault_point
 from qshard.numerics.code_files import CodeSet
@@ -26,11 +25,12 @@ from qshard.wire import clock
 from qshard.wire.channel import Channel, connect, listen
 from qshard.wire.cluster_file import Timeouts
 from qshard.wire.errors import WireError
+from qshard.wire.lines import Line, LineServer
 
 _MOST_TRANSFERS = 8
 """At one time, which bounds the memory and the work of a leader that all machines ask."""
 
-_Wanted: TypeAlias = orders.Relayed | KernelRequest | FileRequest
+_Wanted: TypeAlias = orders.Relayed | KernelRequest
 
 log = logging.getLogger(__name__)
 
@@ -119,7 +119,7 @@ class Relay:
     async def open_port(
         self,
         kernels: Callable[[], CodeSet | None] = lambda: None,
-        serve_files: Callable[[Channel[Any], FileRequest], Awaitable[None]] | None = None,
+        serve_files: Callable[[Line], Awaitable[None]] | None = None,
     ) -> None:
         """Serve the machines that ask for an order, for the `kernels`, or for saved files."""
 
@@ -127,10 +127,8 @@ class Relay:
             wanted = await channel.receive(self._timeouts.silence_s)
             if isinstance(wanted, KernelRequest):
                 await serve_kernels(kernels(), wanted, channel, self._timeouts.silence_s)
-            elif isinstance(wanted, orders.Relayed):
+            else:
                 await self._store.serve(channel, wanted)
-            elif serve_files:
-                await serve_files(channel, wanted)
 
         cluster, ports = self._settings.cluster, self._settings.rank_ports
         try:
@@ -142,6 +140,7 @@ class Relay:
                 label=orders.LABEL,
                 kind=_Wanted,
                 timeout_s=self._timeouts.connect_s,
+                lines=serve_files and LineServer(serve_files, cluster.key, orders.LABEL),
             )
         except OSError as error:
             log.warning("this machine cannot pass plans or files on to others: %s", error)
