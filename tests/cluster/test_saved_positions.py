@@ -250,6 +250,31 @@ def test_a_step_is_recorded_and_restored_after_a_quick_test_of_its_machines(stan
     assert went_on(cluster.client) == [True] and "damaged" not in "".join(said(seen, "failed"))
 
 
+@pytest.mark.parametrize("lost", [1, 2])
+def test_a_position_of_unequal_machines_outlives_the_disk_of_each(standing, arm, lost):
+    cluster = standing(timeouts=replace(EAGER, refuse_s=600))
+    for index in 0, 1, 2:
+        cluster.start(index, slots=index)
+    save = ForcedSave(arm, step=2, phase="backward")
+    events = train(cluster.client, "a", 2, ranks=3, min_ranks=3)
+    save.make()
+    lose_with_its_disk(cluster, f"n{lost}")
+    cluster.start(3, slots=lost)
+    assert_matches_reference_run(cluster.client, "a", list(events), planned_ranks=3)
+    assert went_on(cluster.client) == [True]
+
+
+def test_a_rank_that_dies_while_its_position_is_copied_costs_at_most_the_step(standing, arm):
+    spot, save = Spot(standing, spares=0), ForcedSave(arm, step=2, phase="hamiltonian")
+    spot.train(3, min_ranks=2)
+    writing = arm("position.writing", "damage", rank=0)  # It only counts.
+    copying = arm("copy.writing", "hang", file="000000.position.part")
+    save.begin()
+    eventually(lambda: copying.firings)
+    descendant(writing.firings[0].pid).kill()
+    finish(spot)
+
+
 def test_a_position_outlives_the_only_machine_of_its_run(standing, arm):
     spot, save = Spot(standing, spares=0), ForcedSave(arm, step=2, phase="backward")
     events = train(spot.client, "a", 2, ranks=1)

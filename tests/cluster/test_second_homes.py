@@ -200,6 +200,35 @@ def test_copies_make_way_for_a_save_that_finds_a_disk_full(standing, arm):
     assert len(said(list(events), "failed")) == 1 and has_two_homes(cluster, "a")
 
 
+def test_the_copies_of_other_runs_make_way_too_until_the_run_has_ended(standing, arm):
+    cluster = started(standing, 2, set_aside_s=0.5)
+    options = {"ranks": 2, "min_ranks": 2}
+    list(train(cluster.client, "resting", 1, **options))
+    arm("shard.writing", "disk_full", node="n1")
+    again = arm("shard.writing", "pause", node="n2", epoch=2)
+    events = train(cluster.client, "a", 1, **options)
+    rank = descendant(eventually(lambda: again.firings)[0].pid)
+    looks = arm("shard.folder", "damage", times=4, node="n2")  # Each is a try to copy again.
+    eventually(lambda: len(looks.firings) == 4)
+    holders = [[*map(node_of, paths)] for paths in copies_of(cluster, "resting")]
+    assert holders == [["n1", "n2"], ["n2"]]
+    rank.resume()
+    assert len(said(list(events), "failed")) == 1
+    eventually(lambda: has_two_homes(cluster, "resting"))
+
+
+def test_a_copy_makes_no_way_if_the_other_is_on_a_machine_that_is_to_leave(standing, arm):
+    cluster = started(standing, 2)
+    list(train(cluster.client, "a", 1, ranks=2, min_ranks=2))
+    cluster.client.drain("n2")
+    arm("shard.writing", "disk_full")
+    again = arm("shard.writing", "hang", epoch=cluster.client.look_up("a")[1].epoch + 2)
+    arm("copy.writing", "disk_full", times=1000)
+    train(cluster.client, "a", 2, ranks=1, min_ranks=1)
+    eventually(lambda: again.firings)
+    assert has_two_homes(cluster, "a")
+
+
 def test_a_machine_whose_disk_hangs_is_passed_over(standing, arm):
     cluster = started(standing, 3, silence_s=3)
     arm("copy.writing", "hang")

@@ -106,18 +106,20 @@ def test_the_states_of_two_machines_meet(standing, storage):
     assert repairs(cluster, "a") + repairs(cluster, "b") == 0
 
 
-@pytest.mark.parametrize("priority", [0, 1])
-def test_the_files_of_a_busy_machine_are_read_whether_or_not_its_run_lends_a_slot(
-    standing, priority
+@pytest.mark.parametrize(("priority", "may_copy"), [(0, False), (1, False), (1, True)])
+def test_a_busy_machine_is_given_up_only_if_it_lends_no_slot_and_no_copy_can_be_made(
+    standing, arm, priority, may_copy
 ):
     cluster = started(standing, 1, refuse_s=2)
+    if not may_copy:
+        arm("copy.writing", "io_error", times=ENDLESS)
     search(cluster, "a")
     expected = analysis(cluster)
     train(cluster.client, "busy", 10**6, ranks=1, priority=priority)
     eventually(lambda: cluster.client.status("busy").step)
     cluster.start(2)
     search(cluster, "beside")
-    assert analysis(cluster) == expected and repairs(cluster, "a") == 0
+    assert analysis(cluster) == expected and repairs(cluster, "a") == (0 if may_copy else priority)
 
 
 @pytest.mark.parametrize("fault", ["machine", "leader", "stop"])
@@ -182,18 +184,25 @@ def test_states_are_computed_at_the_highest_priority_that_waits_for_them(standin
     assert repairs(cluster, "a") == 1
 
 
-def test_a_request_outlasts_resumes_that_interrupt_its_repair(standing, arm):
+@pytest.mark.parametrize("are_removed", [False, True])
+def test_a_request_outlasts_resumes_that_interrupt_its_repair(standing, arm, are_removed):
     cluster = started(standing, 2)
+    if not are_removed:
+        arm("copy.writing", "io_error", times=ENDLESS)
     search(cluster, "a")
     expected = analysis(cluster)
     cluster.client.drain(homes(cluster, "a")[0])
-    remove_files(cluster)
+    if are_removed:
+        remove_files(cluster)
     held = arm("rank.request", "pause", times=3, step=3)
     with ThreadPoolExecutor(1) as pool:
         reading = pool.submit(analysis, cluster)
         for count in range(3):
             eventually(lambda count=count: len(held.firings) > count)
-            cluster.client.resume("a", 1000 + count).close()
+            if are_removed:  # It then has the states to compute itself.
+                cluster.client.resume("a", 1000 + count).close()
+            else:
+                list(cluster.client.resume("a"))
         assert reading.result() == expected
 
 

@@ -65,8 +65,8 @@ class CallHandler:
 
     async def keep_removing_deleted(self) -> None:
         """Remove the files that nothing needs, and copy those that are short of a home."""
-        homes = self._runs.context.store.homes
-        mending = [homes.keep_mending(self._runs.files_of)] if homes else []
+        runs, homes = self._runs, self._runs.context.store.homes
+        mending = [homes.keep_mending(runs.files_of, runs.scheduler.job_of)] if homes else []
         await asyncio.gather(self._changes.keep_removing_deleted(), *mending)
 
     async def keep_reading_runs(self) -> None:

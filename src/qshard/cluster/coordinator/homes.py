@@ -7,7 +7,8 @@ import asyncio
 import logging
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Set
+from contextlib import suppress
 from itertools import accumulate
 from typing import NamedTuple, NoReturn
 
@@ -53,6 +54,11 @@ class Homes:
         """Those that still did afterwards."""
         self._extra_saves = Counter[str]()
         """For each run, the further saves for which copies leave room, since a disk was full."""
+        self._crowded: dict[str, set[str]] = {}
+        """For each run that is at work, the machines on which it needs the room of other copies."""
+        self._removing = asyncio.Lock()
+        """Two removals at once could each count on the copy that the other takes."""
+        self._files_of: Callable[[str], Writers] = lambda _: {}
         self._overdue_at = math.inf
 
     def is_home(self, machine: Machine) -> bool:
@@ -79,6 +85,8 @@ class Homes:
         lone = {file: own for file, own in holders.items() if len(own) < _HOMES}
         if problem and not lost_on():
             await self.copies.drop_damaged(run, lone)
+        if not problem and (others := self._crowded.keys() - {run}):
+            problem = f"to the disks whose room {min(others)} needs"
         is_settled = not lone and self._are_at_home(holders)
         return Safety(not lone, is_settled, problem if lone else "", lost_on())
 
@@ -137,23 +145,46 @@ class Homes:
             await self._spread(run, files, holders, self.is_home)
         return is_whole
 
-    async def make_room(self, run: str, files: Writers, names: Container[str]) -> None:
-        """Remove the run's copies from these machines, on one of which a save has found no room."""
+    async def make_room(self, run: str, files: Writers, names: Collection[str]) -> None:
+        """Remove copies from these machines, on one of which a save of the run has found no room.
+
+        Those of other runs go too, unless the run has some there and this is its first full disk.
+        """
         self._extra_saves[run] = min(self._extra_saves[run] + 1, _MOST_EXTRA_SAVES)
+        async with self._removing:
+            if await self._remove_copies(run, files, names) and self._extra_saves[run] == 1:
+                return
+            machines = [each for each in self._membership.machines.values() if each.name in names]
+            others = {other for each in machines for other in self.copies.runs_on.get(each, ())}
+            for other in sorted(others - {run}):
+                self._crowded.setdefault(run, set()).update(names)
+                with suppress(UnavailableError):
+                    theirs = await asyncio.to_thread(self._files_of, other)
+                    await self._remove_copies(other, theirs, names)
+
+    async def _remove_copies(self, run: str, files: Writers, names: Collection[str]) -> bool:
+        """Leave each file a home, and its writer's original. Tell whether any copy went."""
         shares: defaultdict[Machine, list[SavedFile]] = defaultdict(list)
         for file, own in (await self.copies.find(run, files)).items():
             copies = [each for each in own if each.name in names and each.name != files[file]]
-            for machine in copies[: len(own) - 1]:
+            for machine in copies[: max(0, sum(map(self.is_home, own)) - 1)]:
                 shares[machine].append(file)
         await self.copies.discard(run, shares)
         self._short.add(run)
+        return bool(shares)
+
+    def _needs_room_on(self, name: str, but: str) -> bool:
+        return any(name in names for run, names in self._crowded.items() if run != but)
 
     def mend_soon(self, runs: Iterable[str]) -> None:
         self._due |= dict.fromkeys(sorted(runs))
 
-    async def keep_mending(self, files_of: Callable[[str], Writers]) -> None:
+    async def keep_mending(
+        self, files_of: Callable[[str], Writers], is_at_work: Callable[[str], object]
+    ) -> None:
         """Make the copies again that machines take with them. `files_of` reads the ledger."""
-        await asyncio.gather(self._keep_watching(), self._keep_copying(files_of))
+        self._files_of = files_of
+        await asyncio.gather(self._keep_watching(is_at_work), self._keep_copying())
 
     @property
     def _leavers(self) -> list[Machine]:
@@ -169,11 +200,12 @@ class Homes:
         is_settled = has_gathered and membership.quiet_s >= timeouts.settle_s
         return is_settled or clock.now() >= self._overdue_at or bool(self._leavers)
 
-    async def _keep_watching(self) -> NoReturn:
+    async def _keep_watching(self, is_at_work: Callable[[str], object]) -> NoReturn:
         """Note the runs on each machine that goes, and keep a node with notice for their copies."""
         before: dict[Machine, None] = {}
         timeouts, retry_at, runs_on = self._timeouts, 0.0, self.copies.runs_on
         while True:
+            self._crowded = {run: names for run, names in self._crowded.items() if is_at_work(run)}
             homes = dict.fromkeys(filter(self.is_home, self._membership.machines.values()))
             for machine in before.keys() - homes.keys():
                 self.mend_soon(runs_on.get(machine, ()))
@@ -188,7 +220,7 @@ class Homes:
             before = homes
             await asyncio.sleep(timeouts.heartbeat_s / 2)
 
-    async def _keep_copying(self, files_of: Callable[[str], Writers]) -> NoReturn:
+    async def _keep_copying(self) -> NoReturn:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s / 2)
             while self._due and self._may_mend:
@@ -196,7 +228,7 @@ class Homes:
                 del self._due[run]
                 self._short.add(run)
                 try:
-                    files = await asyncio.to_thread(files_of, run)
+                    files = await asyncio.to_thread(self._files_of, run)
                 except UnavailableError as error:
                     log.warning("cannot look after the copies of %s yet: %s", run, error)
                 else:
@@ -231,6 +263,7 @@ class Homes:
         """
         machines, writers = list(self._membership.machines.values()), {*files.values()}
         takers = {m for m in machines if self.is_home(m) and not self.copies.is_shunned(m)}
+        takers -= {m for m in takers if self._needs_room_on(m.name, but=run)}
         rings = _Ring(machines, {m for m in takers if m.name in writers}), _Ring(machines, takers)
 
         def targets(_: SavedFile, own: list[Machine], source: Machine) -> Iterable[Machine]:
