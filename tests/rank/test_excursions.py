@@ -10,6 +10,7 @@ from qshard.placement.costs import PLANNED
 from qshard.placement.moves import Remap
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate, Prepare
+from qshard.rank.state import LocalState
 from qshard.storage.state import StoredState
 from tests.rank.test_overlap import fingerprint, plain, planned, tiny_pieces  # noqa: F401
 from tests.rank.test_take_over import Relay
@@ -84,3 +85,17 @@ def test_a_new_worker_goes_on_from_the_middle_of_an_excursion(tmp_path, placed):
     (outcome, handovers), *_ = run_on_mesh(serve, [1, 1, 1], threads=1, deadline_s=600)
     assert outcome.gradient.tobytes() == plain("rotated")[1]
     assert handovers > len(plan.phases["hamiltonian"].passes)
+
+
+def test_a_sweep_that_is_given_all_shards_runs_on_the_home_group(placed):
+    """The probe of a machine's speed times passes so."""
+    program = Program(planned("complex")[0], placed("complex", 3))
+
+    def lengths(mesh):
+        state, seen, sweep = LocalState(program, mesh, 1), [], program.sweeps["forward"]
+        sweep._home.run = lambda work, *_: seen.append(len(work.psi))
+        sweep.run(state.work, slice(1))
+        return seen
+
+    home = program.placement.ownership.home << program.placement.ownership.shard_bits
+    assert run_on_mesh(lengths, [3]) == [[home]] * 3

@@ -15,7 +15,8 @@ from qshard.compiler import full_planner
 from qshard.compiler.operators import planner
 from qshard.compiler.planner import make_plan
 from qshard.errors import AttemptError, InputError
-from qshard.exchange import exchanger
+from qshard.exchange import arena, exchanger
+from qshard.exchange import mesh as meshes
 from qshard.exchange.exchanger import Exchanger
 from qshard.exchange.link_worker import LinkWorker
 from qshard.exchange.mesh import Mesh
@@ -310,3 +311,18 @@ def test_work_that_bridges_two_remaps_is_done_once_if_the_cores_fill_up_now_and_
     answers = itertools.cycle([False, True, False])
     monkeypatch.setattr(LocalState, "_is_busy", lambda _: next(answers))
     assert fingerprint(kind, 0, 4, transport="tcp") == plain(kind)
+
+
+@pytest.mark.skipif(not arena.is_supported(), reason="needs the arena")
+def test_remaps_inside_a_machine_are_direct_swaps(monkeypatch):
+    counts, find = multiprocessing.RawArray("i", 2), arena.Arena.addresses_of
+
+    def counting(*arguments):
+        found = find(*arguments)
+        counts[found is not None] += 1
+        return found
+
+    monkeypatch.setattr(meshes, "HUGE_PAGE_BYTES", 0)
+    monkeypatch.setattr(arena.Arena, "addresses_of", counting)
+    assert fingerprint("real", 0, 2) == plain("real")
+    assert counts[1] and not counts[0]

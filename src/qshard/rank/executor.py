@@ -153,9 +153,11 @@ class Executor:
     def _vectors(self, scope: Scope) -> list[Floats]:
         """Return the scope's part of psi, and of lam if it is in use."""
         work, ownership = self.state.work, self.state.ownership
+        vectors = [vector for vector in (work.psi, work.lam) if vector is not None]
+        if scope == "all":
+            return vectors  # No views of them, since the arena knows its vectors by identity.
         home = ownership.home << ownership.shard_bits
-        part = {"all": slice(None), "home": slice(home), "overflow": slice(home, None)}[scope]
-        return [vector[part] for vector in (work.psi, work.lam) if vector is not None]
+        return [vector[:home] if scope == "home" else vector[home:] for vector in vectors]
 
     @cached_property
     def _background(self) -> BackgroundPasses:

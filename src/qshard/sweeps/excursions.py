@@ -16,9 +16,9 @@ class SweepWithExcursions:
         self.scratch_doubles = max(home.scratch_doubles, overflow.scratch_doubles)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
-        """Run the passes on one of the workspace's `ranges`."""
+        """Run the passes on the first range of the workspace only."""
         sweep = self._home if work.first_index < self._first_overflow else self._overflow
-        sweep.run(work, passes, part)
+        sweep.run(next(work.ranges()), passes, part)
 
     def refilled(self, integrals: SpinIntegrals) -> Sweep:
         home, overflow = (cast(Refillable, own) for own in (self._home, self._overflow))
