@@ -1,0 +1,77 @@
+# One schedule of computing and sending
+
+**Problem.** Nine files rewrote one list of actions in turn: hops, direct runs, pipelines, bridges, short runs and excursions. The ranks and the forecast each assembled the result.
+Every planned way to send less (copies of psi, psi lent in rounds, a second home) would have been one more special case.
+
+**Choice.** Tasks name their buffers and the bits that may cut them. One rule cuts them, and a simulation of two queues orders them ([the schedule](../docs/internals/schedule.md)).
+The order is static, so that all ranks start their exchanges alike, a request can be replayed, and the forecast prices the very list that runs.
+
+## The order, by forecast
+
+48 cases: six families at 24 to 44 qubits, on 4 to 512 ranks, even and uneven counts, and links of 0.4 to 200 Gbit/s. Five were ordered for 25 Gbit/s and priced on a slower link.
+Figures are steps over those of the old order, which the new prices reproduce within 1.4%.
+
+| Option | Mean | Worst |
+| --- | --- | --- |
+| Greedy queues, ordered for the link's whole time | 0.998 | 1.025 |
+| The link taken as 2, 1.5, 0.75 and 0.5 times as slow | 1.014, 1.008, 0.994, 0.999 | 1.077, 1.056, 1.019, 1.040 |
+| Up to 5, 6 or 8 bits in a task, for 4 | 0.998 | 1.025 |
+| Ordered for the time in which sending leaves the cores idle | 0.993 | 1.019 |
+| And the cores leave a long task for later, if it has time to spare | **0.992** | 1.012 |
+| And they serve the exchange that needs least work, not the earliest | **0.992** | 1.012 |
+
+Without the fifth row, a home group's pass began just before an excursion's remap arrived, and left the link idle. The last row matters for borrowed rounds: serving the earliest
+exchange filled all buffers and then emptied them, and exposed 4 to 6 rounds of 12. Now one is exposed, as in the order that was written by hand.
+
+| Site, forecast seconds | Old | New |
+| --- | --- | --- |
+| 38 qubits, 512 ranks, 7.5 Gbit/s: `su2-linear`, `ladder`, `scramble` | 114.5, 89.7, 512.6 | 114.1, 89.4, 511.8 |
+| 40 qubits, 32 ranks, 30 Gbit/s: `uccsd`, `lucj`, `uccsd-mp2` | 33.6, 60.5, 136.2 | 33.6, 58.6, 136.1 |
+| 44 qubits, 32 ranks, 200 Gbit/s, the same three | 77.3, 173.9, 217.6 | 76.6, 170.5, 215.8 |
+
+Those are of the first row. Making and pricing a schedule takes about half as long as before.
+
+**Pauses.** A general order need never empty the link, and forcing it to would have put a barrier after each remap. So only ranks that do pause wait for their pieces.
+
+## Measured
+
+`benchmarks.limited_links` on 16 namespaces with one vCPU each at 500 Mbit/s, on a quiet EPYC. Seconds a step, in three alternating runs. The last energies had the same bits.
+
+| Workload | Old | New |
+| --- | --- | --- |
+| `su2-linear-24` | 5.15, 4.51, 4.97 | 4.51, 4.50, 4.37 |
+| `ladder-24` | 4.67, 4.07, 4.51 | 3.78, 3.83, 3.80 |
+| `uccsd-28` | 2.20, 2.07, 2.13 | 2.16, 2.04, 2.01 |
+| `lucj-28` | 3.52, 2.79, 3.30 | 2.81, 2.82, 2.75 |
+
+Other namespaces ran beside them, and loaded the machine differently for the two versions. So we count this as no loss, and not as a gain. On one rank `ladder-26` took 2.39 s before and 2.26 after.
+
+The same runs found two faults that all tests had passed. Both are mended, and **these runs were not repeated**.
+
+| Seen | Cause |
+| --- | --- |
+| On one machine, `uccsd-30` on 8 ranks took 1.63 s for 1.42, and `ladder-26` on 7 took 4.24 for 4.02, all of it in exchanges | Remaps got views of the vectors. The arena knows its own by identity, so they fell back to the rings |
+| On 15 namespaces `ladder-26` ran on only 8 ranks (16.3 s for 13.5), and `uccsd-mp2-28` after it took 18.4 for 10.2 | Probably the probe, which ran a home group's sweep on all of a rank's shards. We found that by reading, since the logs were gone |
+
+## Pricing plans by their schedules: not adopted
+
+The forecast prices schedules, but the planner still adds up work and bytes. We tried it on up to 66 plans ([the patch](one-schedule/planner_prices.patch)), and forecast each choice on one machine and on three networks.
+
+| The planner counts | Best | Worst |
+| --- | --- | --- |
+| All hidden time | 0.95 | 1.29, on one machine |
+| The same, with the busiest link alone | 0.82 | 1.29 |
+| Half or a quarter of it, and all if the network is known | 0.88 | 1.29 |
+| 0.4 of it, among options that lose at most 10% if nothing is hidden | 0.88 | 1.01 |
+
+We had expected a better price to choose better. But a plan must serve any network, and hidden time makes uneven shards look free, which on one machine they are not. Most choices did not change at all.
+The last row is the patch. It still breaks the bound on the busiest link of 60 ranks out of 64, divides by zero for plans without work, and lets calibrated rates reach the planner through the choice of hops.
+
+## What keeps an order of its own
+
+| What | Why |
+| --- | --- |
+| Direct passes, on a second team | A round is far shorter than a slice of the passes beside it. One thread would starve the link, or need much larger buffers |
+| Streams | Ranks have unequal numbers of blocks, and rounds would add a copy on one machine |
+
+Neither alternative was built. The schedule and its executor are about as long as the code that they replace.
