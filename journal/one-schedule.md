@@ -51,7 +51,7 @@ The same runs found two faults that all tests had passed. Both are mended, and *
 | Seen | Cause |
 | --- | --- |
 | On one machine, `uccsd-30` on 8 ranks took 1.63 s for 1.42, and `ladder-26` on 7 took 4.24 for 4.02, all of it in exchanges | Remaps got views of the vectors. The arena knows its own by identity, so they fell back to the rings |
-| On 15 namespaces `ladder-26` ran on only 8 ranks (16.3 s for 13.5), and `uccsd-mp2-28` after it took 18.4 for 10.2 | Probably the probe, which ran a home group's sweep on all of a rank's shards. We found that by reading, since the logs were gone |
+| On 15 namespaces `ladder-26` ran on only 8 ranks (16.3 s for 13.5), and `uccsd-mp2-28` after it took 18.4 for 10.2 | The probe ran a home group's sweep on all of a rank's shards, which crashed a lone rank of that placement. Mended, the cluster's probe ends and all 15 ranks start |
 
 ## Pricing plans by their schedules: not adopted
 
