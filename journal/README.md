@@ -98,6 +98,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [first-touch.md](first-touch.md) | Why a forward run waited for its memory |
 | | [peer-links.md](peer-links.md) | Chunks, checksums and peers in flight over TCP |
 | | [overlap.md](overlap.md) | Computing while a remap is on the wire |
+| | [one-schedule.md](one-schedule.md) | One rule and two queues for all computing and sending |
 | | [small-messages.md](small-messages.md) | Posting, hops, and ranks that share a machine |
 | | [sector-remaps.md](sector-remaps.md) | What 16 ranks cost a sector, and how many global bits to take |
 | | [wire.md](wire.md) | Authentication |
