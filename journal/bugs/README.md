@@ -345,6 +345,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A repeated `export` made private files readable](export-again-opened-private-files.md)
 - [`export` on a full disk left a cut file](export-on-a-full-disk-cut-a-file.md)
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
+- [Files that were written side by side could take the last of a disk](files-written-side-by-side-take-the-last-of-a-disk.md)
 - [The final figures of `solve` depended on the ranks that the run ended on](final-figures-depended-on-the-last-ranks.md)
 - [On three ranks of a plan for four, the first machine is set aside for a slow link](first-of-three-ranks-judged-slow.md)
 - [The client's full CI skipped a degenerate state](full-ci-of-the-client-skipped-a-degenerate-state.md)
