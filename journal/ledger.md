@@ -48,7 +48,7 @@ with a load of 16 to 40. Ranges are over the four quarters of the run.
 | Storing the blobs | 0.37 s | 3.3 s |
 | Reading the whole history | 0.03 s | 1.0 s |
 
-The supervisor compacts etcd every hundred revisions. Freed pages are used again, so this run never
+In this run the supervisor compacted etcd every hundred revisions. Stamps have since doubled their rate, so it is now two hundred. Freed pages are used again, so this run never
 needed defragmenting. A member's memory is mostly the 6,000 Raft entries that etcd keeps; its default
 of 100,000 would have been 7.6 GB of entries alone.
 

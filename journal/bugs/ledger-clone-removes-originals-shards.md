@@ -20,4 +20,6 @@ An independent test showed one more gap in 0.4.1: a clone that no node with the 
 The ledger now keeps its last 64 terms, and a note must be by the leader that wrote that entry of this ledger's lease. A leader stores its term and then renews its lease before it leaves a note, so no successor can have missed it.
 Storing the term before the election would also have stored the losers, which then claim entries that they never wrote.
 
+An independent attempt, by a model, killed or paused six leaders in a row, and none took its ledger for a clone. It made no real clone.
+
 **Test.** `tests/cluster/test_clones.py`. `tests/storage/etcd/test_traceless_faults.py::test_a_clone_does_not_own_the_shard_files_of_an_original_that_has_not_run_since` is expected to fail.

@@ -15,4 +15,7 @@ Storing them in batches was considered. It saves a write for each report, but a 
 A false alarm stops the cluster, so every doubt passes. A stamp counts as missing only between the first and last positions that the log has for its generation, since a folder that is imported late brings its runs but not its stamps.
 Damage makes the log begin anew. A stamp that could not be stored, as on a full disk, shows that by its remainder, and so do those of 0.4.1.
 
+An independent attempt, by a model, killed or paused six leaders in a row beside clients with old stamps, and saw no false alarm. The write delays only the report, and not the next step.
+In one pair of runs on a busy machine, a step of 12 qubits took 8.0 ms for 0.4.1's 7.8 on a folder, and 6.2 for 6.0 on etcd. The stamps did make etcd compact sooner, so its interval was doubled.
+
 **Test.** `tests/cluster/test_alarm.py::test_a_restore_with_memory_is_noticed_by_the_next_leader`, and the tests of false alarms beside it. The restore is played on the leader's objects and the log's files, and not on a virtual machine.

@@ -29,4 +29,8 @@ In 0.4.1 such a `reached` still failed `delete`, which removes the run's tally. 
 And a copied ledger had no tally that counted until it was led. A copy that took its tallies last has the same bytes as one whose run went back afterwards, so only the files' change times tell them apart.
 A copied tally now counts if the run's folder came after it, since a sound copy made in that order is at least as far on. A run's folder that is removed from a copy before its first leader still goes unnoticed.
 
+An independent attempt, by a model, deleted a run beside a `reached` that was mounted read-only. It also found the price of the change times.
+A copy of a running ledger that took its tallies last, and is later restored with its tallies first, refuses the runs that it caught behind. 0.4.1 served them.
+That stays, since they do lack confirmed steps, the message names the way on, and the manual's backup is of a cluster that is down.
+
 **Test.** `tests/cluster/test_rollback.py::test_one_runs_folder_that_goes_back_alone_is_not_served`, `tests/storage/test_tallies.py`.

@@ -21,4 +21,6 @@ Those attempts all had to guess whether the run was wanted. Since 0.5.0 the dele
 A run that is being trained is no exception, since a leader resumes an old copy's runs unasked. A step that lands after the copy fences the deletion. The import then ends the term, advances the fork, and tries again.
 The price is that a run which was deleted only on a stray copy is stopped and renamed when that copy's folder comes back, and its amplitudes are computed again.
 
+An independent attempt, by a model, brought the right folder back while a real leader trained the deleted run. The name went to the later run, and the fork had every reported step and could be resumed.
+
 **Test.** `tests/storage/etcd/test_late_deletions.py`.

@@ -12,6 +12,8 @@ from qshard.storage.ledger import UnavailableError
 _PROBE_S = 1.0
 _CHANGE_S = 5.0
 _DEFRAGMENT_S = 60.0
+_REVISIONS = 200
+"""Between two compactions. Each step and each heartbeat takes two, with its stamp."""
 _ROOMY = 0.9 * QUOTA_BYTES
 """Below this, a database that was full may take writes again."""
 
@@ -66,7 +68,7 @@ class Maintenance:
         status = self._call("maintenance/status", {}, _PROBE_S)
         header = status["header"]
         revision = int(header["revision"])
-        if status.get("leader") == header["member_id"] and revision > self._compacted + 100:
+        if status.get("leader") == header["member_id"] and revision > self._compacted + _REVISIONS:
             self._compacted = revision
             self._call("kv/compaction", {"revision": revision}, _CHANGE_S)
         size, in_use = int(status["dbSize"]), int(status["dbSizeInUse"])
