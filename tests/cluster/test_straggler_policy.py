@@ -53,6 +53,21 @@ class Steps:
         return None
 
 
+def test_the_evidence_against_a_machine_outlasts_an_audit(monkeypatch):
+    """It is so little slower that no stretch between two audits could show that."""
+    steps, seats = Steps(monkeypatch), [*map(Machine, "abc")]
+    for audits in range(8):
+        seats = [*seats[1:], seats[0]]
+        steps.policy.launched(seats, launch_s=1.0, is_reseated=audits > 0)
+        group, passes_s = group_of(seats), [0.9 if each.name == "c" else 0.6 for each in seats]
+        for step in range(1, 15):
+            steps.now += 1
+            totals = (Totals(step, step, step * own, step * 0.6, 0, 0, 0, 0) for own in passes_s)
+            group.gauges = [Gauge(1, each, bytes(3)) for each in totals].copy
+            steps.policy.should_move(steps.job, group)
+    assert [*steps.health.quarantined(steps.now)] == ["c"]
+
+
 def test_each_replacement_doubles_the_evidence_that_the_next_needs(monkeypatch):
     steps = Steps(monkeypatch)
     first = steps.until_one_is_set_aside("abc")

@@ -411,7 +411,7 @@ class JobRunner:
         if is_trial:
             await self._sizer.speeds.measure(job, group)
             return False
-        self._stragglers.launched(list(in_order), clock.now() - began_at)
+        self._stragglers.launched(list(in_order), clock.now() - began_at, not is_news)
         if self._scale_up.plan_hash != job.load.plan_hash:
             self._scale_up = ScaleUpPolicy(job.load.plan_hash)
         self._scale_up.launched(ranks, group.placed.cost, began_at, clock.now())

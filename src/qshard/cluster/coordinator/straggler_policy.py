@@ -44,6 +44,9 @@ class _Verdict(NamedTuple):
 class StragglerPolicy:
     """One job's. `possible_ranks` says how many ranks it could have without some machines."""
 
+    _names: list[str]
+    _detector: StragglerDetector
+
     def __init__(
         self,
         health: NodeHealth,
@@ -67,9 +70,16 @@ class StragglerPolicy:
         """For tests whose machines share a host, where any of them may be slow by chance."""
         self.launched([], 0.0)
 
-    def launched(self, machines: Sequence[Machine], launch_s: float) -> None:
-        self._launch_s = launch_s
+    def launched(
+        self, machines: Sequence[Machine], launch_s: float, is_reseated: bool = False
+    ) -> None:
+        """Begin to watch new ranks. Machines that have only changed seats keep their record."""
+        is_same = is_reseated and {each.name for each in machines} == set(self._names)
+        self._launch_s, earlier = launch_s, self._detector if is_same else None
         self.watch(machines)
+        if earlier:
+            earlier.reseat(self._names)
+            self._detector = earlier
 
     def watch(self, machines: Sequence[Machine]) -> None:
         self._names = [machine.name for machine in machines]

@@ -118,6 +118,9 @@ class _Spell:
         """Under that slowness a sample is not slow, nor a machine against the next slowest."""
         self._sums = np.zeros((7, 2, machines))
 
+    def reorder(self, places: list[int]) -> None:
+        self._sums = self._sums[..., places]
+
     def add(self, sample: Sample, usual_busy_s: Floats) -> None:
         count, better, timed_s, due_s, busy_s, others_s, seconds = self._sums
         is_timed, is_slow = ~np.isnan(sample.slowness), sample.slowness >= self.least
@@ -158,6 +161,16 @@ class StragglerDetector:
         self._last_links = np.full(len(names), np.nan)
         self._link_changes, self._change_counts = np.zeros((2, len(names)))
         """The mean size of each link's changes between samples, as logarithms, and their number."""
+
+    def reseat(self, names: Sequence[str]) -> None:
+        """Go on with the same machines in another order."""
+        place_of = {name: place for place, name in enumerate(self._names)}
+        places, self._names = [place_of[name] for name in names], names
+        for spell in self._spells:
+            spell.reorder(places)
+        links = self._last_links, self._link_changes, self._change_counts
+        for figures in self._means, self._counts, *links:
+            figures[...] = figures[..., places]
 
     def observe(self, sample: Sample) -> list[Straggler]:
         """The worst first. A machine is listed for each kind of evidence that it has given."""
