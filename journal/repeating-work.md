@@ -42,6 +42,15 @@ The virtual-clock simulation showed a run that ended on one machine with its aud
 **Blaming the repetition took minutes.** A mismatch in that case was first an ordinary failed attempt, and the run gave up after 21 with growing pauses. Now the second mismatch on trusted machines is final. The first is still retried, since the passing
 error may be in the repetition.
 
+**A machine could still escape in two ways**, which an independent tester (a model) found. One left just as ADAPT-VQE changed its plan, when no proof fits the ranks' tables. The others now take the detour to the earlier
+plan that new machines take. The other died after a resumed job's first proof, which it passes in its old seat, and before that job's first commit. The job then knew of no machine whose work was untested.
+
+**A ready spare is the exception.** It has repeated a rehearsal of the machine that it replaces, and a repeated step at each loss would undo what ready spares gain. So a defect that begins after that rehearsal, in a machine that is then lost, is a limit.
+
+**Audits could be put off without end.** An hour in the queue between an audit's two groups of ranks counted as its cost, and so postponed the next by 50 hours. A disturbance every few seconds did the same for as long as it lasted. That wait now ends after 30 times `silence_s`.
+
+**New ranks made the leader forget slow machines.** One that is 1.5 times slower needs 30 samples of a second, and with steps under 0.3 s an audit came first each time. The evidence now moves with the machines to their new seats.
+
 ## Going back
 
 A run's history only grew, and rollback alarms, imports and clients all count on that. There were three ways to go on from the last audited step.
@@ -53,7 +62,7 @@ A run's history only grew, and rollback alarms, imports and clients all count on
 | **Shorten the history, on the user's word** | It needs a snapshot, and new names for the history's pages |
 
 The log's entries still only grow, so no alarm sounds. The snapshot is an object of its own, since an optimizer's state in every entry would double each commit. For ADAPT-VQE it holds the plan too, which later rounds discard.
-A search cannot go back, because it keeps only its newest vectors.
+A search cannot go back, because it keeps only its newest vectors. A copy from before the run went back has other steps, so an import keeps it as a fork.
 
 ## Work that only one rank does
 

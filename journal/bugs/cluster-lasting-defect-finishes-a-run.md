@@ -12,4 +12,8 @@ for wrong moves of the orbitals, and for damage in `FciSolver`'s small spaces.
 **Fix.** [Machines repeat each other's work](../repeating-work.md), and the rest is tested against known answers or invariants. A single passing error, a run on one machine, and a defect that
 only another stage of a simulation shows remain limits.
 
-**Test.** `tests/cluster/test_audits.py`, `tests/rank/test_self_tests.py` and `tests/api/test_in_process_checks.py`
+**An independent attempt** (by a model) killed ranks, machines and the leader during audits, lost replies to `--from-audit`, and ran each kind of training and a long search on sound machines. It saw no false alarm and no changed bit.
+It found that a defective machine escaped by leaving between two rounds of ADAPT-VQE, or by dying just after a `resume`, and that `export`, `analyze` and the like read a run in doubt without a word.
+A wait in the queue or steady churn put audits off without end, audits hid a mildly slow machine, and a run that had ended on one machine needed ranks at each `resume`. All are fixed.
+
+**Test.** `tests/cluster/test_audits.py`, `tests/cluster/test_audit_times.py`, `tests/rank/test_self_tests.py` and `tests/api/test_in_process_checks.py`

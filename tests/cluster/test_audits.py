@@ -1,9 +1,10 @@
 """Machines repeat each other's work, so one with a lasting defect finishes no run."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -55,7 +56,8 @@ def at(point, change):
     def hold():
         (firing,) = eventually(lambda: point.firings)
         changed = change()
-        descendant(firing.pid).resume()
+        with suppress(psutil.NoSuchProcess):  # The change may have ended it.
+            descendant(firing.pid).resume()
         return changed
 
     with ThreadPoolExecutor(1) as pool:
@@ -101,6 +103,17 @@ def test_the_last_step_is_audited_also_if_the_run_converges(optimizer, machines,
         list(train(client, "a", 7, settings, **on(2)))
     status = client.status("a")
     assert status.state == "failed" and (status.step < 7) == (optimizer == "lbfgs")
+
+
+def test_no_state_is_read_from_steps_that_are_in_doubt(machines, arm, tmp_path):
+    cluster = machines(2)
+    arm("defect.derivative", "damage", times=LASTING, node="n1")
+    with pytest.raises(qshard.QshardError, match="in doubt"):
+        list(train(cluster.client, "a", 2, **on(2)))
+    for read in qshard.trained_circuit, qshard.analyze:
+        with pytest.raises(qshard.QshardError, match=r"no state to give, .* Steps 1 to 2 are in"):
+            read(run="a", cluster=cluster.path)
+    assert qshard.write_report("a", tmp_path / "a.html", cluster=cluster.path).exists()
 
 
 def test_a_run_goes_on_from_its_last_audited_step_with_the_right_bits(machines, arm):
@@ -175,6 +188,45 @@ def test_a_defective_machine_that_leaves_without_a_successor_is_found_out(machin
         list(train(cluster.client, "a", 9, ranks=2))
 
 
+def test_a_defective_machine_that_leaves_between_two_rounds_is_found_out(machines, arm):
+    cluster = machines(2)
+    options = {"ansatz": GROWING, "exact": False, "cluster": cluster.path, "ranks": 2}
+    arm("defect.derivative", "damage", node="n1", step=5)
+    with (
+        Client(cluster.path) as operator,
+        at(arm("rank.request", "pause", step=5), partial(operator.drain, "n1")),
+        pytest.raises(qshard.QshardError, match="Steps 1 to 5 are in doubt"),
+    ):
+        qshard.solve("h2o", run="a", steps=7, **options)
+    assert cluster.client.look_up("a")[1].growth.step == 5
+
+
+def test_a_defective_machine_that_dies_just_after_its_test_is_found_out(machines, arm):
+    """In its old seat it repeats its own error, so that test shows nothing."""
+    cluster = machines(2)
+    arm("defect.derivative", "damage", times=LASTING, node="n1")
+    held = arm("rank.request", "pause", step=3, node="n1")
+    train(cluster.client, "a", 9, ranks=2).close()
+    eventually(lambda: held.firings and cluster.client.status("a").step == 2)
+    cluster.client.stop("a")
+    with (
+        at(arm("rank.request", "pause", step=3, node="n0"), partial(cluster.kill, 1)),
+        pytest.raises(qshard.QshardError, match="Steps 1 to 2 are in doubt"),
+    ):
+        list(cluster.client.resume("a"))
+
+
+def test_a_run_that_has_ended_on_one_machine_owes_no_audit(machines, arm):
+    cluster = machines(2)
+    with (
+        Client(cluster.path) as operator,
+        at(arm("rank.request", "pause", step=3), partial(operator.drain, "n1")),
+    ):
+        events = list(train(cluster.client, "a", 9, ranks=2))
+    assert_matches_reference_run(cluster.client, "a", events, planned_ranks=2)
+    assert not said(cluster.client.resume("a"), "started")
+
+
 def test_successors_that_agree_are_not_blamed_for_a_wrong_step(machines, arm):
     client = machines(3).client
     with_defect = arm("defect.derivative", "damage", times=LASTING)
@@ -206,6 +258,8 @@ def test_a_search_gives_no_result_of_a_defective_machine(machines, arm):
     arm("search.applied", "damage", times=LASTING, node="n1")
     with pytest.raises(qshard.QshardError, match=r"Steps 1 to \d+ are in doubt"):
         qshard.exact(qshard.hubbard(6), run="a", tolerance=1e-3, cluster=cluster.path, **on(2))
+    with pytest.raises(qshard.QshardError, match=r"no state to give, .* in doubt"):
+        qshard.analyze(run="a", cluster=cluster.path)
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ from qshard.arrays import Floats
 from qshard.chemistry.spin_terms import order_of_molecular_terms
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
-from qshard.errors import InputError
+from qshard.errors import InputError, QshardError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.model.readout import changes_samples
@@ -98,7 +98,7 @@ def state_of(
     connection: Connection, options: Options, run: RunSnapshot, index: int = 0
 ) -> StateSource:
     """Find the source of a run's state with this number."""
-    problem, params = connection.client.result(run)
+    problem, params = _undoubted_result(connection, run)
     if not (problem.search and problem.space):
         return _made_by_circuit(connection, options, run, problem, params, index)
     require_state(run.name, index, problem.search.count)
@@ -112,12 +112,18 @@ def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> S
 
     Both carry the run's spin order.
     """
-    problem, params = connection.client.result(run)
+    problem, params = _undoubted_result(connection, run)
     circuit_of(problem)
     order = order_of_results(problem)
     problem = replace(problem, circuit=problem.circuit.with_spin_order(order))
     source = _made_by_circuit(connection, Options(), run, problem, params, index)
     return source._replace(params=in_spin_order(source.params, order))
+
+
+def _undoubted_result(connection: Connection, run: RunSnapshot) -> tuple[Problem, Floats]:
+    if doubt := run.entry.audit.doubt:
+        raise QshardError(f"the run {run.name} has no state to give, since {doubt}")
+    return connection.client.result(run)
 
 
 def order_of_results(problem: Problem) -> SpinOrder | None:

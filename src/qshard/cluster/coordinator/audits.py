@@ -27,6 +27,9 @@ _TIME_SHARE, _FREE_S = 0.02, 0.5
 """Audits are put off while they have taken more than this share of the job's time, and so much."""
 _DISTURBANCES = "leaving", "handed_over", "failed", "adopted"
 """These come in bursts, and the next one must find ranks to hand over or to adopt."""
+_MOST_SILENCES = 30
+"""An audit waits at most so many times `silence_s` for such a burst to end."""
+_WAITS = "failed", "queued", "displaced", "paused", "refused"
 
 
 class _Inquiry(NamedTuple):
@@ -43,12 +46,13 @@ class Audits:
     def __init__(self, job: "DurableJob") -> None:
         self._job = job
         self._authors: Seats = {}
-        """Those that computed the last commit, if this job has made one."""
+        """Those that computed the last commit, or have repeated it in their place."""
         self._inquiry: _Inquiry | None = None
         self._has_differed = self._is_last = False
         self._tried_step = 0
         self._since = self._began_at = clock.now()
         self._spent_s, self._disturbed_at = 0.0, -math.inf
+        self._due_since = math.inf
 
     @property
     def is_owed(self) -> bool:
@@ -69,19 +73,23 @@ class Audits:
             raise AuditError(doubt)
 
     def note(self, kind: NoticeKind) -> None:
-        """Take in a notice. A failure ends an inquiry, and its delay is no cost of an audit."""
+        """Take in a notice. A failure ends an inquiry, and no wait is a cost of an audit."""
         if kind in _DISTURBANCES:
             self._disturbed_at = clock.now()
+        if kind in _WAITS:
+            self._began_at = math.inf
         if kind == "failed":
-            self._inquiry, self._began_at = None, math.inf
+            self._inquiry = None
 
     def with_debt(self, commit: Commit, group: RankGroup) -> Advance:
-        """Mark an advance as unaudited if several machines have computed it."""
+        """Mark an advance as unaudited if several machines have computed it.
+
+        A lone machine has first repeated the last commit of any others.
+        """
         if not (commit.is_step or commit.advance.position is not None):
             return commit.advance
         self._authors, audit = seats_of(group.counts), self._job.entry.audit
-        is_owed = audit.is_owed or len(self._authors) > 1
-        return replace(commit.advance, audit=replace(audit, is_owed=is_owed))
+        return replace(commit.advance, audit=replace(audit, is_owed=len(self._authors) > 1))
 
     def is_due_after(self, commit: Commit, group: RankGroup) -> bool:
         """Tell whether a hundredth step is unaudited, and new ranks would lose no work."""
@@ -90,13 +98,17 @@ class Audits:
         last, step = max(job.entry.audit.step, self._tried_step), job.step + commit.is_step
         if not (loses_nothing and last // STEPS_PER_AUDIT < step // STEPS_PER_AUDIT):
             return False
-        excess_s = self._spent_s - _TIME_SHARE * (clock.now() - self._since)
-        is_calm = group.is_calm_after(clock.now() - self._disturbed_at)
-        return len(group.counts) > 1 and is_calm and excess_s < _FREE_S
+        now = clock.now()
+        if len(group.counts) == 1 or self._spent_s - _TIME_SHARE * (now - self._since) >= _FREE_S:
+            return False
+        self._due_since = min(self._due_since, now)
+        is_overdue = now - self._due_since >= _MOST_SILENCES * group.silence_s
+        return is_overdue or now - self._disturbed_at >= group.silence_s
 
     def begin(self, group: RankGroup, is_last: bool = False) -> bool:
         """Ask for ranks in other seats, unless there is nothing for them to repeat."""
         authors, self._tried_step = self._authors or seats_of(group.counts), self._job.step
+        self._due_since = math.inf
         if not (self.is_owed and len(authors) > 1):
             return False
         self._job.former_seats, self._is_last, self._began_at = authors, is_last, clock.now()
@@ -115,17 +127,25 @@ class Audits:
             return Reason.DONE
         return Reason.OTHER_SEATS if job.home or group.placed.shares else None
 
-    async def repeat_for_leavers(self, group: RankGroup) -> None:
-        """Repeat the last commit if one of its machines is gone, since no audit can test that.
+    def leavers(self, group: RankGroup) -> set[str]:
+        """Name the last commit's machines that are gone, so that no audit can test their work.
 
-        A ready spare in its place has done so already, by repeating a rehearsal of those machines.
+        A ready spare in the place of one has repeated a rehearsal of those machines instead.
         """
-        spares = {machine.name for machine in self._job.tested_spares} & group.names
-        leavers, successors = self._authors.keys() - group.names, spares - self._authors.keys()
-        has_left = len(leavers) > len(successors) and not self._job.former_seats
-        if has_left and self.is_owed and (ask := self._repetition):
-            if await self._contradiction(group, ask):
-                raise AuditError(self._job.entry.audit.doubt)
+        job = self._job
+        spares = {machine.name for machine in job.tested_spares} & group.names
+        gone, successors = self._authors.keys() - group.names, spares - self._authors.keys()
+        is_untested = job.entry.audit.is_owed and len(gone) > len(successors)
+        return gone if is_untested and not job.former_seats else set()
+
+    async def repeat_for_leavers(self, group: RankGroup) -> None:
+        ask = self._repetition if self.is_owed and self.leavers(group) else None
+        if ask and await self._contradiction(group, ask):
+            raise AuditError(self._job.entry.audit.doubt)
+
+    def note_tested(self, group: RankGroup) -> None:
+        """Let tested machines answer for the last commit, if its own are gone or not known."""
+        if not self._authors or self.leavers(group):
             self._authors = seats_of(group.counts)
 
     async def conclude_inquiry(self, group: RankGroup) -> None:

@@ -51,7 +51,8 @@ class _Detour(NamedTuple):
     load: orders.Load
     ranks: int
     """Those of the present plan, so that the same machines take part."""
-    instances: set[str]
+    nodes: set[str]
+    """The instances that take part, and the names of machines whose work they repeat."""
     most_wanted: int
 
 
@@ -366,7 +367,7 @@ class DurableJob(RunJob):
         self._next_rehearsal_at = clock.now() + _WORK_PER_REHEARSAL * (clock.now() - began_at)
 
     async def _prove(self, group: RankGroup) -> bool:
-        """Have the machines that are new to the job reproduce a committed state.
+        """Have the machines that are new to the job, or remain of more, reproduce a commit.
 
         Return False if the ranks must first be started again, with another plan.
         """
@@ -377,21 +378,23 @@ class DurableJob(RunJob):
                 await self._test_new_machines(group, ask)
             else:
                 await self._audits.repeat_for_leavers(group)
+            self._audits.note_tested(group)
             departed = instances - {machine.hello.instance for machine in _first_machines(group)}
             self._proven |= instances - departed  # Their successors may have done all the work.
         if detour:
-            self._detoured |= detour.instances - departed
+            self._detoured |= detour.nodes - departed
             self._detour, self.most_wanted = None, detour.most_wanted
             return False
-        if instances - self._proven - self._detoured:
+        leavers = self._audits.leavers(group)
+        if ((instances - self._proven) | leavers) - self._detoured:
             try:
                 load = orders.Load(plan_hash, await self.read(lambda run: run.blob(plan_hash)))
             except DamagedError as error:
-                self._detoured |= instances
+                self._detoured |= instances | leavers
                 self.announce("damaged", f"{error}. No step needs it, but it was to test machines")
             else:
                 ranks = max(group.ranks, self.options.min_ranks)
-                self._detour = _Detour(load, ranks, instances, self.most_wanted)
+                self._detour = _Detour(load, ranks, instances | leavers, self.most_wanted)
         return not self._detour
 
     def _proof_for(self, instances: set[str], group: RankGroup) -> Ask | None:

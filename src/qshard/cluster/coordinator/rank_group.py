@@ -199,9 +199,10 @@ class RankGroup:
         """Tell whether so much work is worth more than simply doing it again."""
         return seconds >= self._timeouts.settle_s
 
-    def is_calm_after(self, seconds: float) -> bool:
-        """Tell whether machines that were lost together so long ago would all have been missed."""
-        return seconds >= self._timeouts.silence_s
+    @property
+    def silence_s(self) -> float:
+        """Return the time in which machines that were lost together are all missed."""
+        return self._timeouts.silence_s
 
     def first_rank_of(self, machine: Machine) -> int:
         return self._bounds[self._machines.index(machine)]
