@@ -54,10 +54,13 @@ class Steps:
         asyncio.run(self.audits.carry_out(self.group))
 
 
-def test_a_dear_audit_puts_the_next_off(monkeypatch):
+@pytest.mark.parametrize(("home", "seconds"), [((), 10), (("a", "b"), 5)])
+def test_a_dear_audit_puts_the_next_off(home, seconds, monkeypatch):
+    """Ranks whose files are at home must start a second time."""
     steps = Steps(monkeypatch)
+    steps.job.home = home
     assert steps.until_due() == 100
-    steps.finish_audit(10)
+    steps.finish_audit(seconds)
     assert 400 < steps.until_due() < 500
 
 

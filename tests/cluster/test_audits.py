@@ -262,6 +262,16 @@ def test_a_search_gives_no_result_of_a_defective_machine(machines, arm):
         qshard.analyze(run="a", cluster=cluster.path)
 
 
+def test_a_long_search_is_audited_at_its_first_save_after_a_hundred_steps(machines, arm):
+    options = {"states": 3, "save_state": 35, "cluster": machines(2).path, **on(2)}
+    breaking = partial(arm, "search.applied", "damage", LASTING, node="n1")
+    with (
+        at(arm("rank.request", "pause", step=30), breaking),
+        pytest.raises(qshard.QshardError, match=r"Steps 1 to 10[0-5] are in doubt"),
+    ):
+        qshard.exact(qshard.hubbard(6), run="a", **options)
+
+
 @pytest.mark.parametrize(
     ("after", "moved"),
     [

@@ -121,11 +121,12 @@ class Audits:
             if finding := await self._contradiction(group, ask):
                 return await self._begin_inquiry(group, finding)
             await job.write(lambda run, events: run.pass_audit(events))
-        self._spent_s += max(0.0, clock.now() - self._began_at)
+        launches = 2 if job.home or group.placed.shares else 1  # They go back to their own seats.
+        self._spent_s += launches * max(0.0, clock.now() - self._began_at)
         job.former_seats, self._authors = {}, seats_of(group.counts)
         if self._is_last:
             return Reason.DONE
-        return Reason.OTHER_SEATS if job.home or group.placed.shares else None
+        return Reason.OTHER_SEATS if launches > 1 else None
 
     def leavers(self, group: RankGroup) -> set[str]:
         """Name the last commit's machines that are gone, so that no audit can test their work.

@@ -395,6 +395,7 @@ class DurableJob(RunJob):
             else:
                 ranks = max(group.ranks, self.options.min_ranks)
                 self._detour = _Detour(load, ranks, instances | leavers, self.most_wanted)
+                self.has_new_plan |= bool(leavers)  # That they have left was just announced.
         return not self._detour
 
     def _proof_for(self, instances: set[str], group: RankGroup) -> Ask | None:
