@@ -19,4 +19,6 @@ The cache holds 16,384 lists. At 4,356 angles the tables take 1.7 s in place of 
 
 A thread in the rank that only reads was the other option. A long call that holds Python's lock would have stopped it too.
 
+**An independent attempt** (by a model) ran that CASCI on a crowded host, to over 5,000 angles, and no rank was called failed. A rank that spins in such work is found only after its hour.
+
 **Test.** `test_a_job_server_does_not_wait_for_a_rank_to_read` and the others in `tests/cluster/test_busy_ranks.py`

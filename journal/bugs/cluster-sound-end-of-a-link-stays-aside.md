@@ -19,4 +19,6 @@ State: fixed
 **Fix.** The leader remembers which end stayed. If that one crashes, or is set aside for links with others, before the job has gone well with it, the other is taken back. If the job goes well, its strikes are dropped.
 If two groups with no machine in common get the same other result for a committed step, that step is what is wrong. The run then fails at once, and their quarantines end. A full shared folder counts against nobody. With only two machines, nothing tells which is faulty.
 
+**An independent attempt** (by a model) read the rules, and saw audits among three machines set only the faulty one aside. It did not cut real links.
+
 **Test.** `tests/cluster/test_sound_machines.py`, and `test_successors_that_agree_are_not_blamed_for_a_wrong_step` in `tests/cluster/test_audits.py`

@@ -294,7 +294,8 @@ class RunJob(Job):
         if from_audit:
             await self._take_run(None)
             await self.acknowledge(request)
-            return await self.write(lambda run, _: run.return_to_audit(queued))
+            pages_s = _PAGE_S * self.entry.steps.pages
+            return await self.write(lambda run, _: run.return_to_audit(queued), pages_s)
         self._before_change = self.entry if new_plan or is_resized else None
         if new_plan is None:
             await self.acknowledge(request)
