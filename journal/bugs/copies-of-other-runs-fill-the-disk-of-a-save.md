@@ -1,6 +1,6 @@
 # The copies of other runs took the room that a save needed
 
-State: fixed, before any release
+State: fixed
 
 **Found by** an independent attempt to break the [second homes](../two-homes.md), by a model that read the code.
 

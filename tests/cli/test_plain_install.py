@@ -18,7 +18,7 @@ import importlib, pathlib, qshard
 root = pathlib.Path(qshard.__file__).parent
 for path in root.rglob("*.py"):
     parts = path.relative_to(root).with_suffix("").parts
-    if parts[0] != "adapters" and parts[-1] != "__main__":
+    if parts[0] != "adapters" and parts[-1] not in ("__main__", "s3"):
         importlib.import_module(".".join(["qshard", *parts]).removesuffix(".__init__"))
 """
 
@@ -48,7 +48,7 @@ def python(tmp_path_factory):
     return run
 
 
-def test_every_module_but_the_adapters_can_be_imported(python):
+def test_every_module_but_those_of_extras_can_be_imported(python):
     python("-c", IMPORT_ALL)
 
 
@@ -66,3 +66,8 @@ def test_a_molecule_is_solved_and_the_same_command_goes_on(python, command):
 def test_a_geometry_is_refused_with_the_remedy(python):
     done = python("-m", "qshard", "solve", "H 0 0 0; H 0 0 0.7", "--run", "geometry", expect=2)
     assert "pip install 'qshard[pyscf]'" in " ".join(done.stderr.split())
+
+
+def test_a_bucket_is_refused_with_the_remedy(python):
+    done = python("-m", "qshard", "cluster", "init", "--store", "s3://bucket/work", expect=2)
+    assert "qshard[s3]" in done.stderr

@@ -34,7 +34,10 @@ ALWAYS_AT_THEIR_DEFAULTS = """
     Space.irrep Start.known StoredEvent.nodes StoredEvent.seconds
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
-SINCE_THE_LAST_RELEASE = ""
+SINCE_THE_LAST_RELEASE = """
+    Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
+    RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
+"""
 """Only a release stores runs, so the next one must store some with these."""
 
 
