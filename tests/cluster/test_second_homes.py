@@ -1,16 +1,21 @@
 """Without a shard folder, every saved file is on two machines, and any intact copy will do."""
 
+import asyncio
+import math
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 import qshard
 from faultlab.rig.live_files import found_in
+from qshard.cluster.coordinator.homes import Homes
 from qshard.storage.saved_files import files_of_entry
+from qshard.wire import clock
 from tests.cluster.test_exact_runs import LATTICE, PATIENT, bits_of
 from tests.cluster.test_saved_positions import lose_with_its_disk
 from tests.support.clusters import descendant, said, train
@@ -234,6 +239,34 @@ def test_a_machine_whose_disk_hangs_is_passed_over(standing, arm):
     arm("copy.writing", "hang")
     list(train(cluster.client, "a", 1, ranks=1))
     assert has_two_homes(cluster, "a")
+
+
+def test_a_copy_is_tried_again_as_soon_as_a_machine_is_no_longer_passed_over(monkeypatch):
+    """The next regular try may come almost `set_aside_s` later."""
+    monkeypatch.setattr(clock, "now", lambda: 1.0)
+    membership = Mock(machines={"n1": Mock(ends_at=math.inf)}, listening_since=-1e3, quiet_s=1e3)
+    homes, tried = Homes(membership, replace(PATIENT, heartbeat_s=0.002)), []
+    homes.is_home, homes.copies.is_shunned = bool, Mock(return_value=True)
+    homes._mend = AsyncMock(return_value=False)
+
+    async def let_looks_pass():
+        is_shunned = homes.copies.is_shunned
+        for _ in range(3):
+            calls = is_shunned.call_count
+            while is_shunned.call_count == calls or homes._due or homes.copies.mended_run:
+                await asyncio.sleep(0.001)
+
+    async def watch():
+        mending = asyncio.create_task(homes.keep_mending(tried.append, bool))
+        homes.mend_soon(["a"])
+        await let_looks_pass()
+        assert tried == ["a"]
+        homes.copies.is_shunned.return_value = False
+        await let_looks_pass()
+        mending.cancel()
+
+    asyncio.run(asyncio.wait_for(watch(), 60))
+    assert tried == ["a", "a"]
 
 
 def test_a_drained_machine_takes_no_copy_and_is_no_home(standing):

@@ -203,13 +203,15 @@ class Homes:
     async def _keep_watching(self, is_at_work: Callable[[str], object]) -> NoReturn:
         """Note the runs on each machine that goes, and keep a node with notice for their copies."""
         before: dict[Machine, None] = {}
+        took: set[Machine] = set()
         timeouts, retry_at, runs_on = self._timeouts, 0.0, self.copies.runs_on
         while True:
             self._crowded = {run: names for run, names in self._crowded.items() if is_at_work(run)}
             homes = dict.fromkeys(filter(self.is_home, self._membership.machines.values()))
             for machine in before.keys() - homes.keys():
                 self.mend_soon(runs_on.get(machine, ()))
-            if homes.keys() - before.keys() or clock.now() >= retry_at:
+            takers = {each for each in homes if not self.copies.is_shunned(each)}
+            if takers - took or clock.now() >= retry_at:
                 self.mend_soon(self._short)
                 retry_at = clock.now() + timeouts.set_aside_s
             if not self._due:
@@ -217,7 +219,7 @@ class Homes:
             for machine in self._leavers if homes else ():
                 if not runs_on[machine].isdisjoint([*self._due, self.copies.mended_run]):
                     machine.channel.post(orders.Stay())
-            before = homes
+            before, took = homes, takers
             await asyncio.sleep(timeouts.heartbeat_s / 2)
 
     async def _keep_copying(self) -> NoReturn:
