@@ -64,4 +64,28 @@ Without that rule, one unseen error in a repetition would come out "twice alike"
 | 256 KiB | 8 MiB kept | 2.9 | 3.7 |
 | 900 KiB | 8 MiB kept | 2.0 to 2.2 | 2.8 to 2.9 |
 
-An agent has one thread for TLS, so it copies a few hundred MB/s at most, whatever its link. That is about the 500 MB/s that forecasts assume of a disk, and slower than ranks were. Machines with far quicker disks and links should have a shard folder.
+## Copies left TLS
+
+Even so, TLS ran on the agent's one event loop, which sends and receives at once. Ranks stand still while their position is copied, and a notice lasts 30 to 120 s, so this was a regression from the ranks' own links.
+Two agents copied 8 files of 64 MiB to each other at once, in memory and over loopback, twice each in turn. Ten processes wanted each core, so only processor times mean much:
+
+| Seconds for a GB each way | On the event loop | In all threads | Peak memory |
+| --- | --- | --- | --- |
+| TLS on the loop | 4.6, 5.0 | 6.2, 6.7 | 58 MiB |
+| Eight lines, with pieces of 2 MiB | 0.25, 0.26 | 3.0, 3.2 | 110 MiB |
+
+So the loop allowed about 0.2 GB/s, and a machine of 250 GB would have paused for 20 minutes. It now allows 4 GB/s, and 16 cores about 5 (all forecasts). One file takes one line, so a machine with one rank copies its position at the rate of one thread.
+A line reuses its buffers, so the heap's setting above is gone. The loop's longest delay rose from 0.2 s to 0.6 and 0.75 s on those cores, since a thread that holds the interpreter's lock may lose its core. A machine is given up after 8 s.
+
+| Not built | Why |
+| --- | --- |
+| TLS on threads | Python reads a record of 16 KiB at a time, and takes the interpreter's lock for each |
+| TLS in helper processes | Each costs an agent's memory and needs watching, and TLS takes twice the processor time |
+| The ranks' compiled links | An agent would have to load Numba |
+| Copying beside the step | It would hide only the pause. A notice, and a save's commit, wait for the copy all the same |
+
+## An independent attempt
+
+A model that wrote none of this read it, and ran searches on full disks of 2 to 5 MB, behind a firewall, through rolling restarts, and with a leader killed during a repair and a deletion during a copy. No value was wrong, no bit changed, and no file outlived its run.
+It found [copies that kept a save out](bugs/copies-of-other-runs-fill-the-disk-of-a-save.md), and [files that took the last of a disk](bugs/files-written-side-by-side-take-the-last-of-a-disk.md).
+A firewall that drops packets cost one save 16 s. Once it was opened, no copy had been made after 200 s: the regular try came while the machines were still passed over. The end of that time now brings a try.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** Files have [two homes](../two-homes.md), and a search saves while it catches up.
 
 **Test.** `tests/cluster/test_second_homes.py`, and the last tests of `tests/cluster/test_saved_stages.py`
+
+**An independent attempt**, by a model, [found no lost step](../two-homes.md#an-independent-attempt), but slow copies and faults on full disks, which are fixed. The first trial, with a loss every 43 s, now committed the last 21 steps in 101 s.

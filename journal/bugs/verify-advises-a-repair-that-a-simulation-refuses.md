@@ -11,3 +11,5 @@ State: fixed
 **Fix.** It is carried out, as far as the stage that was saved. It saves nothing on the way, so the ledger keeps the digest that the new state must have.
 
 **Test.** `tests/cluster/test_saved_stages.py::test_verify_repairs_a_simulation_as_far_as_it_had_got`
+
+**An independent attempt**, by a model, read the fix and found nothing. It killed a leader during the repair of a search, but not of a simulation.

@@ -45,7 +45,7 @@ def saved_steps(procedure, until, step_s=100.0, save_s=0.0):
                 StepRecord(len(steps) + 1, 0.0, 0.0, seconds, 0, 1, 0, {"hamiltonian": step_s}),
             )
         elif action.advance.vectors:
-            saves.append(procedure.step)
+            saves.append(next(iter(action.advance.vectors.values())).step)
         procedure.entry = replace(
             entry, steps=Series(recent=steps), **action.advance.fields_for(entry)
         )
@@ -62,7 +62,13 @@ def test_saves_take_a_small_share_of_the_time(save_state, save_s, wanted):
 
 def test_work_that_a_failure_has_cost_is_not_repeated_a_second_time():
     procedure = ExactSearch(first_entry(SPEC), 99, "final")
-    assert [saved_steps(procedure, until) for until in (3, 5)] == [[], [3]]
+    assert [saved_steps(procedure, until) for until in (3, 5)] == [[], [1, 2, 3]]
+
+
+def test_saves_on_the_way_grow_rarer_and_the_last_holds_all_that_was_repeated():
+    procedure = ExactSearch(first_entry(SPEC), 99, "final")
+    saves = [saved_steps(procedure, until, step_s=1.0) for until in (45, 46)]
+    assert saves == [[], [6, 17, 38, 45]]
 
 
 def asks_of_penalised_search(procedure):

@@ -70,7 +70,11 @@ class Disks:
 
     @property
     def arrived(self):
-        return {path.name: path.read_bytes() for path in self.here.glob("*/*")}
+        return {
+            path.name: path.read_bytes()
+            for path in self.here.glob("*/*")
+            if path.suffix != ".copied"
+        }
 
 
 def test_a_large_file_takes_the_memory_of_a_few_pieces(disks):

@@ -80,7 +80,9 @@ def test_after_a_loss_only_the_lost_machine_s_files_are_sent_to_ranks(standing, 
     search(cluster, "a", ranks=3, steps=7, save_state="never")
     (spare,) = {"n1", "n2", "n3", "n4"} - {first, *others}
     assert said(cluster.client.history("a"), "started")[-1].endswith(", ".join([spare, *others]))
-    assert 0 < len(sent.firings) == len(found_in(cluster.folder, f"nodes/{spare}/shards/a/*/*"))
+    assert (
+        0 < len(sent.firings) == len(found_in(cluster.folder, f"nodes/{spare}/shards/a/*/*.shard"))
+    )
     assert len(sent.firings) < len(lost)
 
 
@@ -124,9 +126,8 @@ def shorten(path):
 def test_verify_names_a_bad_copy_and_repairs_it_without_ranks(standing, arm, damage):
     cluster = started(standing, 2, refuse_s=600)  # Nothing is mended unasked meanwhile.
     list(train(cluster.client, "a", 1, ranks=1))
-    (writer,) = cluster.client.look_up("a")[1].saved.state.nodes
     paths, asked = copies_of(cluster, "a")[0], arm("rank.request", "damage")
-    for path in [each for each in paths if node_of(each) == writer or damage is not Path.unlink]:
+    for path in paths:
         intact = path.read_bytes()
         damage(path)
         (problem,) = cluster.client.verify("a").problems
@@ -135,11 +136,22 @@ def test_verify_names_a_bad_copy_and_repairs_it_without_ranks(standing, arm, dam
     assert not asked.firings
 
 
-def test_a_copy_that_verify_does_not_find_is_made_again(standing):
+def test_a_missing_file_is_named_again_by_the_command_that_replaces_it(standing):
+    cluster = started(standing, 2)
+    list(train(cluster.client, "a", 1, ranks=1))
+    for steps in 2, 3:
+        (path := copies_of(cluster, "a")[0][steps % 2]).unlink()
+        (problem,) = cluster.client.verify("a").problems
+        assert f"{path} is missing" in problem
+        assert said(list(train(cluster.client, "a", steps, ranks=1)), "damaged") == [problem]
+        assert has_two_homes(cluster, "a")
+
+
+def test_a_copy_of_which_verify_finds_no_trace_is_made_again(standing):
     cluster = started(standing, 2)
     list(train(cluster.client, "a", 1, ranks=1))
     (writer,) = cluster.client.look_up("a")[1].saved.state.nodes
-    next(path for path in copies_of(cluster, "a")[0] if node_of(path) != writer).unlink()
+    shutil.rmtree(next(at for at in copies_of(cluster, "a")[0] if node_of(at) != writer).parent)
     assert not cluster.client.verify("a").problems
     eventually(lambda: has_two_homes(cluster, "a"))
 
@@ -187,7 +199,7 @@ def test_a_full_disk_costs_only_the_copy_and_only_while_it_is_full(standing, arm
     assert not cluster.client.verify("a").problems
     full.disarm()
     eventually(lambda: has_two_homes(cluster, "a") and not found_in(cluster.folder, "**/*.part"))
-    eventually(lambda: len(found_in(cluster.folder, "nodes/*/shards/a/*/*")) == 2)
+    eventually(lambda: len(found_in(cluster.folder, "nodes/*/shards/a/*/*.shard")) == 2)
 
 
 def test_copies_make_way_for_a_save_that_finds_a_disk_full(standing, arm):

@@ -16,7 +16,7 @@ from qshard.permissions import private_opener
 from qshard.storage.disk import make_folder, sync_folder
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.places import AnyPlace
-from qshard.storage.saved_files import SavedFile
+from qshard.storage.saved_files import SavedFile, receipt_of
 from qshard.storage.saved_position import PositionFile
 
 PIECE_BYTES = 4 << 20
@@ -166,6 +166,11 @@ class HashedCopy(HashedWriter):
 
     def _name(self) -> None:
         self.path.replace(self._final_path)
+        if receipt := receipt_of(self._file):
+            with suppress(OSError):  # The copy is whole without it.
+                open(
+                    self.path.with_name(Path(receipt.name).name), "ab", opener=private_opener
+                ).close()
 
 
 def sizes_in(folder: Path) -> dict[str, int]:

@@ -24,6 +24,11 @@ Writers: TypeAlias = dict[SavedFile, str]
 """Files, each with the node that wrote it."""
 
 
+def receipt_of(file: SavedFile) -> SavedFile | None:
+    """Name the empty file beside a shard's copy, by which `verify` knows where one is missing."""
+    return SavedFile(f"{file.name}.copied", 0, b"") if file.name.endswith(".shard") else None
+
+
 def position_file_name(rank: int) -> str:
     return f"{rank:06d}.position"
 

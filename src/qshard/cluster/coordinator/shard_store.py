@@ -20,7 +20,7 @@ from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.manifest import SavedState
 from qshard.storage.retention import Retention
-from qshard.storage.saved_files import files_of_states
+from qshard.storage.saved_files import files_of_states, receipt_of
 from qshard.storage.shard_owner import ShardOwner
 from qshard.storage.state import StoredState
 from qshard.wire import clock
@@ -215,22 +215,28 @@ class ShardStore:
     ) -> tuple[dict[Machine, list[int]], list[str]]:
         """Give each machine the copies that it has, and name the files that none can read.
 
-        A writer is also asked for a file that it lacks, unless two other machines have it.
+        A machine that wrote or copied a file is asked for it too, unless two others have it.
+        What it then names as missing waits for a repair. A copy that nobody misses is made now.
         """
         files, present = files_of_states(state), self._membership.machines
         among = [each for each in homes.copies.machines_with(run, state.nodes) if each not in hung]
         shares, missing = dict[Machine, list[int]](), []
-        holders = await homes.copies.find(run, files, among, any_size=True)
-        if any(len(own) == 1 for own in holders.values()):
-            homes.mend_soon([run])
-        for shard, (file, own) in enumerate(holders.items()):
-            writer = present.get(files[file])
-            is_asked = writer and (not own or (len(own) == 1 and homes.is_home(writer)))
-            if writer and is_asked and writer not in hung and writer not in own:
-                own.append(writer)
+        receipts = {receipt: "" for file in files if (receipt := receipt_of(file))}
+        found = await homes.copies.find(run, files | receipts, among, any_size=True)
+        is_short = is_missed = False
+        for shard, file in enumerate(files):
+            own, writer, receipt = found[file], present.get(files[file]), receipt_of(file)
+            had = [*([writer] if writer else []), *(found[receipt] if receipt else [])]
+            lacking = [each for each in dict.fromkeys(had) if each not in hung and each not in own]
+            if own:
+                lacking = [*filter(homes.is_home, lacking)] if len(own) == 1 else []
+            is_short, is_missed = is_short or len(own) == 1, is_missed or bool(lacking)
+            own += lacking
             for machine in own:
                 shares.setdefault(machine, []).append(shard)
             if not own:
                 cause = HUNG if writer else "that node is not in the cluster"
                 missing.append(f"{files[file]}: {file.name} is missing, as {cause}")
+        if is_short and not is_missed:
+            homes.mend_soon([run])
         return shares, missing

@@ -20,7 +20,7 @@ from qshard.cluster.protocol.files import PIECE, PROBLEM, FileRequest
 from qshard.faults import fault_point
 from qshard.storage.hashed_files import HashedCopy, HashedReader, sizes_in
 from qshard.storage.ledger import checked_name
-from qshard.storage.saved_files import SavedFile
+from qshard.storage.saved_files import SavedFile, receipt_of
 from qshard.wire.lines import Line, dial_line
 
 T = TypeVar("T")
@@ -66,7 +66,10 @@ class FileCopier:
 
     async def obey(self, order: orders.CopyOrder) -> orders.Stock | orders.Fetched:
         for file in order.files if isinstance(order, orders.Discard) else ():
-            await self._on_disk(partial(self._path_of(order.run, file).unlink, missing_ok=True))
+            for path in (
+                self._path_of(order.run, each) for each in (receipt_of(file), file) if each
+            ):
+                await self._on_disk(partial(path.unlink, missing_ok=True))
         if not isinstance(order, orders.FetchFiles):
             return await self._take_stock(order)
         fetched = await self._fetch(order)
