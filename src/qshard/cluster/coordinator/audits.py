@@ -50,9 +50,8 @@ class Audits:
         self._inquiry: _Inquiry | None = None
         self._has_differed = self._is_last = False
         self._tried_step = 0
-        self._since = self._began_at = clock.now()
+        self._since = self._began_at = self._due_since = math.inf
         self._spent_s, self._disturbed_at = 0.0, -math.inf
-        self._due_since = math.inf
 
     @property
     def is_owed(self) -> bool:
@@ -93,12 +92,12 @@ class Audits:
 
     def is_due_after(self, commit: Commit, group: RankGroup) -> bool:
         """Tell whether a hundredth step is unaudited, and new ranks would lose no work."""
-        job = self._job
+        job, now = self._job, clock.now()
+        self._since = min(self._since, now)
         loses_nothing = commit.advance.vectors if job.procedure.loads_vectors else commit.is_step
         last, step = max(job.entry.audit.step, self._tried_step), job.step + commit.is_step
         if not (loses_nothing and last // STEPS_PER_AUDIT < step // STEPS_PER_AUDIT):
             return False
-        now = clock.now()
         if len(group.counts) == 1 or self._spent_s - _TIME_SHARE * (now - self._since) >= _FREE_S:
             return False
         self._due_since = min(self._due_since, now)
