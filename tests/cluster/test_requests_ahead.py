@@ -27,12 +27,15 @@ class EchoingRanks:
 @pytest.mark.parametrize(("expected", "asked"), [((), ("psi",)), (("psi",), ())])
 def test_an_ask_that_saves_other_vectors_is_sent_again(tmp_path, expected, asked):
     run = begun_run(DirectoryLedger(tmp_path).run_log("a"))
-    job, ranks = DurableJob("a", Goal(9, "final", DEFAULTS), run, None), EchoingRanks()
-    job.new_attempt = run.new_attempt
     request = Operate("any", 1, b"", ("psi",))
-    job._begin(ranks, Ask(request, expected))
-    answered = asyncio.run(job._ask(ranks, Ask(request, asked)))
-    assert tuple(answered.save_as) == asked
+
+    async def ask():
+        job, ranks = DurableJob("a", Goal(9, "final", DEFAULTS), run, None), EchoingRanks()
+        job.new_attempt = run.new_attempt
+        job._begin(ranks, Ask(request, expected))
+        return await job._ask(ranks, Ask(request, asked))
+
+    assert tuple(asyncio.run(ask()).save_as) == asked
 
 
 @pytest.mark.parametrize(("every", "most_states"), [(1, 4), (3, 2)])

@@ -116,7 +116,11 @@ def ask_solver(case):
 
 
 def expects_refusal(case, message):
-    """Too few states are refused, and so is an Lz that these orbitals cannot hold."""
+    """Too few states are refused, two cut pi shells, and an Lz that these orbitals cannot hold."""
+    if "degenerate orbitals" in message:
+        cas = case.cas
+        gaps = np.diff(cas._scf.mo_energy)[[cas.ncore - 1, cas.ncore + cas.ncas - 1]]
+        return case.source != "cas" and max(abs(gaps)) < 1e-6
     space = dense_space(case, case.basis)
     levels, intruder = space.levels(case.multiplicity, case.irrep)
     if "active space has" in message:
