@@ -9,12 +9,13 @@ import sys
 from pathlib import Path
 from unittest.mock import patch
 
+from qshard.placement.pipeline import PipelinedRemap
+
 from qshard.api.inputs import load_circuit, load_operator
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
 from qshard.placement import overlap, timing
 from qshard.placement.moves import Remap
-from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import place
 from qshard.state import slices
 

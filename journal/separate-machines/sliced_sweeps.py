@@ -11,14 +11,14 @@ from collections import Counter
 from pathlib import Path
 
 import numpy as np
+from qshard.placement.overlap import overlapped
+from qshard.placement.pipeline import ComputeSlice, PipelinedRemap
 
 from qshard.compiler.planner import make_plan
 from qshard.formats import read_circuit, read_hamiltonian
 from qshard.kernels.team import allocate
 from qshard.model.problem import Problem
 from qshard.placement.moves import Remap
-from qshard.placement.overlap import overlapped
-from qshard.placement.pipeline import ComputeSlice, PipelinedRemap
 from qshard.placement.placement import place
 from qshard.rank.program import Program
 from qshard.rank.state import LocalState

@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -30,7 +31,8 @@ def test_an_ask_that_saves_other_vectors_is_sent_again(tmp_path, expected, asked
     request = Operate("any", 1, b"", ("psi",))
 
     async def ask():
-        job, ranks = DurableJob("a", Goal(9, "final", DEFAULTS), run, None), EchoingRanks()
+        context = SimpleNamespace(store=SimpleNamespace(homes=None))
+        job, ranks = DurableJob("a", Goal(9, "final", DEFAULTS), run, context), EchoingRanks()
         job.new_attempt = run.new_attempt
         job._begin(ranks, Ask(request, expected))
         return await job._ask(ranks, Ask(request, asked))
