@@ -2,16 +2,21 @@
 
 import shutil
 from contextlib import closing
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 import qshard
+from qshard.cluster.admin import moving
 from qshard.cluster.client import Client
+from qshard.cluster.coordinator.election import Lease
 from qshard.cluster.node.main import run_node
 from qshard.cluster.protocol.seats import SeatFinder
 from qshard.errors import InputError
-from qshard.storage.backends import shared_shards
+from qshard.storage.backends import open_any_ledger, shared_shards
+from qshard.storage.ledger import LEASE_LOG
+from qshard.storage.register import Register
 from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
 from tests.cluster.test_saved_positions import ForcedSave, went_on
 from tests.support.clusters import (
@@ -20,6 +25,7 @@ from tests.support.clusters import (
     StoreCluster,
     assert_matches_reference_run,
     descendant,
+    has_dialled,
     logged,
     said,
     steps_in,
@@ -29,6 +35,7 @@ from tests.support.clusters import (
 )
 from tests.support.etcd import eventually
 from tests.support.minio import Minio
+from tests.support.process_tree import Descendants
 
 
 @pytest.fixture(scope="module")
@@ -108,6 +115,43 @@ def test_a_full_store_costs_only_the_amplitudes_until_it_has_room(cluster, arm):
     assert_matches_reference_run(cluster.client, "short", short)
 
 
+@pytest.mark.parametrize("location", ["folder"], indirect=True)
+def test_a_run_says_so_if_the_ledger_has_no_room_either(cluster, arm):
+    cluster.start(0)
+    arm("shard.writing", "disk_full")
+    held = arm("rank.request", "pause", epoch=2)
+    events = train(cluster.client, "a", 2, ranks=1, save_state=1)
+    seen = until(events, lambda event: said([event], "failed"))
+    rank = descendant(eventually(lambda: held.firings)[0].pid)
+    eventually(lambda: rank.status() == "stopped")
+    arm("ledger.writing", "disk_full", of_run=1)
+    rank.resume()
+    seen += events
+    without_saves, waiting = said(seen, "failed")
+    assert "without amplitudes" in without_saves and "waits for the store" in waiting
+    assert_matches_reference_run(cluster.client, "a", seen, planned_ranks=1)
+
+
+@pytest.mark.parametrize("location", ["folder"], indirect=True)
+def test_an_import_goes_on_if_a_save_is_removed_meanwhile(cluster, tmp_path, monkeypatch, caplog):
+    (folder := tmp_path / "old").mkdir()
+    with closing(StoreCluster(folder, str(folder / "store"))) as old:
+        old.start(0)
+        for run in "ab":
+            list(train(old.client, run, 1, ranks=1))
+    copy_file = moving._copy_file
+
+    def copy_after_removal(source, target):
+        shared_shards(old.file, "a").remove()
+        copy_file(source, target)
+
+    monkeypatch.setattr(moving, "_copy_file", copy_after_removal)
+    report = qshard.cluster_import(old.path, cluster.path)
+    assert [run.outcome for run in report.runs] == ["copied"] * 2
+    assert "a lacks amplitudes" in caplog.text and "b lacks" not in caplog.text
+    assert not attempts_of(cluster, "a") and attempts_of(cluster, "b")
+
+
 def test_another_clusters_runs_and_amplitudes_are_imported(cluster, tmp_path):
     (folder := tmp_path / "old").mkdir()
     with closing(StandingCluster(folder)) as old:
@@ -164,6 +208,23 @@ def test_the_leader_appoints_two_standbys_and_replaces_them(cluster):
     eventually(lambda: len(seats := finder.find()) == 3 and first[0] not in seats)
     assert finder.find()[0] in first[1:] and cluster.leader() not in (0, leader)
     assert cluster.client.cluster_status().ledger.kind == cluster.file.store.medium
+
+
+@pytest.mark.parametrize("location", ["folder"], indirect=True)
+def test_down_ends_the_nodes_that_have_yet_to_find_a_new_leader(cluster, tmp_path):
+    """The lost leader had so many nodes that the others read the lease only every few seconds."""
+    leases = open_any_ledger(cluster.file).cluster_log(LEASE_LOG)
+    lost = Lease(term=1, leader=0, reach=1000, holder="lost", seats=(("127.0.0.1", 1),))
+    Register(leases, Lease).store(lost)
+    cluster.followers = (1, 2, 3)
+    cluster.launch(*cluster.followers, slots=0, data_folder=str(tmp_path / "others"))
+    for node in cluster.nodes.values():
+        eventually(partial(has_dialled, node, Descendants(node)))
+    cluster.launch(0, slots=0)
+    eventually(lambda: Register(leases, Lease).load().term == 2)
+    qshard.cluster_down(cluster.path)
+    assert [node.wait(30) for node in cluster.nodes.values()] == [0] * 4
+    cluster.nodes.clear()
 
 
 def test_a_client_with_another_secret_is_refused(cluster, tmp_path):

@@ -194,7 +194,7 @@ def _listens(coordinator):
         return probe.connect_ex((coordinator.host, coordinator.port)) == 0
 
 
-def _has_dialled(node, descendants):
+def has_dialled(node, descendants):
     with suppress(psutil.Error):
         return role(node, "node.agent", descendants).net_connections("tcp")
     return False
@@ -244,7 +244,7 @@ class StandingCluster:
         # On a busy machine one node may start so much later than another that a job is refused.
         for index in indices if min(self.nodes) < len(self.file.coordinators) else ():
             node = self.nodes[index]
-            eventually(functools.partial(_has_dialled, node, Descendants(node)))
+            eventually(functools.partial(has_dialled, node, Descendants(node)))
         # A leader waits for machines that it knows to be loading, but not for one that has dialled.
         if workers := {f"n{index}" for index in indices if index >= len(self.file.coordinators)}:
             eventually(lambda: not self._unknown_to_leader(workers))

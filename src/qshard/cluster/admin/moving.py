@@ -5,7 +5,7 @@ The old cluster is only read. The import may be killed and repeated.
 
 import logging
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from qshard.cluster.etcd.importing import ImportReport, merge_lease
@@ -40,7 +40,7 @@ def import_cluster(cluster: ClusterFile, old_path: Path) -> ImportReport:
         try:
             names = sorted(source.run_logs())
         except UnavailableError as error:
-            advice = f". If that cluster is down, import its node folders in {old.data_folder}"
+            advice = f". If that cluster is down, import its data folder, {old.data_folder}"
             raise InputError(f"{error}{advice * isinstance(old.ledger, OwnEtcd)}") from error
         runs = RunImport(target, f"the cluster of {old_path}", deletions="undone")
         for name in names:
@@ -83,10 +83,16 @@ def _copy_state(state: StoredState, homes: Sequence[FilePlace], target: FilePlac
     if len(sources) < state.shards:
         return False
     (folder := target / state.attempt).remove()  # What an interrupted import has left.
-    with disk_access("copy shard files to", str(folder)), folder.filling():
+    with (
+        disk_access("copy shard files to", str(folder)),
+        folder.filling(),
+        suppress(FileNotFoundError),  # A cluster that still runs removes its older saves.
+    ):
         for name, home in sources.items():
             _copy_file(home / str(name), target / str(name))
-    return True
+        return True
+    folder.remove()
+    return False
 
 
 def _copy_file(source: FilePlace, target: FilePlace) -> None:

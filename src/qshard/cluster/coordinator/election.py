@@ -147,6 +147,8 @@ class Election:
         """What is wrong with the ledger, as this coordinator last found."""
         self.known_since = -math.inf
         """Before this, the agents could not know that this coordinator may lead."""
+        self.known_to_all_at = -math.inf
+        """By then, each node has read in the store that this coordinator leads."""
 
     def word(self, keep_alive: KeepAlive) -> KeepAlive:
         """Add to a keep-alive what the agents cannot find in the cluster file."""

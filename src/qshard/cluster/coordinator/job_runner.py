@@ -528,6 +528,7 @@ class JobRunner:
         is_full = failure is not None and failure.files == "full"
         if is_full and job.go_without_saves(max(now - worked_at, settle_s / 2)):
             job.failed("resource", f"{error}. {_WITHOUT_SAVES}")
+            self._store_failures = 0  # If the ledger has no room either, that is news.
             return 0.0
         if self._store_failures == 1:
             job.failed("resource", f"{error}. The job waits for the store")

@@ -408,7 +408,8 @@ class CoordinatorProcess:
         if isinstance(call, orders.Shutdown):
             self._callers.add(channel)
             if not call.is_under_way:
-                await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
+                known_at = max(self._started_at, self._election.known_to_all_at)
+                await asyncio.sleep(known_at + _GATHERING_S - clock.now())
             await self._roll_call.end_nodes(call)
             self._callers.discard(channel)
             places = (said.coordinator for said in self._agents.values())

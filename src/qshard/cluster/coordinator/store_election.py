@@ -169,7 +169,8 @@ class StoreElection(LedgerElection):
         return unreached_s
 
     async def _take(self, seen: Lease, require_ledger: Callable[[], None]) -> bool:
-        was_known = self._stands_by(seen)
+        if not (was_known := self._stands_by(seen)):  # A client may see the lease before it is won.
+            self.known_to_all_at = clock.now() + 2 * self._least_pause_s(seen)
         if has_won := await super()._take(seen, require_ledger):
             self.known_since = -math.inf if was_known else clock.now()
             self._publish(self.lease.seats, is_on_duty=True)
@@ -201,9 +202,11 @@ class StoreElection(LedgerElection):
 
     def _pause_s(self, seen: Lease) -> float:
         """Draw the time until the next look. The more nodes may be looking, the longer it is."""
+        return self._least_pause_s(seen) * self._random.uniform(1, 2)
+
+    def _least_pause_s(self, seen: Lease) -> float:
         heartbeats = max(0.5, seen.reach / _LOOKS_A_HEARTBEAT)
-        least_s = min(heartbeats * self._timeouts.heartbeat_s, self._timeouts.lease_s)
-        return least_s * self._random.uniform(1, 2)
+        return min(heartbeats * self._timeouts.heartbeat_s, self._timeouts.lease_s)
 
     def _publish(self, seats: tuple[Endpoint, ...], is_on_duty: bool) -> None:
         self._on_duty_at = clock.now() if is_on_duty else -math.inf
