@@ -74,6 +74,7 @@ Two agents copied 8 files of 64 MiB to each other at once, in memory and over lo
 | TLS on the loop | 4.6, 5.0 | 6.2, 6.7 | 58 MiB |
 | Eight lines, with pieces of 2 MiB | 0.25, 0.26 | 3.0, 3.2 | 110 MiB |
 
+Three later pairs, with files of 96 MiB and less than a core for both agents, moved 69 to 74 MB/s each way by TLS and 136 to 148 by lines. Their loops took 3.8 to 4.1 s and 0.19 to 0.22 s for a GB. Idle cores were not measured.
 So the loop allowed about 0.2 GB/s, and a machine of 250 GB would have paused for 20 minutes. It now allows 4 GB/s, and 16 cores about 5 (all forecasts). One file takes one line, so a machine with one rank copies its position at the rate of one thread.
 A line reuses its buffers, so the heap's setting above is gone. The loop's longest delay rose from 0.2 s to 0.6 and 0.75 s on those cores, since a thread that holds the interpreter's lock may lose its core. A machine is given up after 8 s.
 
