@@ -34,6 +34,7 @@ from qshard.compiler.sector.subgroups import padded_size
 from qshard.compiler.splits import full_splits, promising_splits
 from qshard.compiler.storage import (
     LEAST_GAIN_OF_A_PARITY,
+    measured_flips,
     relaxing_shapes,
     sector_shapes,
     worthwhile_sector,
@@ -47,14 +48,14 @@ from qshard.model.adaptation import Layers
 from qshard.model.pauli import check_width
 from qshard.model.problem import Problem
 from qshard.placement.dealing import most_shards
-from qshard.placement.placement import cost, place, quickest
+from qshard.placement.placement import Placement, cost, place, quickest
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
 from qshard.state.sector import Storage
 from qshard.state.tapering import Tapering
 
 _NEAR_TIE = 1.1
-"""Forecasts cannot tell such plans apart, so the one with tapered qubits is taken."""
+"""Forecasts cannot tell such plans apart, so the one that stores less is taken."""
 _MOST_UNCOMPARED_QUBITS = 18
 """Up to here, on one rank, a second plan for the whole vector takes longer than several steps."""
 _MOST_COMPARED_QUBITS = 28
@@ -225,17 +226,19 @@ class Planner:
         return self._plan(min(self.shapes(ranks), key=distance))
 
     def _quickest_split(self, ranks: int) -> Plan:
-        shapes = promising_splits(self.shapes(ranks), ranks, self.loaded.operations, self.vectors)
+        swept = self.halving.body if self.storage == "half" else self.loaded
+        flips = measured_flips(self.problem)
+        shapes = promising_splits(self.shapes(ranks), ranks, swept, flips, self.vectors)
         plans = list(map(self._plan, shapes))
         if len(plans) == 1:
             return plans[0]
         options = [(plan, place(plan, ranks, rates=PLANNED_RATES)) for plan in plans]
         best = options[quickest(options, rates=PLANNED_RATES)]
-        if tapered := [option for option in options if option[0].shape.tapering]:
-            smaller = tapered[quickest(tapered, rates=PLANNED_RATES)]
-            if cost(*smaller, rates=PLANNED_RATES) <= _NEAR_TIE * cost(*best, rates=PLANNED_RATES):
-                best = smaller
-        return best[0]
+        if not (leaner := [option for option in options if _is_leaner(option[1], best[1])]):
+            return best[0]
+        lean = leaner[quickest(leaner, rates=PLANNED_RATES)]
+        lean_ns, best_ns = (cost(*option, rates=PLANNED_RATES) for option in (lean, best))
+        return lean[0] if lean_ns <= _NEAR_TIE * best_ns else best[0]
 
     def _make_plan(self, shape: Shape) -> Plan:
         if shape.is_half:
@@ -267,6 +270,13 @@ class Planner:
 
     def _layout_for(self, circuit: LoweredCircuit, shape: Shape) -> Layout | None:
         return None if self._layout is None else _start_layout(self._layout, circuit, shape)
+
+
+def _is_leaner(placement: Placement, other: Placement) -> bool:
+    """Say whether it stores less, by tapered qubits or less padding, without crowding a rank."""
+    own, others = placement.ownership, other.ownership
+    is_less = own.stored_doubles < others.stored_doubles
+    return is_less and own.most_doubles <= _NEAR_TIE * others.most_doubles
 
 
 def is_tiny(problem: Problem) -> bool:

@@ -1,27 +1,30 @@
 """Which numbers of global bits are worth a whole plan.
 
 Each further bit makes the ranks more even, and makes the gates send more. Planning takes seconds,
-so a rough estimate leaves out most splits. journal/fewest-global-bits.md has the figures.
+so an estimate leaves out most splits. journal/planner-cliffs.md has the figures.
 """
 
-from collections.abc import Sequence
-from functools import cache
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from qshard.arithmetic.operations import Operation
-from qshard.compiler.gates.stages import exchanged_shards, plan_stages
+from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arrays import Ints
 from qshard.compiler.operators.electron_tiles import LARGE_SHARD_BITS
+from qshard.compiler.sector.gates import sweep_vectors
+from qshard.compiler.sector.molecular.rotated import can_rotate
+from qshard.compiler.sector.molecular.tour_estimate import operator_vectors
 from qshard.placement.costs import PLANNED
 from qshard.placement.dealing import busiest_share
 from qshard.state.layout import MIN_SHARD_QUBITS, Shape
 from qshard.state.ownership import even_global_bits
+from qshard.state.sector_format import SectorFormat
 
-_STEP_NANOSECONDS = 800
-"""The arithmetic for each double of a typical sector."""
-_OPERATOR_VECTORS = 7, 9
-"""What a molecule's H psi sends if only the rows are cut, and if both sides are."""
-_CLOSE, _HOPELESS = 1.2, 1.5
+_STEP_NANOSECONDS, _ROTATED_STEP_NANOSECONDS = 800, 550
+"""The arithmetic for each double of a typical sector, without rotated bases and with them."""
+_SEARCHED_SHARE = 0.7
+"""About what the whole search for stages leaves of the bytes that its first rounds find."""
+_CLOSE, _HOPELESS = 1.1, 1.3
 """Estimates are good between splits that cut the same sides, and rough between the others."""
 _FEW_OVERFLOW_SHARDS = 15 / 16
 
@@ -39,28 +42,53 @@ def full_splits(fewest: Shape, ranks: int) -> list[Shape]:
 
 
 def promising_splits(
-    shapes: list[Shape], ranks: int, operations: Sequence[Operation], vectors: int
+    shapes: list[Shape], ranks: int, circuit: LoweredCircuit, flips: Ints, vectors: int
 ) -> list[Shape]:
-    """Of those that cut the same sides of a sector: the likely best, and the coarsest near it."""
+    """Return two at most: one that cuts the likeliest sides, and one that cuts others or is finer.
+
+    `flips` are those of the operators that are measured.
+    """
     if len(shapes) == 1 or not shapes[0].sector:
         return shapes
+    prices = {shape: _pricing(shape, ranks, flips, vectors) for shape in shapes}
+    sweeps: dict[Shape, float] = {}
 
-    def cuts_columns(shape: Shape) -> bool:
-        return shape.global_bits > shape.global_row_bits
-
-    @cache
     def estimate(shape: Shape) -> float:
-        load = ranks * busiest_share(shape, ranks)
-        sweep = exchanged_shards(plan_stages(operations, shape, greedy=True))
-        sent = (2 * vectors - 1) * sweep + _OPERATOR_VECTORS[cuts_columns(shape)]
-        return load * _STEP_NANOSECONDS + (1 + load) / 2 * sent * PLANNED.sent_nanoseconds
+        """Before its search, a sweep is taken to send as much as the coarser ones of its kind."""
+        coarser = (each for each in _alike(shapes, shape) if each.global_bits < shape.global_bits)
+        least = max((sweeps.get(each, 0.0) for each in coarser), default=0.0)
+        return prices[shape](sweeps.get(shape, least))
 
-    chosen: list[Shape] = []
-    for kind in True, False:
-        if alike := [each for each in shapes if cuts_columns(each) == kind]:
-            best = min(alike, key=estimate)
-            chosen += next(k for k in alike if estimate(k) <= _CLOSE * estimate(best)), best
-    # With labels, global columns cost padding and shorter runs, so rows alone are never hopeless.
-    limit = _HOPELESS * min(map(estimate, chosen))
-    rows_alone = chosen[-1] if shapes[0].sector.labels and not cuts_columns(chosen[-1]) else None
-    return [each for each in dict.fromkeys(chosen) if estimate(each) <= limit or each == rows_alone]
+    def coarsest_near(best: Shape) -> Shape:
+        """It sends less, and the placement can still cut it finer."""
+        return next(k for k in _alike(shapes, best) if estimate(k) <= _CLOSE * estimate(best))
+
+    while True:
+        best = min(shapes, key=estimate)
+        rival = min((k for k in shapes if k not in _alike(shapes, best)), key=estimate, default=best)
+        has_rival = rival != best and estimate(rival) <= _HOPELESS * estimate(best)
+        chosen = coarsest_near(best), coarsest_near(rival) if has_rival else best
+        if not (unsearched := [each for each in (*chosen, best) if each not in sweeps]):
+            return [each for each in shapes if each in chosen]
+        sweeps[unsearched[0]] = _SEARCHED_SHARE * sweep_vectors(circuit, unsearched[0])
+
+
+def _alike(shapes: list[Shape], shape: Shape) -> list[Shape]:
+    """Return those that cut the same sides."""
+    return [k for k in shapes if bool(k.sides[0].global_bits) == bool(shape.sides[0].global_bits)]
+
+
+def _pricing(shape: Shape, ranks: int, flips: Ints, vectors: int) -> Callable[[float], float]:
+    """Return a step's nanoseconds for each amplitude, as a function of what a sweep sends."""
+    assert shape.sector
+    load, operator = ranks * busiest_share(shape, ranks), operator_vectors(flips, shape, vectors)
+    stored = SectorFormat.of(shape)
+    padding = sum(map(stored.doubles, stored.prefixes)) / shape.stored_doubles
+    arithmetic = _ROTATED_STEP_NANOSECONDS if can_rotate(shape) else _STEP_NANOSECONDS
+
+    def price(sweep: float) -> float:
+        sent = (2 * vectors - 1) * sweep + operator
+        wire = (1 + load) / 2 * sent * PLANNED.sent_nanoseconds
+        return padding * (load * arithmetic + wire)
+
+    return price

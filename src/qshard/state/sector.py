@@ -50,7 +50,8 @@ class Sector(Struct, frozen=True, omit_defaults=True):
 
     def string_counts(self, axes: int) -> Ints:
         """[ones, label]: the number of strings of these qubits."""
-        own = sorted(self.label_of(unit) for unit in units(axes))
+        labels = dict(enumerate(self.labels))
+        own = sorted(labels.get(unit.bit_length() - 1, 0) for unit in units(axes))
         counts: Ints = string_counts(tuple(own), self.order)[-1]
         return counts
 

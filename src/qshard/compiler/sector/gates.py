@@ -31,6 +31,7 @@ from qshard.compiler.sector.strips.choice import StripPlanner
 from qshard.compiler.sector.strips.orders import with_orders
 from qshard.compiler.sector.strips.sizes import strip_sizes
 from qshard.numerics.gf2 import union, units
+from qshard.placement.costs import PLANNED
 from qshard.state.layout import Shape, mask_of, members_of
 
 _BLOCK_BYTES = 1600 << 10, 300 << 10
@@ -81,21 +82,10 @@ def plan_gates(
     """
     phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations, start = _real_rotations(phased, circuit, shape)
-    spread = circuit.start_flips
-    is_large = shape.sector and shape.sector.size >= _FEWEST_PRUNED_STATES
-    if is_large and not is_pool:
-        flipped = union(spread) | shape.imaginary_mask
-        acting = list(without_idle_rotations(rotations, circuit.initial, flipped))
-        # Without its idle gates, an orbital rotation gets stages that swap spins at a worse moment.
-        may_swap = shape.global_bits and can_swap_spins(shape)
-        if not may_swap or _across_spins(acting, shape) < _across_spins(rotations, shape):
-            rotations = acting
-    operations = [_for_search(each, number, shape) for number, each in enumerate(rotations)]
-    table = footprints(operations)
-    table[:, NEEDS] &= ~shape.imaginary_mask
-    table[:, WEIGHT] = table[:, NEEDS] != 0
+    rotations = rotations if is_pool else _worth_applying(rotations, circuit, shape)
+    table, spread = _table_of(rotations, shape), circuit.start_flips
     initial = None if is_pool else circuit.initial
-    segments = plan_segments(
+    segments, _ = plan_segments(
         rotations, table, shape, initial, start_global_mask, spread, is_trained, swaps_last
     )
     flips = {each.x for each in rotations}
@@ -142,6 +132,16 @@ def plan_gates(
         forward = with_reach(forward, initial, spread, shape)
         adjoint = list(with_drops(undone, initial, spread, shape))
     return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations, start)
+
+
+def sweep_vectors(circuit: LoweredCircuit, shape: Shape) -> float:
+    """Estimate the vectors that a forward sweep sends, by the first rounds of the stage search."""
+    rotations, _ = _real_rotations(without_z_rotations(circuit, True)[0], circuit, shape)
+    rotations = _worth_applying(rotations, circuit, shape)
+    table, spread = _table_of(rotations, shape), circuit.start_flips
+    costs = replace(PLANNED, message_nanoseconds=0.0, hop_nanoseconds=0.0)
+    arguments = rotations, table, shape, circuit.initial, None, spread
+    return plan_segments(*arguments, is_trained=False, costs=costs).price
 
 
 def sign_passes(exchanged: Sequence[int], shape: Shape, top: int) -> tuple[SectorSweepPass, ...]:
@@ -212,6 +212,29 @@ def _passes(
                 passes.append(replace(found, global_axes=top, transposed=transposed))
                 flipped |= union(each.x for each in own)
         yield passes
+
+
+def _worth_applying(
+    rotations: list[RealRotation], circuit: LoweredCircuit, shape: Shape
+) -> list[RealRotation]:
+    """Leave out those that meet only zeros, where that saves time."""
+    if not shape.sector or shape.sector.size < _FEWEST_PRUNED_STATES:
+        return rotations
+    flipped = union(circuit.start_flips) | shape.imaginary_mask
+    acting = list(without_idle_rotations(rotations, circuit.initial, flipped))
+    # Without its idle gates, an orbital rotation gets stages that swap spins at a worse moment.
+    may_swap = shape.global_bits and can_swap_spins(shape)
+    if may_swap and _across_spins(acting, shape) == _across_spins(rotations, shape):
+        return rotations
+    return acting
+
+
+def _table_of(rotations: Sequence[RealRotation], shape: Shape) -> Ints:
+    """Return their footprints, in which those that flip a qubit have weight."""
+    table = footprints([_for_search(each, number, shape) for number, each in enumerate(rotations)])
+    table[:, NEEDS] &= ~shape.imaginary_mask
+    table[:, WEIGHT] = table[:, NEEDS] != 0
+    return table
 
 
 def _across_spins(rotations: Iterable[RealRotation], shape: Shape) -> int:

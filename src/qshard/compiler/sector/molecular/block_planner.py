@@ -1,8 +1,10 @@
 """A molecule's passes by blocks of orbitals, along the quickest tour of layouts."""
 
+import math
 from collections.abc import Iterable, Sequence
+from functools import cache, partial
 from heapq import nsmallest
-from itertools import product
+from itertools import compress, product
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -175,11 +177,13 @@ class _BlockPlanner:
         """Only the options that look best before their blocks are cut to fit the stops are cut."""
         shape, classes = self._shape, family.classes
         assert shape.sector
+        avoided_by = cache(partial(avoided_stops, stops=stops))
 
         def estimate(option: tuple[Covering, Covering]) -> float:
-            columns, rows = ([(k, avoided_stops(k, stops)) for k in each] for each in option)
-            misfits = [(c, r) for c, of_c in columns for r, of_r in rows if not of_c & of_r]
-            time = self.costs.of_pairs(product(*option)) + _CUT_SHARE * self.costs.of_pairs(misfits)
+            times = [self.costs.of_pair(*pair) for pair in product(*option)]
+            avoided = product(*([avoided_by(block.axes) for block in each] for each in option))
+            misfits = compress(times, (not of_column & of_row for of_column, of_row in avoided))
+            time = math.fsum(times) + _CUT_SHARE * math.fsum(misfits)
             return time * headroom_penalty(option, shape)
 
         columns, rows = (

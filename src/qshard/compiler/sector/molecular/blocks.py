@@ -21,10 +21,8 @@ _MOST_STOPS_TO_COMBINE = 9
 _MOST_AVOIDED_STOPS = 3
 
 
-class BlockSizes(NamedTuple):
-    orbitals: int
-    hops: int
-    has_numbers: bool
+BlockSizes: TypeAlias = tuple[int, int, bool]
+"""A block's orbitals, its hops, and whether it has number operators."""
 
 
 class ExcitationBlock(NamedTuple):
@@ -40,7 +38,7 @@ class ExcitationBlock(NamedTuple):
 
     @property
     def sizes(self) -> BlockSizes:
-        return BlockSizes(self.axes.bit_count(), 2 * self.pairs, self.pairs < len(self.orbitals))
+        return self.axes.bit_count(), 2 * self.pairs, self.pairs < len(self.orbitals)
 
     @classmethod
     def of(cls, orbitals: Ints, classes: float = 1.0) -> "ExcitationBlock":
@@ -118,9 +116,9 @@ def shared_out(orbitals: Ints, blocks: Sequence[int]) -> Covering:
     return [ExcitationBlock.of(orbitals[holders == number]) for number in range(len(blocks))]
 
 
-def avoided_stops(block: ExcitationBlock, stops: Sequence[int]) -> int:
+def avoided_stops(axes: int, stops: Sequence[int]) -> int:
     """As a mask of their numbers."""
-    return sum(1 << number for number, stop in enumerate(stops) if not block.axes & stop)
+    return sum(1 << number for number, stop in enumerate(stops) if not axes & stop)
 
 
 def pairs_by_stop(pairs: Iterable[BlockPair], stops: Sequence[int]) -> list[list[BlockPair]]:
@@ -146,7 +144,7 @@ def _cut(
     """Parts that each avoid a stop. Products that avoid none have no weight, and are left out."""
     if not (column.axes and row.axes):
         return
-    if avoided_stops(column, stops) & avoided_stops(row, stops):
+    if avoided_stops(column.axes, stops) & avoided_stops(row.axes, stops):
         yield column, row
         return
     counts = [(each.orbitals & np.array(stops)[:, None] == 0).sum(axis=1) for each in (column, row)]

@@ -6,7 +6,7 @@ It uses only correctly rounded operations, so every machine chooses the same pla
 import math
 from collections.abc import Iterable, Sequence
 from functools import cache
-from itertools import pairwise
+from itertools import pairwise, starmap
 from math import comb
 
 from qshard.arithmetic.sector_molecular import LocalSpinPass
@@ -54,12 +54,11 @@ class SectorCostModel:
         self._of_sizes, self._fits = cache(self._find_nanoseconds), cache(self._lines_fit)
 
     def of_pairs(self, pairs: Iterable[BlockPair]) -> float:
-        return math.fsum(
-            self._of_sizes(column.sizes, row.sizes, column.classes)
-            if self._fits(column.axes)
-            else math.inf
-            for column, row in pairs
-        )
+        return math.fsum(starmap(self.of_pair, pairs))
+
+    def of_pair(self, column: ExcitationBlock, row: ExcitationBlock) -> float:
+        fits = self._fits(column.axes)
+        return self._of_sizes(column.sizes, row.sizes, column.classes) if fits else math.inf
 
     def of_moves(self, by_stop: Sequence[Sequence[BlockPair]], vectors: int) -> float:
         """The shuffles that bring each block of columns to the lowest bits."""

@@ -138,7 +138,7 @@ def plan_by_spin(
     if pairs_time < unsearched / shape.stored_doubles:
         return by_pairs
     by_blocks = cache(partial(tour_passes, terms, spins, shape, entry_global_mask, vectors))
-    if rounding_unit and can_rotate(integrals, shape):
+    if rounding_unit and len(integrals.one_body) == 1 and can_rotate(shape):
         tour = RotatedRowTour(terms, spins, shape, entry_global_mask, vectors, idle)
         time = tour.nanoseconds()
         if time < pairs_time and (tour.beats_any_blocks() or time < by_blocks()[0]):

@@ -39,6 +39,9 @@ _FEWEST_LOCAL_ORBITALS = 6
 _FEW_STRINGS = 3 << 17
 _SHARD_DOUBLES_A_STRING = 1 << 12
 """A thread holds 128 bytes for each string of a side. So they must be few, or shards large."""
+_MOST_COUNTED_BITS = 6
+"""Further global bits do not count against it, so that a square sector rotates on any ranks. A
+thread's scratch does not grow with the ranks, and neither does its share of a machine's memory."""
 _MOST_UNCUT_STRINGS = 40_000
 """With more, a spin's own terms are cut into pieces that fit the cache."""
 _SYMMETRIC_DENSITY, _SYMMETRY_PENALTY = 0.4, 1.4
@@ -48,20 +51,19 @@ _SOME = np.zeros(0)
 _TYPICAL_STEP = replace(step_along(np.arange(0)), between=_SOME)
 
 
-def can_rotate(integrals: Integrals, shape: Shape) -> bool:
-    """Say whether the kernels can apply these integrals to this shape, in bounded memory."""
+def can_rotate(shape: Shape) -> bool:
+    """Say whether the kernels can apply real integrals to this shape, in bounded memory."""
     sector, (columns, rows) = shape.sector, shape.sides
     assert sector
     sizes = rows.axes.bit_count(), columns.axes.bit_count()
     strings = max(max(map(comb, sizes, counts)) for counts in sector.counts)
-    room = (shape.stored_doubles >> shape.global_bits) // _SHARD_DOUBLES_A_STRING
+    shard_doubles = shape.stored_doubles >> min(shape.global_bits, _MOST_COUNTED_BITS)
     return (
-        len(integrals.one_body) == 1
-        and sector.size >= _FEWEST_STATES
+        sector.size >= _FEWEST_STATES
         and not (sector.labels or columns.global_bits)
         and min(rows.local_bits, columns.local_bits) >= _FEWEST_LOCAL_ORBITALS
         and max(sizes) <= MOST_ORBITALS
-        and strings <= max(_FEW_STRINGS, room)
+        and strings <= max(_FEW_STRINGS, shard_doubles // _SHARD_DOUBLES_A_STRING)
     )
 
 

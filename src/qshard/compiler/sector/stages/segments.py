@@ -1,6 +1,7 @@
 """From a sector's rotations to the runs of them that share their global axes."""
 
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import groupby
 from typing import NamedTuple
 
@@ -20,7 +21,8 @@ from qshard.compiler.sector.stages.spin_swaps import (
 )
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import Basis, dot, union, units
-from qshard.placement.costs import PLANNED
+from qshard.placement.costs import PLANNED, Costs
+from qshard.placement.dealing import split
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Parities, Shape
 
@@ -48,6 +50,13 @@ class Segment(NamedTuple):
     """Axes that are to stay out of all tiles, since the Hamiltonian may want them global."""
 
 
+class SegmentedSweep(NamedTuple):
+    segments: list[Segment]
+    """At least one, and the last is not transposed."""
+    price: float
+    """Of their exchanges, in vectors sent."""
+
+
 def plan_segments(
     rotations: Sequence[RealRotation],
     footprints: Ints,
@@ -57,14 +66,16 @@ def plan_segments(
     spread: Sequence[int] = (),
     is_trained: bool = True,
     swaps_last: bool = False,
-) -> list[Segment]:
-    """At least one, and the last is not transposed.
+    costs: Costs = PLANNED,
+) -> SegmentedSweep:
+    """Search for the cheapest stages. The search is short unless the circuit `is_trained`.
 
     Without an `initial` basis state, the rotations may meet any state. With one, the others of
     the start differ from it by sums of the masks in `spread`.
     """
     if not (shape.global_bits and rotations):
-        return [Segment(start_global_mask or _highest_axes(shape), np.arange(len(rotations)))]
+        whole = Segment(start_global_mask or _highest_axes(shape), np.arange(len(rotations)))
+        return SegmentedSweep([whole], 0.0)
     qubits = (1 << shape.qubits) - 1
     flips = np.array([*spread, *(each.x & qubits for each in rotations)])
     lasting = [] if initial is None else _lasting_parities(flips, shape)
@@ -74,7 +85,8 @@ def plan_segments(
     broken, flips, breaks = breaks[: len(spread)], flips[len(spread) :], breaks[len(spread) :]
     shares = [reached_share(shape, [(each, dot(each, initial or 0))]) for each in units(qubits)]
     shares += [0.5] * len(lasting)
-    touched = np.array([_touched(each, shape) for each in rotations])
+    unsplit = split(shape, 0, 0)
+    touched = np.array([_touched(each, unsplit) for each in rotations])
 
     top, unbroken = start_global_mask or 0, 0 if initial is None else (1 << len(shares)) - 1
     unbroken &= ~union(broken.tolist())
@@ -88,7 +100,7 @@ def plan_segments(
     choices = [[shape.oriented(tail.size > 0).sides]]
     if may_swap:
         choices.append([*choices[0], shape.oriented(tail.size == 0).sides])
-    segments: list[Segment] = []
+    segments, price = list[Segment](), 0.0
     for first in range(0, len(body), _CHUNK_GATES):
         own = body[first : first + _CHUNK_GATES]
         effort = min(_MOST_EFFORT, 4 * shape.stored_doubles) * len(flips[own]) // len(rotations)
@@ -96,7 +108,7 @@ def plan_segments(
         for splits in choices:
             cut = union(side.axes for sides in splits for side in sides if side.global_bits)
             graph = GateGraph(footprints[own], flips[own] & cut, breaks[own], touched[own])
-            search = StageSearch(graph, splits, _prices(shape), shares)
+            search = StageSearch(graph, splits, _prices(shape, costs), shares)
             found.append((search.cheapest(top, unbroken, is_trained * effort), graph))
         path, graph = min(found, key=lambda each: each[0].price)
         stages = put_off_until_swaps(path.stages(), graph, flips[own], shape)
@@ -104,13 +116,14 @@ def plan_segments(
             gates = np.sort(np.concatenate([each.gates for each in alike]))
             for turn, numbers in enumerate(graph.rounds(gates, mask)):
                 segments += [Segment(mask, own[numbers], turn % 2 == 1)] if len(numbers) else []
-        top, unbroken = stages[-1].top, stages[-1].unbroken
+        top, unbroken, price = stages[-1].top, stages[-1].unbroken, price + path.price
     if tail.size:
         top = _highest_axes(shape) if is_transposed(top, shape) else top
-        return [*_joined(segments), Segment(top, tail, spared=shape.sides[1].axes)]
+        last = Segment(top, tail, spared=shape.sides[1].axes)
+        return SegmentedSweep([*_joined(segments), last], price + 1)
     if is_transposed(top, shape):
         segments[-1:] = _ending_untransposed(segments[-1], flips, shape)
-    return list(_joined(segments))
+    return SegmentedSweep(list(_joined(segments)), price)
 
 
 def _highest_axes(shape: Shape) -> int:
@@ -142,17 +155,18 @@ def _lasting_parities(flips: Ints, shape: Shape) -> list[int]:
     return found.vectors
 
 
+@lru_cache(_CHUNK_GATES)
 def _touched(rotation: RealRotation, shape: Shape) -> float:
     direct = as_direct_pass(rotation, shape.imaginary_mask)
     return sum(reached_share(shape, half) for half in direct.halves) if direct else np.inf
 
 
-def _prices(shape: Shape) -> Prices:
+def _prices(shape: Shape, costs: Costs) -> Prices:
     """Each exchange also waits for its peers, and ends a pass before it is full."""
     trip, doubles = PLANNED_RATES["sector gate trips"], shape.stored_doubles >> shape.global_bits
     peers = (1 << shape.global_bits) - 1
-    waits = (PLANNED.hop_nanoseconds + each * PLANNED.message_nanoseconds for each in (peers, 1))
+    waits = (costs.hop_nanoseconds + each * costs.message_nanoseconds for each in (peers, 1))
     remap, direct = (trip / 2 + each / max(1, doubles) for each in waits)
     swap = PLANNED_RATES["moves"] + 2 * PLANNED_RATES["sector shuffles"]
     prices = remap + PLANNED_RATES["sector remaps"], direct, trip / _GATES_A_PASS, swap
-    return Prices(*(each / PLANNED.sent_nanoseconds for each in prices))
+    return Prices(*(each / costs.sent_nanoseconds for each in prices))
