@@ -54,7 +54,7 @@ Every split with up to two bits more than the fewest was planned. Cost is the pl
 
 So "always the fewest" would be wrong: on 24 ranks one more bit pays, and a dilute sector needs four more. Planning every
 split takes minutes, though. `compiler/splits.py` estimates each from a greedy stage search and the dealt loads, and at most
-four are planned.
+four are planned. [That estimate was later replaced](planner-cliffs.md).
 
 The rule for choosing among those took three tries.
 

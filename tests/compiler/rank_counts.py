@@ -9,6 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import cache
 from itertools import combinations, product
 from pathlib import Path
+from random import Random
 
 from qshard.compiler.planner import Planner
 from qshard.forecast.forecast import forecast
@@ -20,7 +21,7 @@ from tests.compiler.pinned import molecule
 
 RECORD = Path(__file__).with_suffix(".json")
 RANKS = 16, 32, 64, 128, 256, 512
-_MOST_DOUBLES = 600
+_DOUBLES = 600
 
 
 def _reference(orbitals):
@@ -31,11 +32,12 @@ def _reference(orbitals):
 
 
 def uccsd(orbitals, irreps=1):
-    """Evenly spaced doubles and then all singles, of those that keep the irrep."""
+    """Some doubles in order and then all singles, of those that keep the irrep."""
     builder, filled = _reference(orbitals), orbitals // 2
     hops = list(product(range(filled), range(filled, orbitals)))
     doubles = [(*a, *b) for a, b in product(hops, hops) if not (a[0] ^ a[1] ^ b[0] ^ b[1]) % irreps]
-    for p, r, q, s in doubles[:: len(doubles) // _MOST_DOUBLES | 1]:
+    rng = Random(0)
+    for p, r, q, s in (each for each in doubles if rng.random() < _DOUBLES / len(doubles)):
         builder.fermionic_double(builder.parameter(), 2 * p, 2 * q + 1, 2 * r, 2 * s + 1)
     for spin, (p, r) in product(range(2), hops):
         if not (p ^ r) % irreps:

@@ -7,11 +7,12 @@ Planning takes seconds, so an estimate comes first. journal/last-singles.md has 
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.parities import circuit_parities
+from qshard.compiler.placed_plan import PlacedPlan
 from qshard.compiler.sector.density import plan_density
 from qshard.compiler.sector.last_singles import split_last_singles
 from qshard.placement.dealing import split
 from qshard.placement.passes.sector_operators import density_counts
-from qshard.placement.placement import cost, most_ranks, place
+from qshard.placement.placement import most_ranks
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.placement.timing import Workload
 
@@ -27,16 +28,15 @@ _FEWEST_STATES = 1 << 21
 """With fewer, turning the integrals takes about as long as a step."""
 
 
-def half_may_pay(plan: Plan, circuit: LoweredCircuit, ranks: int) -> bool:
+def half_may_pay(whole: PlacedPlan, circuit: LoweredCircuit) -> bool:
     """Estimate, in its favour, whether half storage would be quicker than the plan."""
-    sector = plan.shape.sector
+    plan, sector = whole.plan, whole.plan.shape.sector
     if not (sector and sector.has_two_spins and sector.size >= _FEWEST_STATES):
         return False
     body, _ = split_last_singles(circuit, sector)
     if not (parities := len(circuit_parities(body, circuit_parities(circuit)))):
         return False
-    placement = place(plan, ranks, rates=PLANNED_RATES)
-    whole_ns = cost(plan, placement, rates=PLANNED_RATES)
+    placement, whole_ns = whole.placement, whole.nanoseconds
     workload = Workload(plan, placement.ownership, PLANNED_RATES)
     operator_ns = workload.nanoseconds_of({"hamiltonian": placement.phases["hamiltonian"]})
     measuring_ns = placement.ownership.most_doubles * sum(
@@ -49,15 +49,11 @@ def half_may_pay(plan: Plan, circuit: LoweredCircuit, ranks: int) -> bool:
     return half_ns / (1 << parities - 1) + _turning_ns(plan) < _MOST_SHARE * whole_ns
 
 
-def half_pays(half: Plan, plan: Plan, ranks: int) -> bool:
+def half_pays(half: PlacedPlan, whole: PlacedPlan) -> bool:
     """Tell whether a step of the `half` plan is clearly the quicker, and idles no more ranks."""
-    is_quicker = _cost(half, ranks) + _turning_ns(half) < _MOST_SHARE * _cost(plan, ranks)
-    return is_quicker and most_ranks(half) >= min(ranks, most_ranks(plan))
+    is_quicker = half.nanoseconds + _turning_ns(half.plan) < _MOST_SHARE * whole.nanoseconds
+    return is_quicker and most_ranks(half.plan) >= min(whole.ranks, most_ranks(whole.plan))
 
 
 def _turning_ns(plan: Plan) -> int:
     return _TURNING_NS * (plan.qubits // 2) ** 5
-
-
-def _cost(plan: Plan, ranks: int) -> float:
-    return cost(plan, place(plan, ranks, rates=PLANNED_RATES), rates=PLANNED_RATES)

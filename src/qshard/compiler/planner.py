@@ -21,6 +21,7 @@ from qshard.compiler.halving_costs import half_may_pay, half_pays
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
+from qshard.compiler.placed_plan import PlacedPlan
 from qshard.compiler.pool import (
     followed_by,
     pool_rotations,
@@ -48,7 +49,7 @@ from qshard.model.adaptation import Layers
 from qshard.model.pauli import check_width
 from qshard.model.problem import Problem
 from qshard.placement.dealing import most_shards
-from qshard.placement.placement import Placement, cost, place, quickest
+from qshard.placement.placement import quickest
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
 from qshard.state.sector import Storage
@@ -206,14 +207,15 @@ class Planner:
 
     def plan(self, ranks: int) -> Plan:
         """Return the plan whose step is quickest at `PLANNED` and `PLANNED_RATES`."""
-        plan = self._quickest_split(ranks)
+        splits = self._splits_to_plan(ranks)
+        best = _best_of([PlacedPlan(self._plan(shape), ranks) for shape in splits])
         is_analysed = self.problem.observables or self.problem.density_matrices
-        if is_analysed or not (self.may_choose_half and half_may_pay(plan, self._own, ranks)):
-            return plan
+        if is_analysed or not (self.may_choose_half and half_may_pay(best, self._own)):
+            return best.plan
         if not self.halved or self.halved.halving.leaving:
-            return plan
-        half = self.halved.plan(ranks)
-        return half if half_pays(half, plan, ranks) else plan
+            return best.plan
+        half = PlacedPlan(self.halved.plan(ranks), ranks)
+        return half.plan if half_pays(half, best) else best.plan
 
     def plan_like(self, split: Shape) -> Plan:
         """Return the plan whose split is nearest to that of another plan."""
@@ -225,20 +227,11 @@ class Planner:
         ranks = most_shards(split) if split.sector else 1 << split.global_bits
         return self._plan(min(self.shapes(ranks), key=distance))
 
-    def _quickest_split(self, ranks: int) -> Plan:
+    def _splits_to_plan(self, ranks: int) -> list[Shape]:
         swept = self.halving.body if self.storage == "half" else self.loaded
         flips = measured_flips(self.problem)
-        shapes = promising_splits(self.shapes(ranks), ranks, swept, flips, self.vectors)
-        plans = list(map(self._plan, shapes))
-        if len(plans) == 1:
-            return plans[0]
-        options = [(plan, place(plan, ranks, rates=PLANNED_RATES)) for plan in plans]
-        best = options[quickest(options, rates=PLANNED_RATES)]
-        if not (leaner := [option for option in options if _is_leaner(option[1], best[1])]):
-            return best[0]
-        lean = leaner[quickest(leaner, rates=PLANNED_RATES)]
-        lean_ns, best_ns = (cost(*option, rates=PLANNED_RATES) for option in (lean, best))
-        return lean[0] if lean_ns <= _NEAR_TIE * best_ns else best[0]
+        splits = promising_splits(self.shapes(ranks), ranks, swept, flips, self.vectors)
+        return splits[:1] if self.storage == "half" else splits  # It is often the third to plan.
 
     def _make_plan(self, shape: Shape) -> Plan:
         if shape.is_half:
@@ -272,11 +265,25 @@ class Planner:
         return None if self._layout is None else _start_layout(self._layout, circuit, shape)
 
 
-def _is_leaner(placement: Placement, other: Placement) -> bool:
-    """Say whether it stores less, by tapered qubits or less padding, without crowding a rank."""
-    own, others = placement.ownership, other.ownership
-    is_less = own.stored_doubles < others.stored_doubles
-    return is_less and own.most_doubles <= _NEAR_TIE * others.most_doubles
+def _best_of(options: list[PlacedPlan]) -> PlacedPlan:
+    """Return the quickest, or in a near tie one with tapered qubits or less padding."""
+    if len(options) == 1:
+        return options[0]
+    best = _quickest_of(options)
+
+    def is_leaner(option: PlacedPlan) -> bool:
+        own, other = option.placement.ownership, best.placement.ownership
+        is_less = own.stored_doubles < other.stored_doubles
+        return is_less and own.most_doubles <= _NEAR_TIE * other.most_doubles
+
+    if not (leaner := list(filter(is_leaner, options))):
+        return best
+    lean = _quickest_of(leaner)
+    return lean if lean.nanoseconds <= _NEAR_TIE * best.nanoseconds else best
+
+
+def _quickest_of(options: list[PlacedPlan]) -> PlacedPlan:
+    return options[quickest([(each.plan, each.placement) for each in options], rates=PLANNED_RATES)]
 
 
 def is_tiny(problem: Problem) -> bool:

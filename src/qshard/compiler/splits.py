@@ -44,7 +44,7 @@ def full_splits(fewest: Shape, ranks: int) -> list[Shape]:
 def promising_splits(
     shapes: list[Shape], ranks: int, circuit: LoweredCircuit, flips: Ints, vectors: int
 ) -> list[Shape]:
-    """Return two at most: one that cuts the likeliest sides, and one that cuts others or is finer.
+    """Return a sector's likeliest split, and perhaps one that cuts other sides or is finer.
 
     `flips` are those of the operators that are measured.
     """
@@ -65,11 +65,13 @@ def promising_splits(
 
     while True:
         best = min(shapes, key=estimate)
-        rival = min((k for k in shapes if k not in _alike(shapes, best)), key=estimate, default=best)
+        rival = min(
+            (k for k in shapes if k not in _alike(shapes, best)), key=estimate, default=best
+        )
         has_rival = rival != best and estimate(rival) <= _HOPELESS * estimate(best)
         chosen = coarsest_near(best), coarsest_near(rival) if has_rival else best
         if not (unsearched := [each for each in (*chosen, best) if each not in sweeps]):
-            return [each for each in shapes if each in chosen]
+            return list(dict.fromkeys(chosen))
         sweeps[unsearched[0]] = _SEARCHED_SHARE * sweep_vectors(circuit, unsearched[0])
 
 

@@ -91,13 +91,13 @@ class _BlockPlanner:
             has_room = planned.tour.allows_more_bits(shape)
             return planned.nanoseconds * (1.0 if has_room else _NO_ROOM_PENALTY)
 
-        best: PlannedTour | None = None
-        for tour in list(tours)[::-1]:  # Shorter tours come first, and may rule out the others.
-            if best and price(best) < self._least_nanoseconds(tour, home):
-                continue
-            options = (self._plan(tour, each, terms, home) for each in self._partitions)
-            best = min([*options, *filter(None, [best])], key=price)
-        assert best
+        # The shortest tour settles how the terms are split, and may rule out the others.
+        *longer, shortest = tours
+        options = [(self._plan(shortest, each, terms, home), each) for each in self._partitions]
+        best, families = min(options, key=lambda option: price(option[0]))
+        for tour in reversed(longer):
+            if self._least_nanoseconds(tour, home) <= price(best):
+                best = min(self._plan(tour, families, terms, home), best, key=price)
         return best
 
     def _least_nanoseconds(self, tour: MolecularTour, home: int) -> float:

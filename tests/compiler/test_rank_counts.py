@@ -1,0 +1,54 @@
+"""More ranks must not make the planner drop what made a step cheap on fewer."""
+
+import json
+from itertools import pairwise
+
+import pytest
+
+from qshard.compiler.sector.molecular.rotated import can_rotate
+from tests.compiler import rank_counts
+from tests.compiler.rank_counts import RANKS, WORKLOADS
+from tests.support.integrals import sector_shape
+from tests.support.sectors import spin_qubits
+
+RECORDED = json.loads(rank_counts.RECORD.read_text())
+AT_THE_EDGE = {
+    "uccsd-34": (32, 256),
+    "lucj-38": (512,),
+    "uccsd-44": (256,),
+    "uccsd-44-d2h": (256,),
+}
+"""Where a cliff has been. The other counts are planned only among the slow tests."""
+
+
+@pytest.mark.parametrize(
+    ("name", "ranks"),
+    [
+        pytest.param(name, ranks, marks=() if ranks in AT_THE_EDGE[name] else pytest.mark.slow)
+        for name in WORKLOADS
+        for ranks in RANKS
+    ],
+)
+def test_a_plan_has_the_recorded_passes_size_and_bytes(name, ranks):
+    recorded = RECORDED[name][str(ranks)]
+    wanted = recorded | {"sent_bytes": pytest.approx(recorded["sent_bytes"], rel=0.03)}
+    assert rank_counts.summary(name, ranks) == wanted, "Run python -m tests.compiler.rank_counts"
+
+
+@pytest.mark.parametrize("name", WORKLOADS)
+def test_twice_the_ranks_keep_the_passes_store_no_more_and_send_little_more(name):
+    for fewer, more in pairwise(RECORDED[name][str(ranks)] for ranks in RANKS):
+        assert more["passes"] == fewer["passes"]
+        assert more["stored_bytes"] <= fewer["stored_bytes"]
+        assert more["sent_bytes"] <= 1.3 * fewer["sent_bytes"]
+
+
+@pytest.mark.parametrize(("orbitals", "electrons"), [(22, 9), (22, 11), (23, 8), (24, 12)])
+def test_a_square_sector_may_rotate_on_any_ranks(orbitals, electrons):
+    for bits in range(12):
+        counts = [(electrons, electrons)]
+        assert can_rotate(sector_shape(spin_qubits(orbitals), counts, global_bits=(bits, 0)))
+
+
+def test_a_narrow_sector_does_not_take_more_scratch_than_it_stores():
+    assert not can_rotate(sector_shape(spin_qubits(22), [(11, 1)]))
