@@ -24,7 +24,7 @@ _STEP_NANOSECONDS, _ROTATED_STEP_NANOSECONDS = 800, 550
 """The arithmetic for each double of a typical sector, without rotated bases and with them."""
 _SEARCHED_SHARE = 0.7
 """About what the whole search for stages leaves of the bytes that its first rounds find."""
-_CLOSE, _HOPELESS = 1.1, 1.3
+_CLOSE, _HOPELESS = 1.1, 1.25
 """Estimates are good between splits that cut the same sides, and rough between the others."""
 _FEW_OVERFLOW_SHARDS = 15 / 16
 
@@ -68,7 +68,8 @@ def promising_splits(
         rival = min(
             (k for k in shapes if k not in _alike(shapes, best)), key=estimate, default=best
         )
-        has_rival = rival != best and estimate(rival) <= _HOPELESS * estimate(best)
+        is_padded = best.group_order > 1 and _cuts_columns(best)
+        has_rival = rival != best and (is_padded or estimate(rival) <= _HOPELESS * estimate(best))
         chosen = coarsest_near(best), coarsest_near(rival) if has_rival else best
         if not (unsearched := [each for each in (*chosen, best) if each not in sweeps]):
             return list(dict.fromkeys(chosen))
@@ -77,7 +78,11 @@ def promising_splits(
 
 def _alike(shapes: list[Shape], shape: Shape) -> list[Shape]:
     """Return those that cut the same sides."""
-    return [k for k in shapes if bool(k.sides[0].global_bits) == bool(shape.sides[0].global_bits)]
+    return [each for each in shapes if _cuts_columns(each) == _cuts_columns(shape)]
+
+
+def _cuts_columns(shape: Shape) -> bool:
+    return shape.global_bits > shape.global_row_bits
 
 
 def _pricing(shape: Shape, ranks: int, flips: Ints, vectors: int) -> Callable[[float], float]:
