@@ -24,8 +24,9 @@ _STEP_NANOSECONDS, _ROTATED_STEP_NANOSECONDS = 800, 550
 """The arithmetic for each double of a typical sector, without rotated bases and with them."""
 _SEARCHED_SHARE = 0.7
 """About what the whole search for stages leaves of the bytes that its first rounds find."""
-_CLOSE, _HOPELESS = 1.1, 1.25
-"""Estimates are good between splits that cut the same sides, and rough between the others."""
+_LEAST_GAIN, _CLOSE, _HOPELESS = 1.05, 1.2, 1.25
+"""Ratios of estimates: for a finer split to be planned too, for it to displace a coarser one, and
+for one that cuts other sides to be dropped."""
 _FEW_OVERFLOW_SHARDS = 15 / 16
 
 
@@ -51,34 +52,33 @@ def promising_splits(
     if len(shapes) == 1 or not shapes[0].sector:
         return shapes
     prices = {shape: _pricing(shape, ranks, flips, vectors) for shape in shapes}
+    kinds = [[k for k in shapes if _cuts_columns(k) == cuts] for cuts in (False, True)]
     sweeps: dict[Shape, float] = {}
 
     def estimate(shape: Shape) -> float:
         """Before its search, a sweep is taken to send as much as the coarser ones of its kind."""
-        coarser = (each for each in _alike(shapes, shape) if each.global_bits < shape.global_bits)
+        coarser = (
+            each for each in kinds[_cuts_columns(shape)] if each.global_bits < shape.global_bits
+        )
         least = max((sweeps.get(each, 0.0) for each in coarser), default=0.0)
         return prices[shape](sweeps.get(shape, least))
 
-    def coarsest_near(best: Shape) -> Shape:
+    def coarsest_near_best(kind: list[Shape]) -> Shape:
         """It sends less, and the placement can still cut it finer."""
-        return next(k for k in _alike(shapes, best) if estimate(k) <= _CLOSE * estimate(best))
+        limit = _CLOSE * min(map(estimate, kind))
+        return next(each for each in kind if estimate(each) <= limit)
 
-    while True:
-        best = min(shapes, key=estimate)
-        rival = min(
-            (k for k in shapes if k not in _alike(shapes, best)), key=estimate, default=best
-        )
-        is_padded = best.group_order > 1 and _cuts_columns(best)
-        has_rival = rival != best and (is_padded or estimate(rival) <= _HOPELESS * estimate(best))
-        chosen = coarsest_near(best), coarsest_near(rival) if has_rival else best
-        if not (unsearched := [each for each in (*chosen, best) if each not in sweeps]):
-            return list(dict.fromkeys(chosen))
+    def likeliest() -> list[Shape]:
+        first, *others = sorted(map(coarsest_near_best, filter(None, kinds)), key=estimate)
+        is_padded = first.group_order > 1 and _cuts_columns(first)
+        rivals = [k for k in others if is_padded or estimate(k) <= _HOPELESS * estimate(first)]
+        finer = min(kinds[_cuts_columns(first)], key=estimate)
+        rivals += [finer] if _LEAST_GAIN * estimate(finer) < estimate(first) else []
+        return [first, *rivals[:1]]
+
+    while unsearched := [each for each in likeliest() if each not in sweeps]:
         sweeps[unsearched[0]] = _SEARCHED_SHARE * sweep_vectors(circuit, unsearched[0])
-
-
-def _alike(shapes: list[Shape], shape: Shape) -> list[Shape]:
-    """Return those that cut the same sides."""
-    return [each for each in shapes if _cuts_columns(each) == _cuts_columns(shape)]
+    return likeliest()
 
 
 def _cuts_columns(shape: Shape) -> bool:

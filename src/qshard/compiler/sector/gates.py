@@ -31,7 +31,6 @@ from qshard.compiler.sector.strips.choice import StripPlanner
 from qshard.compiler.sector.strips.orders import with_orders
 from qshard.compiler.sector.strips.sizes import strip_sizes
 from qshard.numerics.gf2 import union, units
-from qshard.placement.costs import PLANNED
 from qshard.state.layout import Shape, mask_of, members_of
 
 _BLOCK_BYTES = 1600 << 10, 300 << 10
@@ -139,9 +138,8 @@ def sweep_vectors(circuit: LoweredCircuit, shape: Shape) -> float:
     rotations, _ = _real_rotations(without_z_rotations(circuit, True)[0], circuit, shape)
     rotations = _worth_applying(rotations, circuit, shape)
     table, spread = _table_of(rotations, shape), circuit.start_flips
-    costs = replace(PLANNED, message_nanoseconds=0.0, hop_nanoseconds=0.0)
-    arguments = rotations, table, shape, circuit.initial, None, spread
-    return plan_segments(*arguments, is_trained=False, costs=costs).price
+    found = plan_segments(rotations, table, shape, circuit.initial, None, spread, is_trained=False)
+    return found.sent
 
 
 def sign_passes(exchanged: Sequence[int], shape: Shape, top: int) -> tuple[SectorSweepPass, ...]:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
-from itertools import groupby
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +21,7 @@ from qshard.compiler.sector.stages.spin_swaps import (
 )
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import Basis, dot, union, units
-from qshard.placement.costs import PLANNED, Costs
+from qshard.placement.costs import PLANNED
 from qshard.placement.dealing import split
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Parities, Shape
@@ -53,8 +53,8 @@ class Segment(NamedTuple):
 class SegmentedSweep(NamedTuple):
     segments: list[Segment]
     """At least one, and the last is not transposed."""
-    price: float
-    """Of their exchanges, in vectors sent."""
+    sent: float
+    """About so many vectors."""
 
 
 def plan_segments(
@@ -66,7 +66,6 @@ def plan_segments(
     spread: Sequence[int] = (),
     is_trained: bool = True,
     swaps_last: bool = False,
-    costs: Costs = PLANNED,
 ) -> SegmentedSweep:
     """Search for the cheapest stages. The search is short unless the circuit `is_trained`.
 
@@ -100,7 +99,7 @@ def plan_segments(
     choices = [[shape.oriented(tail.size > 0).sides]]
     if may_swap:
         choices.append([*choices[0], shape.oriented(tail.size == 0).sides])
-    segments, price = list[Segment](), 0.0
+    segments, prices, sent = list[Segment](), _prices(shape), 0.0
     for first in range(0, len(body), _CHUNK_GATES):
         own = body[first : first + _CHUNK_GATES]
         effort = min(_MOST_EFFORT, 4 * shape.stored_doubles) * len(flips[own]) // len(rotations)
@@ -108,7 +107,7 @@ def plan_segments(
         for splits in choices:
             cut = union(side.axes for sides in splits for side in sides if side.global_bits)
             graph = GateGraph(footprints[own], flips[own] & cut, breaks[own], touched[own])
-            search = StageSearch(graph, splits, _prices(shape, costs), shares)
+            search = StageSearch(graph, splits, prices, shares)
             found.append((search.cheapest(top, unbroken, is_trained * effort), graph))
         path, graph = min(found, key=lambda each: each[0].price)
         stages = put_off_until_swaps(path.stages(), graph, flips[own], shape)
@@ -116,14 +115,18 @@ def plan_segments(
             gates = np.sort(np.concatenate([each.gates for each in alike]))
             for turn, numbers in enumerate(graph.rounds(gates, mask)):
                 segments += [Segment(mask, own[numbers], turn % 2 == 1)] if len(numbers) else []
-        top, unbroken, price = stages[-1].top, stages[-1].unbroken, price + path.price
+        top, unbroken = stages[-1].top, stages[-1].unbroken
+        sent += path.price
+    remaps = sum(old.global_mask != new.global_mask for old, new in pairwise(segments))
+    directs = sum(len(each.rotations) for each in segments if each.is_direct)
+    sent -= remaps * prices.remap + directs * prices.direct
     if tail.size:
         top = _highest_axes(shape) if is_transposed(top, shape) else top
         last = Segment(top, tail, spared=shape.sides[1].axes)
-        return SegmentedSweep([*_joined(segments), last], price + 1)
+        return SegmentedSweep([*_joined(segments), last], sent + 1)
     if is_transposed(top, shape):
         segments[-1:] = _ending_untransposed(segments[-1], flips, shape)
-    return SegmentedSweep(list(_joined(segments)), price)
+    return SegmentedSweep(list(_joined(segments)), sent)
 
 
 def _highest_axes(shape: Shape) -> int:
@@ -161,12 +164,12 @@ def _touched(rotation: RealRotation, shape: Shape) -> float:
     return sum(reached_share(shape, half) for half in direct.halves) if direct else np.inf
 
 
-def _prices(shape: Shape, costs: Costs) -> Prices:
+def _prices(shape: Shape) -> Prices:
     """Each exchange also waits for its peers, and ends a pass before it is full."""
     trip, doubles = PLANNED_RATES["sector gate trips"], shape.stored_doubles >> shape.global_bits
     peers = (1 << shape.global_bits) - 1
-    waits = (costs.hop_nanoseconds + each * costs.message_nanoseconds for each in (peers, 1))
+    waits = (PLANNED.hop_nanoseconds + each * PLANNED.message_nanoseconds for each in (peers, 1))
     remap, direct = (trip / 2 + each / max(1, doubles) for each in waits)
     swap = PLANNED_RATES["moves"] + 2 * PLANNED_RATES["sector shuffles"]
     prices = remap + PLANNED_RATES["sector remaps"], direct, trip / _GATES_A_PASS, swap
-    return Prices(*(each / costs.sent_nanoseconds for each in prices))
+    return Prices(*(each / PLANNED.sent_nanoseconds for each in prices))
