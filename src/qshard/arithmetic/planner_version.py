@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from qshard import codec
 from qshard.errors import InputError
 
-PLANNER_VERSION = 4
+PLANNER_VERSION = 5
 """Goes up with any change to the plan that a problem gets. Stored plans keep their bits, but a
 run that is planned again each round then asks for `resume --replan`."""
 

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterator
+from functools import cached_property
 
 import numpy as np
 from msgspec import Struct, field
@@ -13,7 +14,7 @@ from qshard.state.sector_format import Matrix, SectorFormat
 from qshard.state.shard_format import FullFormat, Grid, ShardFormat
 
 
-class Ownership(Struct, frozen=True, omit_defaults=True):
+class Ownership(Struct, frozen=True, dict=True, omit_defaults=True):
     """The table of owners. Rank r owns `bounds[r + 1] - bounds[r]` shards, and at least one.
 
     The first `home * ranks` shards go to the ranks in equal groups. The others are *overflow
@@ -51,7 +52,7 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
         """In one whole vector."""
         return self.format.start(self.shards)
 
-    @property
+    @cached_property
     def most_doubles(self) -> int:
         return max(map(self.doubles_of, range(self.ranks)))
 
