@@ -398,7 +398,8 @@ def assert_grown_as_released(name, run):
     start_gates = len(stored_object(run, "problem")["circuit"]["gates"])
     atoms = (atom for gate in circuit.gates[start_gates:] for atom in linear_form(*gate.angles)[1])
     numbers = [atom.index for atom in atoms]
-    assert len(set(numbers)) == len(chosen) and numbers == sorted(numbers), "they are appended"
+    assert len(set(numbers)) == len(chosen)
+    assert (numbers == sorted(numbers)) == (name != "adapt-inserting"), "the others append"
 
 
 def _chosen(run):

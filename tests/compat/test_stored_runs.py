@@ -1,7 +1,8 @@
 """Runs that a release stored open whole, and go on with the bits that it would have got.
 
 Those with retired passes, and growing ones of earlier planners, go on closely once planned anew.
-The growing ones then have the circuit and the bits that release 0.3.0 gets if it plans them anew.
+The growing ones then have the circuit and the bits that release 0.3.0 gets if it plans them anew,
+or 0.4.1 for those of a later format.
 """
 
 import shutil
@@ -18,7 +19,7 @@ from tests.support.commands import qshard, qshard_json
 
 OUTDATED = [*runs.RETIRED, *filter(runs.needs_new_planner, runs.ADAPTIVE)]
 OUTDATED_IN_A_ROUND = list(filter(runs.needs_new_planner, growing.PROBLEMS))
-PLANNED_ALIKE = "adapt-settling", "adapt-irrep-start", "grown-10"
+PLANNED_ALIKE = "adapt-settling", "adapt-irrep-start", "adapt-inserting", "grown-10"
 """Growing runs of an earlier planner, whose rounds today's planner would plan the same."""
 each_training = pytest.mark.parametrize("name", runs.TRAININGS)
 each_current_training = pytest.mark.parametrize(
