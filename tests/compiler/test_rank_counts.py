@@ -1,7 +1,6 @@
 """More ranks must not make the planner drop what made a step cheap on fewer."""
 
 import json
-from itertools import pairwise
 
 import pytest
 
@@ -14,11 +13,13 @@ from tests.support.sectors import spin_qubits
 RECORDED = json.loads(rank_counts.RECORD.read_text())
 AT_THE_EDGE = {
     "uccsd-34": (32, 256),
-    "lucj-38": (512,),
+    "lucj-38": (256,),
     "uccsd-44": (256,),
     "uccsd-44-d2h": (256,),
 }
 """Where a cliff has been. The other counts are planned only among the slow tests."""
+MOST_GROWTH = {("uccsd-34", 512): 1.75}
+"""Nine of 17 orbitals name only 511 shards, so this plan needs two more global bits, not one."""
 
 
 @pytest.mark.parametrize(
@@ -37,10 +38,11 @@ def test_a_plan_has_the_recorded_passes_size_and_bytes(name, ranks):
 
 @pytest.mark.parametrize("name", WORKLOADS)
 def test_twice_the_ranks_keep_the_passes_store_no_more_and_send_little_more(name):
-    for fewer, more in pairwise(RECORDED[name][str(ranks)] for ranks in RANKS):
+    for ranks in RANKS[1:]:
+        fewer, more = RECORDED[name][str(ranks // 2)], RECORDED[name][str(ranks)]
         assert more["passes"] == fewer["passes"]
         assert more["stored_bytes"] <= fewer["stored_bytes"]
-        assert more["sent_bytes"] <= 1.3 * fewer["sent_bytes"]
+        assert more["sent_bytes"] <= MOST_GROWTH.get((name, ranks), 1.3) * fewer["sent_bytes"]
 
 
 @pytest.mark.parametrize(("orbitals", "electrons"), [(22, 9), (22, 11), (23, 8), (24, 12)])

@@ -26,12 +26,18 @@ _TURNING_NS = 800
 """For each of orbitals^5 products that turn the integrals, while 15 of 16 cores wait."""
 _FEWEST_STATES = 1 << 21
 """With fewer, turning the integrals takes about as long as a step."""
+_MOST_STEP_NS, _MOST_GATE_NS = 2000, 5
+"""What a double takes at most, in a step and for each gate. All ranks turn all integrals, so on
+many ranks that alone rules half storage out, and the other plan need not be placed."""
 
 
 def half_may_pay(whole: PlacedPlan, circuit: LoweredCircuit) -> bool:
     """Estimate, in its favour, whether half storage would be quicker than the plan."""
     plan, sector = whole.plan, whole.plan.shape.sector
     if not (sector and sector.has_two_spins and sector.size >= _FEWEST_STATES):
+        return False
+    slowest_ns = _MOST_STEP_NS + _MOST_GATE_NS * len(circuit.operations)
+    if _turning_ns(plan) > _MOST_SHARE * slowest_ns * sector.size / whole.ranks:
         return False
     body, _ = split_last_singles(circuit, sector)
     if not (parities := len(circuit_parities(body, circuit_parities(circuit)))):
