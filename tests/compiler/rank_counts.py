@@ -1,6 +1,6 @@
 """What plans of full size are made of, store and send on each number of ranks.
 
-`python -m tests.compiler.rank_counts` records them anew, in about ten processor minutes.
+`python -m tests.compiler.rank_counts` records them anew, in about six processor minutes.
 """
 
 import argparse

@@ -11,13 +11,8 @@ from tests.support.integrals import sector_shape
 from tests.support.sectors import spin_qubits
 
 RECORDED = json.loads(rank_counts.RECORD.read_text())
-AT_THE_EDGE = {
-    "uccsd-34": (32, 256),
-    "lucj-38": (256,),
-    "uccsd-44": (256,),
-    "uccsd-44-d2h": (256,),
-}
-"""Where a cliff has been. The other counts are planned only among the slow tests."""
+QUICK = {"uccsd-34": (256,), "lucj-38": (128, 512), "uccsd-44": (256,), "uccsd-44-d2h": (512,)}
+"""Cliffs come on many ranks first. The other counts are planned only among the slow tests."""
 MOST_GROWTH = {("uccsd-34", 512): 1.75}
 """Nine of 17 orbitals name only 511 shards, so this plan needs two more global bits, not one."""
 
@@ -25,7 +20,7 @@ MOST_GROWTH = {("uccsd-34", 512): 1.75}
 @pytest.mark.parametrize(
     ("name", "ranks"),
     [
-        pytest.param(name, ranks, marks=() if ranks in AT_THE_EDGE[name] else pytest.mark.slow)
+        pytest.param(name, ranks, marks=() if ranks in QUICK[name] else pytest.mark.slow)
         for name in WORKLOADS
         for ranks in RANKS
     ],
