@@ -22,6 +22,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [stored-runs.md](stored-runs.md) | Pinning what a release stored |
 | | [spin-order.md](spin-order.md) | How circuits, parameters and operators show their spin order |
 | | [planning-growth.md](planning-growth.md) | Planning time and memory that grow linearly |
+| | [planner-cliffs.md](planner-cliffs.md) | Plans that stay cheap on more ranks, and are quick to find |
 | | [one-planner.md](one-planner.md) | One planner, frozen rates and pinned plans |
 | | [pass-table.md](pass-table.md) | One home for each kind of pass |
 | | [durable-jobs.md](durable-jobs.md) | Every run as a procedure that one loop drives |

@@ -27,6 +27,8 @@ _SEARCHED_SHARE = 0.7
 _LEAST_GAIN, _CLOSE, _HOPELESS = 1.05, 1.2, 1.25
 """Ratios of estimates: for a finer split to be planned too, for it to displace a coarser one, and
 for one that cuts other sides to be dropped."""
+_MOST_COMPARED_BITS = 10
+"""With more shards, placing two plans to compare them takes longer than making them."""
 _FEW_OVERFLOW_SHARDS = 15 / 16
 
 
@@ -73,8 +75,9 @@ def promising_splits(
         is_padded = first.group_order > 1 and _cuts_columns(first)
         rivals = [k for k in others if is_padded or estimate(k) <= _HOPELESS * estimate(first)]
         finer = min(kinds[_cuts_columns(first)], key=estimate)
-        rivals += [finer] if _LEAST_GAIN * estimate(finer) < estimate(first) else []
-        return [first, *rivals[:1]]
+        if rivals or _LEAST_GAIN * estimate(finer) >= estimate(first):
+            return [first, *rivals]
+        return [first, finer] if first.global_bits <= _MOST_COMPARED_BITS else [finer]
 
     while unsearched := [each for each in likeliest() if each not in sweeps]:
         sweeps[unsearched[0]] = _SEARCHED_SHARE * sweep_vectors(circuit, unsearched[0])
