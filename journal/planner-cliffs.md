@@ -46,11 +46,39 @@ At most two splits are now planned, where it was four. Half storage plans one.
 Comparing with the real memory would make a run's bits depend on its machines. But a thread's scratch does not grow with the ranks. With six bits, any square sector passes one of the two tests, and nothing changes up to 64 shards.
 The price at 44 qubits is 1.4 GB for 16 threads, beside 20 GB of vectors on 512 ranks.
 
+**Counting machines** had judged all counts up to twice the least by one plan. Once that plan had a bit less, it asked for 24 machines where 20 fit. It now tries again with the plan of the count that it found.
+
 **Padding.** With labels, global columns store 9 to 19% more. The rows alone are up to 8% slower there by the planner's prices, and on 512 ranks send 10% more. We give that up, so that more ranks never store more.
 
 ## Old and new
 
-TABLE
+Gigabytes that a step sends, and in brackets the ratio to half as many ranks. Old figures are of the split that 0.4.1 chose, where that differed. Those marked * are from another seed of the same family.
+
+| Ranks | 16 | 32 | 64 | 128 | 256 | 512 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lucj-40` | 5,144 | 5,306 (1.03) | 5,382 (1.01) | 6,455 (1.20) | 6,477 (1.00) | 8,593 (**1.33**) |
+| 0.4.1 | | | | | 15,300 | 19,570 |
+| `uccsd-38` | 695 | 767 (1.10) | 925 (1.21) | 1,084 (1.17) | 1,383 (1.28) | 1,604 (1.16) |
+| 0.4.1 | | | | 1,580* | 2,130* | 2,280* |
+| `uccsd-34` | 52 | 71 (**1.37**) | 98 (**1.38**) | 117 (1.19) | 155 (**1.32**) | 186 (1.20) |
+| 0.4.1 | | 88 | 92 | 126* | 159 | |
+| `uccsd-44` | 35,390 | 38,050 (1.08) | 39,390 (1.04) | 43,350 (1.10) | 53,400 (1.23) | 67,980 (1.27) |
+| 0.4.1 | | | | | 87,440 | |
+| Cr2 in 44 qubits | 5,652 | 5,806 (1.03) | 6,945 (1.20) | 7,892 (1.14) | 10,110 (1.28) | 12,160 (1.20) |
+| 0.4.1 | | | | | 10,430 | 11,000 |
+| Water in 38 qubits | 4.8 | 15.1 (**3.1**) | 17.3 (1.14) | 17.0 (0.98) | 17.8 (1.05) | 18.9 (1.06) |
+| 0.4.1 | | | 16.2* | 63.6* | | |
+
+Each stores the same on all counts, but for water, which takes half storage on 16 ranks and nowhere else. In 0.4.1 its size changed three times, and Cr2's grew twice.
+
+| Processor seconds to plan | 0.4.1, with the forecast | Now | With the forecast |
+| --- | --- | --- | --- |
+| Water on 16 to 512 ranks | 59 to 228* | 13 to 27 | 16 to 40 |
+| Water on 1,024 | None in 330* | 19 | 39 |
+| Cr2 on 256 | 40 | 11 | 15 |
+| `uccsd-44` on 256 | 27 | 7 | 12 |
+| `lucj-40` on 512 | 22 | 20 | 21 |
+| The slowest of the other plans above | | 24 | 26 |
 
 ## Measured
 
@@ -66,6 +94,7 @@ The energies differ by 9e-16, and the 642 derivatives by at most 3e-14. The mach
 ## What remains
 
 - **Tours have steps of their own.** Nine global orbitals of 20 need six stops, where eight need four. So `lucj-40` sends 1.33 times as much on 512 ranks as on 256. Five stops cover all pairs only if 5/9 of the orbitals are local, and 11 of 20 just miss that.
+- **`uccsd-34` grows by up to 1.38.** With a third of its rows global, both its sweeps and its tour lengthen at every bit. On 64 ranks both sides would send less, and take longer.
 - **34 qubits on 512 ranks.** Nine of 17 orbitals name only 511 shards, so the rows need ten bits, and ten stops. The pinned circuit then sends 1.73 times as much. A placement that left one rank idle would avoid it, and was not built.
 - **Half storage still ends** at some number of ranks, where a small sector's size jumps. Every rank turns all the integrals, and the density matrices' tour grows quickly. Deciding once for all counts would cost water a factor of about three on one side or the other, for some megabytes a rank. Sharing the turning out was not tried.
 - **Swaps with labels** were not tried. Cr2 no longer has a cliff without them, but its sweeps would send less.

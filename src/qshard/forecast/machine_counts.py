@@ -78,9 +78,14 @@ class MachineSearch:
             plan, high = leanest.plan(low * self._together), min(2 * low, self._most)
             counts = range(low, high + 1)
             # Shares do not shrink evenly with the count, so each guess is checked.
-            low += bisect_left(counts, True, key=lambda count: self._holds(plan, count))
+            low = self._fewest_holding(plan, counts)
             if low <= high and self.forecast(low).fits:
-                return low
+                # Its own plan may be finer than the first, and fit on fewer.
+                own, fewer = leanest.plan(low * self._together), range(counts.start, low)
+                first = low if own.shape == plan.shape else self._fewest_holding(own, fewer)
+                return bisect_left(
+                    range(low), True, first, key=lambda k: bool(self.forecast(k).fits)
+                )
             if (
                 most_ranks(plan) < low * self._together
                 and low > high
@@ -116,6 +121,10 @@ class MachineSearch:
     def _reaches(self, count: int, step_s: float) -> bool:
         found = self.forecast(count)
         return bool(found.fits) and found.step_seconds <= step_s
+
+    def _fewest_holding(self, plan: Plan, counts: range) -> int:
+        """Return the count after the last if none does."""
+        return counts.start + bisect_left(counts, True, key=lambda count: self._holds(plan, count))
 
     def _holds(self, plan: Plan, count: int) -> bool:
         hosts = _like_hosts(min(count * self._together, most_ranks(plan)), self._hardware)
