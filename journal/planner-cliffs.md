@@ -26,7 +26,8 @@ Splits are searched only while they may be chosen, and a finer one is taken to s
 We first left the arithmetic the same for all splits. But whole plans showed rotated bases at 0.55 to 0.95 of the blocks' arithmetic, so a hopeless rival was planned for `lucj-40` and `uccsd-44`, at 10 s each. They now count 550 ns a double for 800.
 We also took the best estimate of each kind at first. That gave `lucj-40` 8 bits on 64 ranks, and a fourth stop. The coarsest split near the best is right, since the placement can cut it finer and cannot join it.
 
-At most two splits are now planned, where it was four. Half storage plans one.
+At most two splits are now planned, where it was four. Half storage plans one. Below 2^16 states the split with the fewest bits is always planned too.
+Without that, water in 14 qubits took four shards on two ranks, as the changed bits of a stored run showed.
 
 ## Each change by itself
 

@@ -27,6 +27,8 @@ _SEARCHED_SHARE = 0.7
 _LEAST_GAIN, _CLOSE, _HOPELESS = 1.05, 1.2, 1.25
 """Ratios of estimates: for a finer split to be planned too, for it to displace a coarser one, and
 for one that cuts other sides to be dropped."""
+_FEWEST_ESTIMATED_STATES = 1 << 16
+"""A smaller sector's step is mostly waiting, so its split with the fewest bits is planned too."""
 _MOST_COMPARED_BITS = 10
 """With more shards, placing two plans to compare them takes longer than making them."""
 _FEW_OVERFLOW_SHARDS = 15 / 16
@@ -81,7 +83,9 @@ def promising_splits(
 
     while unsearched := [each for each in likeliest() if each not in sweeps]:
         sweeps[unsearched[0]] = _SEARCHED_SHARE * sweep_vectors(circuit, unsearched[0])
-    return likeliest()
+    fewest = [min(shapes, key=lambda each: each.global_bits)]
+    is_small = shapes[0].sector.size < _FEWEST_ESTIMATED_STATES
+    return list(dict.fromkeys(fewest * is_small + likeliest()))
 
 
 def _cuts_columns(shape: Shape) -> bool:
