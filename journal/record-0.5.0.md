@@ -1,0 +1,55 @@
+# An independent record of clients under faults, before 0.5.0
+
+## Problem
+
+Stores, second copies, audits, permits and a new schedule had been tested only by those who wrote them. So a model that wrote none of that code
+listed the promises, recorded clients under faults, and judged the record with a checker that shares no code with `faultlab`.
+
+## Method
+
+Five nodes ran in network namespaces, with the default timeouts except `set_aside_s = 8`. Six clients used the API and the command line at once, on four shared run names:
+`train` (Adam, L-BFGS, SGD), `exact`, `simulate --run`, `evaluate`, `analyze`, `sweep`, `status`, `history`, `stop`, `resume`, `delete`, `verify` and `drain`. Problems had 10 or 12 qubits.
+
+Faults were drawn for about 200 s: kills and pauses of processes, nodes and leaders, cuts (one-way too), SIGTERM, empty and old disks, and restarts of all nodes.
+Stores also lost all machines, which came back with other names and addresses. MinIO was killed, paused and cut off, and the folder was hidden under an empty mount.
+Then every run had to finish. A last loss followed, of all machines for a store and otherwise of one worker's disk.
+
+| Promise | What the record must show |
+| --- | --- |
+| 1, 2, 15 | Energies, gradients, amplitudes and overlaps are within 1e-10 of NumPy's and PySCF's, for the problem that was sent |
+| 4, 5 | A reported step is in every later history, with its time of commit. No read goes back |
+| 6, 8, and a schedule changes no bit | Steps, parameters and optimizer state have the bits of undisturbed twins |
+| 7, 10 | Every call ends, no run fails, no log has a traceback, and all runs finish once the faults end |
+| 9 | Steps arrive once and in order. A stop, a deletion or a new length stays until another command changes it |
+| 11 | Each change in the number of ranks is announced |
+| A store outlives all machines, and copies outlive one disk | After the last loss `verify` finds every file without a repair, and `analyze` is right |
+| Audits | They change no bit, and accuse no sound machine |
+| Permits | With all disks empty and no note, etcd waits for `cluster found` |
+
+## Results
+
+| Ledger | Commit | Calls | Steps told to clients | Faults | Audits begun | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| A store in a folder | `7c4827fd` | 552 | 1,951 | 12 | 17 | 0 |
+| A store in MinIO | `7c4827fd`, `44550976` | 747 | 1,025 | 29 | 16 | 0 |
+| Own etcd, no shard folder | `7c4827fd`, `44550976` (twice) | 803 | 1,369 | 27 | 35 | 0 |
+| A ledger folder | `7c4827fd` | 903 | 2,560 | 18 | 30 | 0 |
+
+No promise was broken. The checker was given 15 kinds of planted error, such as one wrong bit, a repeated step, a stale status and a lost file, and found each in every record that had such a call.
+
+The machine was heavily overloaded, so these records are small and say nothing about times. A first try with all four ledgers on three busy cores committed no step, and was given up.
+The first record of etcd drew no fault of a leader, so the later ones drew the heavy faults first. Only the last, of 15 s, removed the notes, and so tested the permit.
+No record of the folder store drew a kill or pause aimed at the leader, though three faults took all its nodes. Single ranks were seldom hit.
+
+## Not checked
+
+- That audits find a faulty processor, and `resume --from-audit`. No machine computed wrongly.
+- Damage in memory, on the wire or on disk, full disks and stores, and writes lost in a power cut: kills leave the page cache whole.
+- Handovers, saved positions, overlapped remaps and a simulation that goes on from a stage. The problems were too small for them.
+- `solve`, ADAPT-VQE and optimised orbitals, a shard folder, `saves_on_nodes`, a site's etcd, `cluster import`, and restored ledgers.
+- Promises 3, 12, 13, 14 and 16.
+
+## Fault tests that were changed
+
+The same model read the changes from 0.4.1 to `7c4827fd` in 20 files of fault tests. It found no limit, seed or workload that was loosened. Two expected failures became tests that ask for something else, as the manual now says:
+a deleted run that may be wanted comes back as a stopped `NAME.fork1` (`test_late_deletions.py`), and empty disks with no note wait only with `needs_permit` (`test_traceless_faults.py`).
