@@ -297,6 +297,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Gradients by a prepared state's amplitudes lacked their part along the norm](connectors-trained-state-gradient.md)
 - [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
 - [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
+- [The copies of other runs took the room that a save needed](copies-of-other-runs-fill-the-disk-of-a-save.md)
 - [Spin couplings, and digits from the left, gave other starts](determinants-of-other-programs.md)
 - [Each run whose folder was out of use cost `cluster clear` or a scrape a minute](each-unusable-folder-cost-a-minute.md)
 - [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
@@ -774,7 +775,10 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [`cluster down` missed the nodes that had yet to find a new leader](store-down-missed-nodes-after-a-takeover.md)
+- [An import ended at a save that was removed meanwhile](store-import-ended-at-a-removed-save.md)
 - [A leader that was lost inside a write kept the head locked](store-lost-leader-kept-the-head-locked.md)
+- [A run waited for room without a word](store-run-waited-for-room-without-a-word.md)
 - [A low `ulimit -v` was not named](stress-address-limit-not-named.md)
 - [The client computed a large full CI for nearly cylindrical orbitals](stress-client-computes-full-ci.md)
 - [Compilers ignored a node's cores and memory](stress-compilers-ignore-memory-limit.md)
