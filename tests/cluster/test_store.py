@@ -152,6 +152,17 @@ def test_an_import_goes_on_if_a_save_is_removed_meanwhile(cluster, tmp_path, mon
     assert not attempts_of(cluster, "a") and attempts_of(cluster, "b")
 
 
+@pytest.mark.parametrize("location", ["folder"], indirect=True)
+def test_an_import_says_that_a_fork_lacks_amplitudes(cluster, tmp_path, caplog):
+    (folder := tmp_path / "old").mkdir()
+    with closing(StoreCluster(folder, str(folder / "store"))) as old:
+        for each in old, cluster:
+            each.start(0)
+            list(train(each.client, "a", 1, ranks=1))
+    assert qshard.cluster_import(old.path, cluster.path).runs[0].kept_as == "a.fork1"
+    assert "a.fork1 lacks amplitudes" in caplog.text
+
+
 def test_another_clusters_runs_and_amplitudes_are_imported(cluster, tmp_path):
     (folder := tmp_path / "old").mkdir()
     with closing(StandingCluster(folder)) as old:

@@ -56,11 +56,15 @@ def import_cluster(cluster: ClusterFile, old_path: Path) -> ImportReport:
             if losses := kept.losses():
                 report.unread[name] = "; ".join(losses)
             shards = shared_shards(cluster, imported.kept_as)
+            states = [saved.state for saved in kept.entry.vectors.values() if saved.state.attempt]
             if shards and identity_of(kept.spec) == identity_of(copy.spec):
-                homes, vectors = _homes_of(old, name), kept.entry.vectors.values()
-                copied = [_copy_state(saved.state, homes, shards) for saved in vectors]
-                if not all(copied):
-                    log.warning("%s lacks amplitudes. qshard verify --repair computes them.", name)
+                homes = _homes_of(old, name)
+                states = [state for state in states if not _copy_state(state, homes, shards)]
+            elif not imported.is_change:
+                continue
+            if states:
+                advice = "qshard verify --repair computes them"
+                log.warning("%s lacks amplitudes. %s.", imported.kept_as, advice)
         merge_lease(target, source.cluster_log(LEASE_LOG), report.runs, takes_drains=False)
     return report
 
@@ -74,7 +78,7 @@ def _homes_of(cluster: ClusterFile, run: str) -> list[FilePlace]:
 
 def _copy_state(state: StoredState, homes: Sequence[FilePlace], target: FilePlace) -> bool:
     """Give `target` a state's files, unless it has them. False if some cannot be found."""
-    if not (state.attempt and verify_shards(target, state)):
+    if not verify_shards(target, state):
         return True
     sources: dict[str | None, FilePlace] = {}
     for home in homes:
@@ -82,7 +86,7 @@ def _copy_state(state: StoredState, homes: Sequence[FilePlace], target: FilePlac
         sources |= {each.file: home for each in state.records() if each.shard not in faulty}
     if len(sources) < state.shards:
         return False
-    (folder := target / state.attempt).remove()  # What an interrupted import has left.
+    (folder := target / str(state.attempt)).remove()  # What an interrupted import has left.
     with (
         disk_access("copy shard files to", str(folder)),
         folder.filling(),
