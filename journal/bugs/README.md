@@ -555,6 +555,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
 - [A loaded molecule followed later changes to its `Mole`](loaded-molecule-reads-mole-late.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
+- [A shard file that was removed went unnamed, if it had a copy](missing-copy-is-not-named.md)
 - [One slope that was no number turned off the check of a trained matrix](nan-slope-hides-a-drifting-matrix.md)
 - [A new leader started a drain's notice again](new-leader-restarts-a-drains-notice.md)
 - [A node on crowded cores could miss its SIGTERM](notice-lost-in-a-timeout.md)

@@ -1,6 +1,6 @@
 # A shard file that was removed went unnamed, if it had a copy
 
-State: fixed, before any release
+State: fixed
 
 **Found by** the fault trial `files/shards/etcd`, once files had [second homes](../two-homes.md).
 
