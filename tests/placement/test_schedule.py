@@ -79,6 +79,12 @@ def check_every_double(found):
                 assert (ends[other] < begins[at]).all()
 
 
+def on_its_shards(task):
+    """Name the buffers by the action alone, since the scheduler may have named too few."""
+    scopes = ["home", "overflow"] if task.action.scope == "all" else [task.action.scope]
+    return replace(task, writes=tuple(map(Buffer, scopes)), reads=())
+
+
 def touched_by(action, phase):
     if isinstance(action, Remap):
         return mask_of(bit for swap in action.swaps for bit in swap)
@@ -113,6 +119,7 @@ def test_all_work_is_done_once_and_in_order(qubits, planned, ranks):
         found = schedule_of(plan, placement, name, may_pause=True)
         assert [*one_by_one(found.actions)] == [*one_by_one(placed.in_order())]
         check_every_double(found)
+        check_every_double(replace(found, tasks=[*map(on_its_shards, found.tasks)]))
         for at, (fixed, _), *_ in (k for k in found.instructions if not isinstance(k, Wait)):
             assert not fixed & touched_by(found.tasks[at].action, plan.phases[name])
 
@@ -187,11 +194,15 @@ def test_any_tasks_on_any_buffers_keep_their_order_and_take_no_longer_than_in_tu
 @pytest.mark.parametrize("seed", range(20))
 def test_each_piece_of_a_spin_swap_is_its_own_transposition(seed):
     rng = np.random.default_rng(seed)
-    before, after = (work(1, (4 + rng.permutation(4))[: rng.integers(1, 5)].tolist()) for _ in "ab")
+    before, after = (
+        [work(rng.uniform(), bits[:count]) for count in sorted(rng.integers(5, size=3))]
+        for bits in [(4 + rng.permutation(4)).tolist() for _ in range(2)]
+    )
     swaps, depth = tuple((bit, bit + 4) for bit in range(4)), int(rng.integers(1, 5))
     swap = exchange(1, range(4, 8), depth=depth, swaps=swaps, finest=int(rng.integers(1, 200)))
-    check_every_double(found := schedule([before, swap, after]))
-    ((_, pieces),) = sent_in_pieces(found)
+    check_every_double(found := schedule([*before, swap, *reversed(after)]))
+    pieces = [each.piece for each in found.instructions if isinstance(each, SendPiece)]
+    assert len(pieces) > 1 or not (before[-1].free or after[-1].free)
     for fixed, values in pieces:
         assert fixed >> 4 == fixed & 15
         assert {each >> 4 | (each & 15) << 4 for each in values} == set(values)

@@ -305,10 +305,14 @@ def test_ranks_that_would_cut_differently_refuse_to_exchange(monkeypatch):
         fingerprint("real", 0, 4, transport="tcp")
 
 
-def test_work_that_bridges_two_remaps_is_done_once_if_the_cores_fill_up_now_and_then(monkeypatch):
+@pytest.mark.parametrize("begins_busy", [False, True])
+def test_work_that_bridges_two_remaps_is_done_once_if_the_cores_fill_up_now_and_then(
+    begins_busy, monkeypatch
+):
+    """The answer changes whenever it is asked, and each phase gets both."""
     kind = "rotated rows"
     assert bridges_in(planned(kind)[0], 4, "hamiltonian")
-    answers = itertools.cycle([False, True, False])
+    answers = itertools.cycle([begins_busy, not begins_busy])
     monkeypatch.setattr(LocalState, "_is_busy", lambda _: next(answers))
     assert fingerprint(kind, 0, 4, transport="tcp") == plain(kind)
 

@@ -11,10 +11,14 @@ from qshard import codec
 from qshard.compiler.planner import make_plan
 from qshard.errors import AttemptError, CorruptionError
 from qshard.exchange.window import Window
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
+from qshard.placement.moves import PassRange
 from qshard.placement.placement import place
 from qshard.placement.schedule import phases as scheduling
+from qshard.placement.schedule.tasks import SendPiece, Wait
 from qshard.rank.position import RankPosition
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes, DensityMatrices
@@ -29,7 +33,7 @@ from tests.rank.test_averaging import averaged_problem
 from tests.rank.test_half_storage import problem_of
 from tests.support.meshes import run_on_mesh
 from tests.support.recurrence import NAMES, Recurrence
-from tests.support.schedules import allow_tiny_pieces, bridges_in
+from tests.support.schedules import allow_tiny_pieces, bridges_in, schedule_of
 
 LBFGS, SPSA = OptimizerSettings("lbfgs"), OptimizerSettings("spsa")
 
@@ -85,8 +89,14 @@ def planned(name):
     return problem, plan, np.linspace(0.1, 0.9, plan.parameter_count)
 
 
+def with_long_direct_runs():
+    terms = [(1 + qubit / 7, f"Z{qubit} Z{qubit + 3}") for qubit in range(21)]
+    return Problem(excitations(12, 6, 60).circuit, PauliSum.from_terms(terms))
+
+
 OWN_PROBLEMS = {
     "small irrep": (lambda: excitations(8, 4, 20, irreps=2), 4, "irrep"),
+    "direct": (with_long_direct_runs, 8, "sector"),
     "half": (lambda: problem_of(5, (2, 2))[0], 3, "half"),
     "several starts": (lambda: averaged_problem("growing")[0], 2, "sector"),
 }
@@ -101,6 +111,10 @@ def steps(_, params, optimizer=LBFGS):
 
 def energies(problem, params):
     return steps(problem, params, SPSA)
+
+
+def gradients(_, params):
+    return [Evaluate(params, True)]
 
 
 def variances(_, params):
@@ -137,6 +151,7 @@ def operations(_, params):
         ("wide rotation", stages),
         *itertools.product(["late terms"], [steps, variances]),
         ("bridged", variances),
+        ("direct", gradients),
         ("tapered", steps),
         ("half", steps),
         ("grown sector", growth),
@@ -227,3 +242,18 @@ def test_a_rank_that_leaves_checks_the_tables_that_it_has_computed_from(tmp_path
 def test_a_pause_point_lies_between_the_halves_of_a_pass(monkeypatch):
     allow_tiny_pieces(monkeypatch)
     assert bridges_in(planned("bridged")[1], 3, "hamiltonian")
+
+
+def test_a_pause_point_lies_inside_a_run_of_direct_passes(monkeypatch):
+    allow_tiny_pieces(monkeypatch)
+    plan = planned("direct")[1]
+    found = schedule_of(plan, place(plan, 3), "backward", may_pause=True)
+    last_direct = arrived = inside = 0
+    for stretch in found.stretches:
+        inside += last_direct > arrived
+        for each in stretch:
+            if isinstance(each, SendPiece) and isinstance(found.actions[each.task], PassRange):
+                last_direct = each.number
+            elif isinstance(each, Wait):
+                arrived = each.number
+    assert inside
