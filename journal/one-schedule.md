@@ -53,6 +53,30 @@ The same runs found two faults that all tests had passed. Both are mended, and *
 | On one machine, `uccsd-30` on 8 ranks took 1.63 s for 1.42, and `ladder-26` on 7 took 4.24 for 4.02, all of it in exchanges | Remaps got views of the vectors. The arena knows its own by identity, so they fell back to the rings |
 | On 15 namespaces `ladder-26` ran on only 8 ranks (16.3 s for 13.5), and `uccsd-mp2-28` after it took 18.4 for 10.2 | The probe ran a home group's sweep on all of a rank's shards, which crashed a lone rank of that placement. Mended, the cluster's probe ends and all 15 ranks start |
 
+## An independent attempt
+
+A model that wrote none of this tried to break it, and found no wrong bit and no hang. Pieces were made tiny, so that small states were cut.
+
+| Tried | Against 0.4.1 |
+| --- | --- |
+| Its runs of `ladder-20`, `uccsd-22` and `lucj-20`, resumed over TCP on 2, 3, 5, 7 and 12 ranks | The same energies and gradient norms |
+| Its `exact` search and density matrices on 3 and 7 ranks, and `simulate --run` on 5 and 7 | The same |
+| A handover, a saved position and a lost machine, on fresh clusters of 3, 4 and 5 machines. Two runs paused with pieces on the wire | The same energies |
+
+No test had paused inside a run of direct passes, since only larger sectors have such points. `tests/rank/test_take_over.py` now does. A position that 0.4.1 saved was not tried: its hash of the pieces differs, so it should be refused.
+
+Whole steps on one EPYC with 32 vCPUs, in seconds, in three alternating runs. Brackets hold the seconds for which that run's vCPUs waited for their busy host.
+
+| Workload, ranks | 0.4.1 | New |
+| --- | --- | --- |
+| `uccsd-30`, 8 | 1.61 (3), 1.59 (5), 1.61 (12) | 1.54 (2), 1.81 (21), 2.43 (71) |
+| `uccsd-16`, 1 | 0.006, 0.005, 0.009 | 0.006, 0.006, 0.008 |
+| `ladder-24`, 7 | 1.00 (24), 1.21 (92), 1.68 (127) | 1.49 (123), 1.26 (107), 1.38 (86) |
+| `lucj-28`, 15, in the same runs | 0.88, 1.08, 1.25 | 1.30, 1.47, 1.31 |
+| `su2-linear-24`, 16, likewise | 1.31, 1.74, 1.93 | 1.81, 1.85, 1.60 |
+
+The one quiet pair shows the loss on `uccsd-30` gone: exchanges took 0.28 s for 0.30. The rest follows the host's load, and **cannot exclude a loss of a fifth**. `lucj-28` on 15 ranks is the one to time again, since it was slower in every run.
+
 ## Pricing plans by their schedules: not adopted
 
 The forecast prices schedules, but the planner still adds up work and bytes. We tried it on up to 66 plans ([the patch](one-schedule/planner_prices.patch)), and forecast each choice on one machine and on three networks.
