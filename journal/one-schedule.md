@@ -75,7 +75,21 @@ Whole steps on one EPYC with 32 vCPUs, in seconds, in three alternating runs. Br
 | `lucj-28`, 15, in the same runs | 0.88, 1.08, 1.25 | 1.30, 1.47, 1.31 |
 | `su2-linear-24`, 16, likewise | 1.31, 1.74, 1.93 | 1.81, 1.85, 1.60 |
 
-The one quiet pair shows the loss on `uccsd-30` gone: exchanges took 0.28 s for 0.30. The rest follows the host's load, and **cannot exclude a loss of a fifth**. `lucj-28` on 15 ranks is the one to time again, since it was slower in every run.
+The one quiet pair shows the loss on `uccsd-30` gone: exchanges took 0.28 s for 0.30. The rest follows the host's load.
+
+So we timed it again on a quiet EPYC of 32 cores, in turn, three times each. Each figure is the median of three steps, in seconds. The new code also has the planner without cliffs.
+
+| Workload, ranks | 0.4.1 | New |
+| --- | --- | --- |
+| `lucj-28`, 15 | 0.83, 0.85, 0.86 | 0.90, 0.87, 0.89 |
+| `uccsd-30`, 8 | 1.46, 1.47, 1.45 | 1.48, 1.47, 1.53 |
+| `uccsd-30`, 1 | 0.94, 0.91, 0.90 | 0.93, 0.97, 0.98 |
+| `ladder-26`, 1 | 2.13, 2.12, 2.09 | 2.20, 2.07, 2.19 |
+| `ladder-24`, 7 | 0.98, 0.94, 0.98 | 0.96, 0.97, 0.99 |
+| `su2-linear-24`, 16 | 1.29, 1.29, 1.31 | 1.37, 1.30, 1.32 |
+| Geometric mean | 1.207, 1.196, 1.202 | 1.234, 1.216, 1.251 |
+
+**Steps were 2.7% slower,** and the ranges do not overlap. The time is in the computing phases, also on one rank, which has nothing to schedule. We have not found the cause. The new code always ran second, and the order was not reversed.
 
 ## Pricing plans by their schedules: not adopted
 

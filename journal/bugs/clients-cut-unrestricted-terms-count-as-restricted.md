@@ -20,3 +20,5 @@ molecules count as unrestricted at 1e-2, and none below. That gives each spin's 
 **Independent attempt**, by a model. Of 38 unrestricted molecules and active spaces at eight cuts, six weakly polarised ones, such as HeH, still counted as restricted once no term moved two electrons.
 So did nearly all under a penalty on Sz² of weight 3, which makes unlike spins attract. An exchange of the spins is now tested in both cases, to 1e-6 and not 1e-4, and all 38 are recognised.
 No restricted one changed its verdict, except two orbitals under that penalty (`test_weakly_polarised_orbitals_are_known_after_such_a_cut` and the test after it).
+
+That mend took any attraction for a penalty, so a random operator of the oracle got each spin's matrices where 0.4.1 gave their sum. Like spins must now repel by as much as unlike ones attract (seed 107 of `tests/oracle/test_moving.py`).

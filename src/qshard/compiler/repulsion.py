@@ -37,7 +37,7 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
     meet = abs(repulsions) > _PRINTED_ROUNDING  # A cut takes that of distant orbitals away.
     repel = (repulsions >= 0).all() and meet.any(axis=1).all()
     moves_two = (np.bitwise_count(operator.x) == 4).any()
-    may_be_penalised = moves_two and meet.all()  # A penalty on Sz makes unlike spins attract.
+    may_be_penalised = moves_two and meet.all() and _repel_but_for_a_penalty(energies, qubits)
     if operator.qubits > 2 * orbitals or not (repel or may_be_penalised):
         return False
     if _densities_differ(energies, qubits):
@@ -62,6 +62,16 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
         paired[0] -= paired[0, 0, 0, 1, 0, 1] * (same - same.swapaxes(2, 3))  # As Sz squared adds.
     is_unpaired = moves_two and abs(paired).max() > tolerance  # A cut may have taken the exchange.
     return bool(abs(exchanged).max() > _CONVERGED or is_unpaired)
+
+
+def _repel_but_for_a_penalty(energies: Floats, qubits: Ints) -> bool:
+    """Tell whether a penalty on Sz explains all attraction.
+
+    It takes the same amount from each pair of unlike spins as it adds to each pair of like ones.
+    """
+    others = ~np.eye(qubits.shape[1], dtype=bool)
+    least_like = min(energies[np.ix_(spin, spin)][others].min(initial=np.inf) for spin in qubits)
+    return bool(least_like + energies[np.ix_(*qubits)].min() >= -_PRINTED_ROUNDING)
 
 
 def _densities_differ(energies: Floats, qubits: Ints) -> bool:
