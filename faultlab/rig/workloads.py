@@ -104,7 +104,7 @@ def workload(name: str, storage: Storage = "full") -> Workload:
         return Workload(name, circuit, jordan_wigner(molecule, "interleaved"))
     if qubits := _CHAINS.get(name):
         if (name, storage) == ("wide", "irrep"):
-            qubits += 4  # With fewer, no bit is left to slice its forward passes by.
+            qubits += 6  # With fewer, no bit is left to slice its forward passes by.
         # A sector needs more of both before every phase has a remap that can overlap.
         distances, depth = _BONDS[storage], 2 if storage == "full" else 4
         pairs = [(k, k + distance) for distance in distances for k in range(qubits - distance)]
