@@ -101,3 +101,8 @@ The energies differ by 9e-16, and the 642 derivatives by at most 3e-14. The mach
 - **Swaps with labels** were not tried. Cr2 no longer has a cliff without them, but its sweeps would send less.
 - **Placing** now takes as long as planning for dilute sectors on many ranks. Most of it counts each direct exchange on each shard.
 - We expected the search for blocks to dominate water's time, and meant to skip it where a pair pass must win. With the right splits it takes 1 s of a plan's 7, so that was not built.
+
+## A plan that lost its overlap
+
+The fault trials' wide workload for an irrep, of 24 qubits on 4 ranks, now splits only rows. The planner prices that 0.3% lower, though it sends 8% more and its forward passes leave no bit to slice by: the planner's prices still ignore overlap.
+The workload has 26 qubits since, so that faults still strike an overlapped forward sweep. Its reference is a full vector, which now takes several times as long in the slow trials.

@@ -17,6 +17,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 ## Partly fixed
 
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
+- [Cut Pauli terms of unrestricted orbitals counted as restricted](clients-cut-unrestricted-terms-count-as-restricted.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
@@ -193,7 +194,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
-- [Cut Pauli terms of unrestricted orbitals counted as restricted](clients-cut-unrestricted-terms-count-as-restricted.md)
 - [Density matrices turned a bare circuit's spin correlations into those of orbitals](clients-density-matrices-change-correlations.md)
 - [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)

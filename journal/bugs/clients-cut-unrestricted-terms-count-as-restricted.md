@@ -1,6 +1,6 @@
 # Cut Pauli terms of unrestricted orbitals counted as restricted
 
-State: fixed
+State: partly fixed
 
 **Found by** review of the known limits, by a model.
 
@@ -22,3 +22,4 @@ So did nearly all under a penalty on Sz² of weight 3, which makes unlike spins 
 No restricted one changed its verdict, except two orbitals under that penalty (`test_weakly_polarised_orbitals_are_known_after_such_a_cut` and the test after it).
 
 That mend took any attraction for a penalty, so a random operator of the oracle got each spin's matrices where 0.4.1 gave their sum. Like spins must now repel by as much as unlike ones attract (seed 107 of `tests/oracle/test_moving.py`).
+In an independent attempt on that, by a model, none of 600 molecular cases changed its verdict. Still misjudged are small unrestricted chains with both a penalty of 1 and a cut at 1e-2, and some restricted ones under a penalty.
