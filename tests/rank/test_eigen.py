@@ -19,8 +19,8 @@ from qshard.errors import CorruptionError, InputError
 from qshard.numerics.gf2 import Basis
 from qshard.placement.dealing import split
 from qshard.placement.placement import place
+from qshard.rank.algebra.trips import VectorTrip
 from qshard.rank.eigen.progress import SearchProgress
-from qshard.rank.eigen.trips import VectorTrip
 from qshard.rank.program import Program
 from qshard.rank.worker import Worker
 from tests.rank.test_take_over import Relay

@@ -24,7 +24,7 @@ from qshard.numerics.seals import Seal
 from qshard.optimizers.state import join_blocks
 from qshard.rank import answers, growing, position_store, saving
 from qshard.rank import worker as worker_module
-from qshard.rank.eigen.trips import VectorTrip
+from qshard.rank.algebra.trips import VectorTrip
 from qshard.rank.executor import Executor
 from qshard.rank.position import RankPosition
 from qshard.rank.position_store import PositionStore

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeAlias
 
 import numpy as np
@@ -96,10 +96,6 @@ def evaluate_gradient(
 ) -> CheckedEvaluation:
     """The energy and gradient by the adjoint method, which needs a second vector, lam = H psi.
 
-    The adjoint sweep undoes the circuit on both vectors. So psi must end as the initial state, and
-    lam must keep its length and its overlap with psi. Anything else means damaged memory.
-    What drop passes have zeroed on the way counts as if it were still there, and what late
-    terms have added as if it had been there from the start.
     Without `params` no gradient is formed, so the angles need have no derivatives.
     """
     plan, work = state.program.plan, state.work
@@ -107,7 +103,7 @@ def evaluate_gradient(
     if variance and plan.last_singles and plan.phases["hamiltonian"].leaving:
         raise InputError(NO_VARIANCE)
     factor = _variance_factor(state) if variance else 1.0
-    checks, outside, of_images = state.program.checks, zero_sums(), tuple[Discrepancy, ...]()
+    outside, of_images = zero_sums(), tuple[Discrepancy, ...]()
     if variance:
         outside, of_images = unstored_square(state, plan.phases["hamiltonian"].leaving, factor)
     state.run("basis", "hamiltonian")
@@ -130,6 +126,30 @@ def evaluate_gradient(
     if variance and plan.has_late_terms:
         rest = _run_through_late_terms(state)
         spread = _variance(state, norm, outside, factor)
+    found = gradient_from_lam(state, norm, params, lam_before, rest, by_densities)
+    found = replace(found, variance=spread, discrepancies=found.discrepancies + of_images)
+    return state.keep("energy and derivatives", found)
+
+
+def gradient_from_lam(
+    state: LocalState,
+    norm: float,
+    params: Floats | None,
+    lam_before: Ints,
+    rest: slice = slice(None),
+    by_densities: float | None = None,
+) -> CheckedEvaluation:
+    """Run the `rest` of the adjoint sweep, and return the derivatives of 2 Re <lam|psi> by psi.
+
+    lam may be any vector. It had the moments `lam_before`, and whoever filled it has put its
+    overlap with psi into `energy_sum`, and the sum of its entries into `lam_sum`.
+    The adjoint sweep undoes the circuit on both vectors. So psi must end as the initial state, and
+    lam must keep its length and its overlap with psi. Anything else means damaged memory.
+    What drop passes have zeroed on the way counts as if it were still there, and what late
+    terms have added as if it had been there from the start.
+    """
+    plan, work, checks = state.program.plan, state.work, state.program.checks
+    assert work.lam is not None
     state.run("backward", part=rest)
 
     offsets, start = state.start_of("backward")
@@ -148,13 +168,11 @@ def evaluate_gradient(
         *checks.square("the adjoint", square_after, square, early_square),
         *checks.overlap(returned, expectation, length),
         *checks.sum(held, added, length),
-        *of_images,
         *(() if by_densities is None else checks.densities(by_densities, expectation, length)),
     )
 
     found = CheckedEvaluation(
         energy=state.program.mean_of("hamiltonian", expectation, norm),
-        variance=spread,
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,
     )

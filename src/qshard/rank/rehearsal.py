@@ -22,8 +22,8 @@ from qshard.placement.moves import Action, PassRange
 from qshard.placement.passes.row import single_passes
 from qshard.placement.schedule.phases import one_by_one
 from qshard.placement.schedule.tasks import WorkSchedule
-from qshard.rank.eigen.starts import rest
-from qshard.rank.eigen.trips import LAM, PSI, VectorTrip
+from qshard.rank.algebra.grids import rest
+from qshard.rank.algebra.trips import LAM, PSI, VectorTrip
 from qshard.rank.evaluation import chain_rule_terms
 from qshard.rank.state import LocalState
 from qshard.rank.trial_stage import kinds_in, trial_stage

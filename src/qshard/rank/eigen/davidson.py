@@ -16,9 +16,9 @@ from numpy.typing import NDArray
 from qshard.arrays import Floats, Numbers
 from qshard.model.search import CONJUGATE_VECTORS, EigenSearch
 from qshard.numerics.eigen import eigh, product
-from qshard.rank.eigen.operators import Operators, Staged
+from qshard.rank.algebra.operators import Operators, Staged
+from qshard.rank.algebra.trips import LAM, PSI, HeldVector, VectorTrip
 from qshard.rank.eigen.progress import DavidsonBasis, Eigenvalue
-from qshard.rank.eigen.trips import LAM, PSI, HeldVector, VectorTrip
 from qshard.rank.health import expect
 from qshard.rank.state import LocalState
 from qshard.rank.transition import multiply_by_i

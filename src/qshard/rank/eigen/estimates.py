@@ -7,9 +7,11 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.arrays import Floats
 from qshard.model.search import LANCZOS_VECTORS
+from qshard.rank.algebra.grids import rest
+from qshard.rank.algebra.operators import Operators
+from qshard.rank.algebra.trips import PSI
 from qshard.rank.eigen import lanczos
 from qshard.rank.eigen.davidson import Davidson
-from qshard.rank.eigen.operators import Operators
 from qshard.rank.eigen.progress import (
     Application,
     Attempt,
@@ -19,8 +21,7 @@ from qshard.rank.eigen.progress import (
     Start,
     Tridiagonal,
 )
-from qshard.rank.eigen.starts import make_start, rest
-from qshard.rank.eigen.trips import PSI
+from qshard.rank.eigen.starts import make_start
 from qshard.rank.requests import Outcome
 from qshard.rank.state import LocalState
 

@@ -8,10 +8,10 @@ and forgets those. The second needs no third vector to add them up in: the parti
 import math
 
 from qshard.numerics.tridiagonal import lowest_eigenvalue, lowest_vector
-from qshard.rank.eigen.operators import Operators
+from qshard.rank.algebra.operators import Operators
+from qshard.rank.algebra.trips import LAM, PSI
 from qshard.rank.eigen.progress import Eigenvalue, Recurrence, Tridiagonal
 from qshard.rank.eigen.starts import normalise
-from qshard.rank.eigen.trips import LAM, PSI
 
 
 def advance(operators: Operators, recurrence: Recurrence) -> Eigenvalue | None:

@@ -12,9 +12,11 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.errors import CorruptionError, InputError
 from qshard.model.search import LANCZOS_VECTORS
+from qshard.rank.algebra.grids import rest
+from qshard.rank.algebra.operators import Operators
+from qshard.rank.algebra.trips import PSI
 from qshard.rank.eigen import lanczos
 from qshard.rank.eigen.davidson import Davidson
-from qshard.rank.eigen.operators import Operators
 from qshard.rank.eigen.progress import (
     Application,
     Attempt,
@@ -25,8 +27,7 @@ from qshard.rank.eigen.progress import (
     Tridiagonal,
 )
 from qshard.rank.eigen.spins import make_pure
-from qshard.rank.eigen.starts import make_start, next_start, rest
-from qshard.rank.eigen.trips import PSI
+from qshard.rank.eigen.starts import make_start, next_start
 from qshard.rank.requests import Outcome
 from qshard.rank.state import LocalState
 from qshard.units import counted

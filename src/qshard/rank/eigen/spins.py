@@ -3,9 +3,9 @@
 H keeps S^2, so the part of each spin is an eigenstate too, and orthogonal to those found before.
 """
 
-from qshard.rank.eigen.operators import Operators
+from qshard.rank.algebra.operators import Operators
+from qshard.rank.algebra.trips import LAM, PSI
 from qshard.rank.eigen.starts import normalise
-from qshard.rank.eigen.trips import LAM, PSI
 
 _PURE = 1e-5
 """The spread of S^2 up to which its mean is right to 1e-10."""

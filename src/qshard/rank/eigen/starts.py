@@ -5,16 +5,15 @@ Only a random vector is sure to have a part of every state. See journal/exact-st
 
 import math
 
-import numpy as np
-
 from qshard.arrays import Floats
 from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.state.sums import clear
 from qshard.model.search import EigenSearch, KnownState
 from qshard.numerics.bit_tables import extract_bits
-from qshard.rank.eigen.operators import Operators
+from qshard.rank.algebra.grids import rest
+from qshard.rank.algebra.operators import Operators
+from qshard.rank.algebra.trips import LAM, PSI
 from qshard.rank.eigen.progress import SearchProgress, Start
-from qshard.rank.eigen.trips import LAM, PSI
 from qshard.rank.state import LocalState
 
 _LEAST_SQUARE = 1e-12
@@ -62,12 +61,6 @@ def normalise(operators: Operators) -> bool:
     trip.write(PSI, trip.combine([(1 / math.sqrt(square()), trip.project(trip.read(PSI)))]))
     trip.run()
     return True
-
-
-def rest(state: LocalState) -> None:
-    """Declare that the vectors lie in the resting layout, with no global phase."""
-    state.layout = state.program.placement.resting_layout
-    state.point = np.zeros(0), np.zeros(1), True
 
 
 def _randomise(operators: Operators, search: EigenSearch, seed: int) -> None:

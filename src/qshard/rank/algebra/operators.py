@@ -1,4 +1,4 @@
-"""Applies a search's operators to psi, and checks both vectors for damage on the way."""
+"""Applies a plan's repeating operators to psi, and checks both vectors for damage on the way."""
 
 import math
 from collections.abc import Callable
@@ -9,8 +9,8 @@ import numpy as np
 from qshard.errors import CorruptionError
 from qshard.numerics.exact import to_float
 from qshard.optimizers.scale import energy_factor
-from qshard.rank.eigen.grids import restore_row_order
-from qshard.rank.eigen.trips import LAM, PSI, HeldVector, VectorTrip
+from qshard.rank.algebra.grids import restore_row_order
+from qshard.rank.algebra.trips import LAM, PSI, HeldVector, VectorTrip
 from qshard.rank.evaluation import total, unstored_square
 from qshard.rank.health import expect
 from qshard.rank.padding import check_padding

@@ -11,13 +11,13 @@ from qshard.errors import CorruptionError
 from qshard.faults import fault_point, memory_fault_point
 from qshard.kernels.state import combining as kinds
 from qshard.kernels.team import allocate
-from qshard.rank.eigen.grids import diagonal_unit, grid_tables
+from qshard.rank.algebra.grids import diagonal_unit, grid_tables
 from qshard.rank.state import LocalState
 
 PSI, LAM = 0, 1
 """The numbers of the two vectors that operators work on."""
 
-_WHAT = "eigensolver's factors and sums"
+_WHAT = "factors and sums of vectors"
 _HEADROOM_BITS = 10
 _AMPLITUDES_PER_THREAD = 1 << 15
 _UNSEEN_DAMAGE = 1e-13

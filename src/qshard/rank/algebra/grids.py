@@ -37,6 +37,12 @@ def grid_tables(state: LocalState) -> list[tuple[Ints, Ints, Ints]]:
     return _cached(state, "grids", lambda: list(_grid_tables(state)))
 
 
+def rest(state: LocalState) -> None:
+    """Declare that the vectors lie in the resting layout, with no global phase."""
+    state.layout = state.program.placement.resting_layout
+    state.point = np.zeros(0), np.zeros(1), True
+
+
 def restore_row_order(state: LocalState) -> None:
     """Take psi and lam to the resting layout from one that differs in a sector's local rows."""
     now, resting = state.layout, state.program.placement.resting_layout

@@ -1,0 +1,1 @@
+"""Linear algebra on sharded vectors in their resting layout, checked for damage."""
