@@ -44,12 +44,12 @@ def cut_between_ranks(scene: Scene, lasting: bool = False) -> bool:
     if len(hosts) < 2:
         return False
     source, target = (scene.lab.sandbox.addresses[name] for name in scene.rng.sample(hosts, 2))
-    path, complaints = f"ip saddr {source} ip daddr {target}", scene.complaints()
+    path = f"ip saddr {source} ip daddr {target}"
     drops = (f"{path} tcp {end} {_RANK_PORTS} counter drop" for end in ("sport", "dport"))
-    with rules(scene.lab, *drops) as packets:
+    with scene.until_a_failure() as has_failed, rules(scene.lab, *drops) as packets:
         if not _soon(scene, packets):
             return False
-        scene.lab.wait_until("the cut is reported", lambda: scene.complaints() > complaints)
+        scene.lab.wait_until("the cut is reported", has_failed)
         if lasting:
             scene.lab.await_steps()
     return True

@@ -1,5 +1,6 @@
 """What a fault is, and what it may lay hands on."""
 
+import re
 import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -19,6 +20,7 @@ from faultlab.rig.sandbox import send
 from qshard import faults
 
 _STEPS_TO_REACH_A_POINT = 30
+_PROGRESS = re.compile(r"step \d+: [\w ]+(, \d+% done, .* left)?\n")
 
 
 class NotOnItsWay(Exception):
@@ -105,8 +107,29 @@ class Scene:
         return self.lab.sandbox.process(self.rng.choice(ranks)["pid"]) if ranks else None
 
     def complaints(self) -> int:
-        """Grows whenever a training client is told of trouble."""
-        return sum(len(each.errors) for each in self.lab.commands if each.started.role == "train")
+        """Count the lines in which training clients were told of trouble.
+
+        Where a fault must abort a known run, neither its progress nor another run's news counts.
+        """
+        trainers = [each for each in self.lab.commands if each.started.role == "train"]
+        if self.is_shared:
+            return sum(len(each.errors) for each in trainers)
+        own = (each for each in trainers if each.started.subject == self.job().subject)
+        return sum(not _PROGRESS.fullmatch(line) for each in own for line in each.errors)
+
+    @contextmanager
+    def until_a_failure(self) -> Iterator[Callable[[], bool]]:
+        """Yield a function that tells whether an attempt has failed since, and a client knows."""
+        complaints = self.complaints()
+        if self.is_shared:
+            yield lambda: self.complaints() > complaints
+            return
+        # The leader ignores this action there, so the point only leaves its mark.
+        mark = faults.arm(self.lab.points, "recovery", "damage")
+        try:
+            yield lambda: bool(mark.firings) and self.complaints() > complaints
+        finally:
+            mark.disarm()
 
     def _await_firing(self, what: str, armed: list[faults.Fault]) -> None:
         limit = len(self.lab.commits) + _STEPS_TO_REACH_A_POINT
