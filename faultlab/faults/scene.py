@@ -11,6 +11,7 @@ from random import Random
 
 import psutil
 
+from faultlab.checker import shows_failure
 from faultlab.record import Fired, Json
 from faultlab.rig.cluster import Cluster
 from faultlab.rig.jobs import Job
@@ -56,12 +57,17 @@ class Scene:
         return self.standing
 
     def strike(self, fault: Fault) -> None:
-        """Returns when the fault has struck and steps are being committed again."""
-        began = time.time()
-        self.lab.wait_until(f"{fault.name} strikes", lambda: fault.inject(self) is not False)
-        self.lab.await_steps()
-        aborts = self.job().run if fault.aborts and not self.is_shared else ""
-        self.lab.recorder.add(Fired(fault.name, began, aborts, fault.hits_leader))
+        """Inject the fault, and return when steps are being committed again.
+
+        An audit dismisses the ranks, so a fault that meets one may hit nothing that the run still
+        needs. It is then injected once more, and that must abort a step.
+        """
+        with self._mark("audit.reseating") as audit:
+            fired = self._inject(fault)
+        if fired.aborts and audit.firings:
+            notices = self.lab.ask("history", *self.job().locator, "--notices")
+            fired = fired if shows_failure(notices, fired) else self._inject(fault)
+        self.lab.recorder.add(fired)
 
     @contextmanager
     def armed(
@@ -124,10 +130,22 @@ class Scene:
         if self.is_shared:
             yield lambda: self.complaints() > complaints
             return
-        # The leader ignores this action there, so the point only leaves its mark.
-        mark = faults.arm(self.lab.points, "recovery", "damage")
+        with self._mark("recovery") as recovery:
+            yield lambda: bool(recovery.firings) and self.complaints() > complaints
+
+    def _inject(self, fault: Fault) -> Fired:
+        began = time.time()
+        self.lab.wait_until(f"{fault.name} strikes", lambda: fault.inject(self) is not False)
+        self.lab.await_steps()
+        aborts = self.job().run if fault.aborts and not self.is_shared else ""
+        return Fired(fault.name, began, aborts, fault.hits_leader)
+
+    @contextmanager
+    def _mark(self, point: str) -> Iterator[faults.Fault]:
+        """Note the first arrival at a point that has nothing to damage, and so goes on."""
+        mark = faults.arm(self.lab.points, point, "damage")
         try:
-            yield lambda: bool(mark.firings) and self.complaints() > complaints
+            yield mark
         finally:
             mark.disarm()
 

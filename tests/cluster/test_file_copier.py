@@ -70,11 +70,11 @@ class Disks:
 
     @property
     def arrived(self):
-        return {
-            path.name: path.read_bytes()
-            for path in self.here.glob("*/*")
-            if path.suffix != ".copied"
-        }
+        """The files that are here. Each receipt must lie beside its whole copy."""
+        found = {path.name: path.read_bytes() for path in self.here.glob("*/*")}
+        shards = [name for name in found if name.endswith(".shard")]
+        assert [found.pop(f"{name}.copied") for name in shards] == [b""] * len(shards)
+        return found
 
 
 def test_a_large_file_takes_the_memory_of_a_few_pieces(disks):

@@ -15,6 +15,7 @@ from qshard.cluster.coordinator.rank_group import RankGroup, listing
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.seating import Seats, has_moved, seats_of
 from qshard.cluster.protocol.events import NoticeKind
+from qshard.faults import fault_point
 from qshard.procedures.procedure import Ask, Commit
 from qshard.storage.advance import Advance
 from qshard.wire import clock
@@ -111,6 +112,7 @@ class Audits:
         if not (self.is_owed and len(authors) > 1):
             return False
         self._job.former_seats, self._is_last, self._began_at = authors, is_last, clock.now()
+        fault_point("audit.reseating")
         return True
 
     async def carry_out(self, group: RankGroup) -> Reason | None:
@@ -125,6 +127,7 @@ class Audits:
         job.former_seats, self._authors = {}, seats_of(group.counts)
         if self._is_last:
             return Reason.DONE
+        fault_point("audit.reseating")
         return Reason.OTHER_SEATS if launches > 1 else None
 
     def leavers(self, group: RankGroup) -> set[str]:
