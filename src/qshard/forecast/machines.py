@@ -92,6 +92,11 @@ def share_for_jobs(memory_bytes: int) -> int:
     return max(0, memory_bytes - memory_bytes // 32 - _CLIENT_BYTES)
 
 
+def granted_spare_bytes(free_bytes: int) -> int:
+    """Return how much a job may take of memory that no job needs. What is free varies a little."""
+    return max(0, free_bytes - free_bytes // 10)
+
+
 class Machines(NamedTuple):
     """What a client knows of a cluster when it plans a job."""
 

@@ -60,6 +60,8 @@ class Placement(Struct, frozen=True):
     """By the names of the plan's phases."""
     costs: Costs = PLANNED
     """It was chosen by these, and all ranks split and order their exchanges by them."""
+    spare_bytes: int = 0
+    """The most that a rank holds beyond its need. See `with_spare`."""
 
     def in_a_step(self, plan: Plan) -> dict[str, PlacedPhase]:
         """Return the `phases`, without the pass that the Hamiltonian leaves to the adjoint."""

@@ -22,6 +22,8 @@ class SavedPosition(Struct, frozen=True, kw_only=True):
     """Each machine's ranks, in rank order."""
     speeds: bytes = field(name="speeds", default=b"")
     """Those that steered the placement, as MessagePack. Newer ones might give another."""
+    spare_bytes: int = field(name="spare_bytes", default=0)
+    """What each rank was granted beyond its need. That too steered the placement."""
     files: tuple[PositionFile, ...] = field(name="files")
     attempts: tuple[str, ...] = field(name="attempts")
     """Those under which the request had written shard files by then."""

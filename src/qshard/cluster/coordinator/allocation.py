@@ -5,6 +5,8 @@ ones pass (backfilling), since it can displace them once that is enough. It then
 so that no later job takes what comes free. A displaced run stops after its next commit.
 
 A request displaces no run for good: the run lends its slots between two steps, and keeps its hold.
+
+Spare memory keeps no job waiting for longer than a step: its holder shrinks after its next commit.
 """
 
 import math
@@ -90,7 +92,11 @@ class _AllocationPass:
         self._runs = [each for each in self._held if not each.is_request]
         self._with_spares = [each for each in self._runs if each.spares]
         self._idle = [each for each in self._held if each.state is ClaimState.IDLE]
-        self._now = self._capacity - self._sum(self._held) + self._sum(self._idle)
+        self._spare = {c: self._spare_of(c) for c in self._held if c.spare_bytes}
+        for claim in self._idle:
+            self._held[claim] = self._held[claim] + self._spare.pop(claim, self._nothing)
+        self._all_spare = sum(self._spare.values(), self._nothing)
+        self._now = self._capacity - self._sum(self._held) + self._sum(self._idle) - self._all_spare
         """Neither in use nor reserved. It is negative where a reservation waits for room."""
         self._soon = self._capacity - self._sum(self._runs)
         """The same, once requests and displaced runs have gone."""
@@ -124,9 +130,23 @@ class _AllocationPass:
                 claim.must = "vacate"
             else:
                 self._now = self._now - held
+        self._share_out_spare_memory()
+
+    def _share_out_spare_memory(self) -> None:
+        """Tell each job what is left for it, and make the last ones shrink where too little is."""
+        leaving = [each for each in self._runs if each.must or each.borrowers]
+        left = self._now + self._sum(leaving)
+        left = sum((self._spare.get(each, self._nothing) for each in leaving), left)
+        for claim in (each for each in reversed(self._claims) if each.granted):
+            ranks = self._held[claim][SLOTS]
+            own, is_used = self._spare.get(claim, self._nothing), ranks > 0
+            free = (self._now + own)[MEMORY, is_used] // ranks[is_used]
+            claim.free_bytes = max(0, int(free.min())) if len(free) else 0
+            if own.any() and not claim.must and (left[MEMORY, is_used] < 0).any():
+                claim.must, left = "shrink", left + own
 
     def _serve(self, claim: Claim, demand: Demand) -> None:
-        room = self._room_of(claim)
+        room = self._tell_room(claim)
         if self._fits(claim, demand, room):
             self._grant(claim, demand, room)
             return
@@ -136,13 +156,18 @@ class _AllocationPass:
         if claim.fallback and self._fits(claim, claim.fallback, room):
             self._grant(claim, claim.fallback, room)
             return
+        reclaimable = self._room_of(claim, self._all_spare)
+        for wanted in filter(None, (demand, claim.fallback)):
+            if self._fits(claim, wanted, reclaimable):
+                self._reserve(claim, wanted, reclaimable)
+                return
         claim.set_blocked(True)
         if not claim.granted:  # Otherwise it may yet start on what it holds.
             for run in self._runs:
                 run.borrowers.discard(claim)
 
     def _let_grow(self, claim: Claim) -> None:
-        room = self._room_of(claim)
+        room = self._tell_room(claim)
         if goal := claim.goal:
             slots = int(self._capacity[SLOTS][self._eligible(goal)].sum())
             goal = goal.for_ranks(min(goal.ranks, slots))
@@ -156,12 +181,18 @@ class _AllocationPass:
         elif not claim.must:
             self._make_room(claim, goal)
 
-    def _room_of(self, claim: Claim) -> Ints:
-        lent = self._sum(each for each in self._runs if claim in each.borrowers)
-        room = np.maximum(self._now + lent, 0) + self._held.get(claim, self._nothing)
+    def _room_of(self, claim: Claim, spare: Ints) -> Ints:
+        """Return what the claim could have, if this `spare` memory were given back."""
+        free = self._now + spare + self._sum(e for e in self._runs if claim in e.borrowers)
         if claim.is_request and claim.granted:  # What it holds may be lent, and so counted twice.
-            room = np.maximum(self._now + lent + self._held[claim], self._held[claim])
+            return np.maximum(free + self._held[claim], self._held[claim])
+        return np.maximum(free, 0) + self._held.get(claim, self._nothing)
+
+    def _tell_room(self, claim: Claim) -> Ints:
+        """Note in the claim what it could have, and return what it could have now."""
+        room = self._room_of(claim, self._spare.get(claim, self._nothing))
         claim.room = Room(self._names, room)
+        claim.reclaimable_room = Room(self._names, self._room_of(claim, self._all_spare))
         if not claim.is_request:
             peers = (
                 e for e in self._with_spares if e is not claim and e.priority >= claim.priority
@@ -286,6 +317,10 @@ class _AllocationPass:
         for name in counts.keys() & self._index.keys():
             amounts[:, self._index[name]] = counts[name], memory_bytes[name]
         return amounts
+
+    def _spare_of(self, claim: Claim) -> Ints:
+        spare = {name: count * claim.spare_bytes for name, count in claim.counts.items()}
+        return self._amounts(dict.fromkeys(spare, 0), spare)
 
     def _sum(self, claims: Iterable[Claim]) -> Ints:
         return sum((self._held[each] for each in claims), self._nothing)

@@ -100,7 +100,9 @@ class Claim:
     counts: dict[str, int] = field(default_factory=dict)
     """The ranks that it holds on each machine."""
     memory_bytes: dict[str, int] = field(default_factory=dict)
-    """What it holds on each of those."""
+    """What it needs, and holds, on each of those."""
+    spare_bytes: int = 0
+    """What each of its ranks holds beyond that, until another job needs it."""
 
     most_held: int = 0
     """The most ranks that it has held since it was admitted."""
@@ -126,11 +128,16 @@ class Claim:
     # Set by `allocate`.
     room: Room | None = None
     """What it could have now, with what it holds."""
+    reclaimable_room: Room | None = None
+    """The same, once all jobs have given their spare memory back."""
+    free_bytes: int = 0
+    """What each of its ranks could hold beyond its need: what no job holds or waits for."""
     spare_slots: int = 0
     """Of `room`, how many it must leave to other runs as their spares."""
     may_grow: bool = False
     """Whether `goal` fits now."""
-    must: Literal["lend", "vacate"] | None = None
+    must: Literal["lend", "vacate", "shrink"] | None = None
+    """To shrink is to give its spare memory back."""
     lenders: list["Claim"] = field(default_factory=list)
     """The runs whose next commit this request waits for."""
     borrowers: set["Claim"] = field(default_factory=set)
@@ -197,7 +204,7 @@ class Claim:
     def give_up(self) -> None:
         """The room that it holds. If it is asking for room, it goes on asking."""
         self.granted, self.counts, self.goal, self.must = None, {}, None, None
-        self.most_held = 0
+        self.most_held = self.spare_bytes = 0
         self.borrowers.clear()
         if not self.demand:
             self.state = ClaimState.WITHDRAWN

@@ -43,6 +43,7 @@ class Reason(Enum):
     MACHINE_LEFT_OUT = "a machine is slow or suspect"
     MACHINE_LEAVES = "a machine is drained, or its node ends"
     MORE_RANKS = "it can have more ranks"
+    MORE_MEMORY = "it can have more spare memory"
     OTHER_CORES = "its shares were made for a machine with other cores"
     OTHER_SEATS = "its machines change seats for an audit"
 

@@ -163,6 +163,7 @@ class JobRunner:
         if self._departures:
             self._departures.close()
         self.group = self._departures = None
+        self.reservation.return_spare_memory()
         note_large_garbage()
 
     def close(self) -> None:
@@ -226,6 +227,8 @@ class JobRunner:
             reason = Reason.MORE_RANKS
         elif self.group.has_other_cores and self.group.placed.state_bytes >= LARGE_STATE_BYTES:
             reason = Reason.OTHER_CORES
+        elif self.reservation.has_more_spare_memory(job, self.group.placed):
+            reason = Reason.MORE_MEMORY
         self._is_outdated = reason is not None
         may_stay = self._departures.can_replace_all() and not self._departures.overdue()
         return reason or (None if may_stay else Reason.MACHINE_LEAVES)
@@ -282,13 +285,13 @@ class JobRunner:
 
         0 if the other machines are too few, or cannot hold the state.
         """
-        group, room = self.group, self.reservation.claim.room
+        group, room = self.group, self.reservation.claim.reclaimable_room
         assert group and room
         left_out, placed = names | self._health.quarantined(clock.now()).keys(), group.placed
         left = [each for name, each in room.by_name().items() if each[0] and name not in left_out]
         ranks = min(group.ranks, sum(slots for slots, _ in left))
-        spare_bytes = sum(memory_bytes - placed.machine_bytes for _, memory_bytes in left)
-        fits = spare_bytes >= sum(group.bytes_on(m) - placed.machine_bytes for m in group.counts)
+        free_bytes = sum(memory_bytes - placed.machine_bytes for _, memory_bytes in left)
+        fits = free_bytes >= sum(group.needed_on(m) - placed.machine_bytes for m in group.counts)
         return ranks if fits and ranks >= job.options.min_ranks else 0
 
     async def _inherit(self, job: Job) -> bool:
@@ -384,6 +387,7 @@ class JobRunner:
         announced, self._changing_seats = self._changing_seats, {}
         sizing, counts = await self.reservation.acquire(job)
         found, options = sizing.assignment, job.options
+        found = found._replace(placed=self.reservation.with_spare_memory(job, found.placed))
         in_order = self._in_rank_order(job, counts, found.placed)
         group = RankGroup(self.key, in_order, found.placed, self._membership, self._timeouts)
         self.group, self._is_outdated = group, False

@@ -178,6 +178,7 @@ class Positions:
             arrangement=reports[0].arrangement,
             machines={machine.name: count for machine, count in group.counts.items()},
             speeds=codec.encode(job.speeds) if job.speeds else b"",
+            spare_bytes=group.placed.spare_bytes,
             files=tuple(report.file for report in reports if report.file),
             attempts=reports[0].attempts,
             work_seconds=awaited.saved_s + began_at - awaited.unsaved_since,

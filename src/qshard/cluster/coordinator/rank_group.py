@@ -209,6 +209,10 @@ class RankGroup:
 
     def bytes_on(self, machine: Machine) -> int:
         """Return the memory that one of the machines must have, or a spare in its place."""
+        return self.needed_on(machine) + self.counts[machine] * self.placed.spare_bytes
+
+    def needed_on(self, machine: Machine) -> int:
+        """Return the part of that which the job cannot do without."""
         return self._bytes_by_machine[machine]
 
     def share_on(self, machine: Machine) -> Share:
@@ -279,6 +283,7 @@ class RankGroup:
             0,
             shares_cores,
             most_threads=most_threads,
+            spare_bytes=placed.spare_bytes,
             job=self.job,
         )
         shares = {

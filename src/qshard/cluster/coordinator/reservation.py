@@ -4,15 +4,21 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.claim import MEMORY, Claim, ClaimState, Demand
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.sizing import Sizer, Sizing
-from qshard.cluster.protocol.orders import Roster
+from qshard.cluster.protocol.orders import Placed, Roster
+from qshard.forecast.machines import granted_spare_bytes
 from qshard.units import duration
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
+
+_SPARE_STEPS = 4
+"""A job starts new ranks for more spare memory at most so often, while nothing takes it away."""
 
 
 class Reservation:
@@ -77,9 +83,38 @@ class Reservation:
         """Hold the room of ranks that the last leader launched."""
         claim, demand = self.claim, Demand.of(roster.placed)
         claim.grant(demand, dict(roster.counts))
-        claim.goal = demand.for_ranks(roster.most_ranks)
+        claim.goal, claim.spare_bytes = (
+            demand.for_ranks(roster.most_ranks),
+            roster.placed.spare_bytes,
+        )
         self._membership.release(self._key, but=claim.counts)  # A spare may have stood by.
         self._allocator.update_now()
+
+    def with_spare_memory(self, job: Job, placed: Placed) -> Placed:
+        """Take as much spare memory as is free and of use, and return `placed` with that."""
+        if not placed.useful_spare_bytes:
+            return placed
+        self._allocator.update_now()
+        self.claim.spare_bytes = self._spare_bytes_for(job, placed)
+        self._allocator.update_now()
+        return replace(placed, spare_bytes=self.claim.spare_bytes)
+
+    def has_more_spare_memory(self, job: Job, placed: Placed) -> bool:
+        """Tell whether so much has come free since the launch that new ranks are worth it."""
+        useful, held = placed.useful_spare_bytes, placed.spare_bytes
+        worth = min(useful, held + useful // _SPARE_STEPS)
+        return held < worth <= self._spare_bytes_for(job, placed)
+
+    def return_spare_memory(self) -> None:
+        """Give it back. The job must have no ranks."""
+        if self.claim.spare_bytes:
+            self.claim.spare_bytes = 0
+            self._allocator.update_soon()
+
+    def _spare_bytes_for(self, job: Job, placed: Placed) -> int:
+        """With more than a saved position had, the placement would not fit that position."""
+        most = job.saved_position.spare_bytes if job.saved_position else placed.useful_spare_bytes
+        return min(most, granted_spare_bytes(self.claim.free_bytes))
 
     async def make_room(self, job: Job) -> None:
         """Do what the queue asks, if anything. The job must have no ranks."""
@@ -214,12 +249,12 @@ class Reservation:
 
     async def _size_for_room(self, job: Job, whole: Sizing) -> Sizing | None:
         claim = self.claim
-        assert claim.room
-        owed = claim.room.slots - claim.usable(claim.room.slots)
-        spares = max(owed, 0 if claim.granted else job.options.spares)
-        return (
-            await self._sizer.for_room(job, whole, claim.room, spares) if job.is_elastic else None
+        room = claim.reclaimable_room
+        assert room
+        spares = max(
+            room.slots - claim.usable(room.slots), 0 if claim.granted else job.options.spares
         )
+        return await self._sizer.for_room(job, whole, room, spares) if job.is_elastic else None
 
     async def _fall_back_on(self, job: Job, fewer: Sizing | None, waited_s: float) -> bool:
         """True if the claim has changed."""

@@ -93,7 +93,7 @@ class Surveyor:
         for each in filter(None, (runner.group for runner in self._scheduler.runners.values())):
             for machine, count in each.counts.items():
                 slots[machine] += count
-                memory[machine] += each.bytes_on(machine)
+                memory[machine] += each.needed_on(machine)
                 memory[machine] -= each.placed.machine_bytes if each is group else 0
         quarantined = self._scheduler.health.quarantined(clock.now())
         offers = (

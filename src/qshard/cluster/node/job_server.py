@@ -42,6 +42,7 @@ from qshard.memory_file import open_memory_file
 from qshard.numerics.jit import load_entries
 from qshard.numerics.seals import used_tables_are_intact
 from qshard.placement.placement import Placement, cost, place, place_again
+from qshard.placement.spare import useful_spare_bytes, with_spare
 from qshard.rank.program import Program
 from qshard.state.ownership import Ownership
 
@@ -180,6 +181,7 @@ class JobServer:
             cost(plan, placement, ranks_per_machine=together),
             sum(step_time(plan, placement, hardware)) if order.forecast else 0.0,
             shares_of(memory, order.hosts),
+            useful_spare_bytes(plan, placement),
         )
 
     def _open(self, order: orders.Open) -> orders.Opened:
@@ -188,7 +190,11 @@ class JobServer:
         self._reserved_bytes = order.memory_bytes
         self._halt()
         fault_point("job_server.open")
-        plan, ownership = _decode_plan(self._plan), _decode_placement(order.placement).ownership
+        plan, placement = _decode_plan(self._plan), _decode_placement(order.placement)
+        ownership = placement.ownership
+        if order.spare_bytes:
+            placement = with_spare(plan, placement, order.spare_bytes)
+            order = replace(order, placement=codec.encode(placement), spare_bytes=0)
         self._is_reusable = order.count == ownership.ranks and self._is_small(ownership)
         unused = unused_kernels(plan, ownership.ranks)
         tell = partial(self._agent.send, orders.Compiling())

@@ -146,6 +146,8 @@ class Open(_JobMessage, frozen=True):
     """How other machines reach this one. The agent fills it in."""
     most_threads: int = 1
     """Of a rank on any machine. The reserved memory allows for so many."""
+    spare_bytes: int = 0
+    """What each rank may hold beyond its need. It is a part of the reserved memory."""
 
 
 class Roster(Struct, frozen=True):
@@ -529,6 +531,10 @@ class Placed(_NodeMessage, frozen=True):
     """The forecast for a step, if it was asked for."""
     shares: tuple[Share, ...] = ()
     """For each of the order's `hosts`. They take the place of the two sizes above."""
+    useful_spare_bytes: int = 0
+    """The most that a rank would take beyond its need."""
+    spare_bytes: int = 0
+    """How much of that the leader has granted."""
 
 
 class Opened(_NodeMessage, frozen=True):
