@@ -39,14 +39,19 @@ class StandInDisks:
     def __init__(self, cluster):
         self._cluster, self._snapshots = cluster, {}
         self.damaged_share = 0.0
+        self._unnamed = set()
+        """Positions that the ledger has yet to name, and that no lost disk has held."""
 
     def wipe(self, node):
+        self._unnamed.clear()
         shutil.rmtree(self._disk_of(node), ignore_errors=True)
 
     def save(self, server, order, request, point):
         world, mesh = self._cluster.world, server.mesh
         is_damaged = mesh.is_damaged or world.rng.random() < self.damaged_share
-        self._snapshots.setdefault(order.folder, Snapshot(request, point, mesh.left_s, is_damaged))
+        if order.folder not in self._snapshots:
+            self._snapshots[order.folder] = Snapshot(request, point, mesh.left_s, is_damaged)
+            self._unnamed.add(order.folder)
         for path in self._paths_of(server, order.folder):
             file_hash = write_file(path, order.folder.encode())
         newcomers = server.newcomers_in(request) if isinstance(request, Step) else []
@@ -69,6 +74,18 @@ class StandInDisks:
         if is_known and last.step >= snapshot.request.step:
             world.complain("ranks go on from a position of another step")
         return snapshot
+
+    def check_position(self, run, entry):
+        """Complain if a position of several machines is named with a lone file, in silence."""
+        if not ((saved := entry.saved_position) and saved.folder in self._unnamed):
+            return
+        self._unnamed.remove(saved.folder)
+        world = self._cluster.world
+        world.counts["checked position"] += 1
+        lone = [name for name in self.lone_files(run, entry) if name.startswith(saved.folder)]
+        is_told = any(f"{run}: a saved file is on only one machine" in each for each in world.lines)
+        if lone and len(saved.machines) > 1 and not is_told:
+            world.complain(f"{lone[0]} was named while it was on one machine")
 
     def lone_files(self, run, entry):
         """Name the run's files that are on one machine, though two could have them."""

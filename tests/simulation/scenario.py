@@ -135,6 +135,8 @@ def _play(world, folder, steerers, at_stage, loses_disks, in_store):
     def after_write(request):
         if b"/cluster/" not in written_key(request):
             judge.audit()
+            for run, entry in judge.entries.items():
+                cluster.disks.check_position(run, entry)
         faults.after_write()
 
     cluster.store.after_write = after_write
