@@ -9,6 +9,7 @@ from typing import Literal, TypeAlias
 
 import numpy as np
 
+from faultlab.rig.sparse_reference import sparse_expectation
 from qshard import formats
 from qshard.chemistry import Molecule, build_ansatz, jordan_wigner
 from qshard.model import reference
@@ -32,6 +33,8 @@ class Workload:
     hamiltonian: PauliSum
     large_molecule: Molecule | None = None
     """The Hamiltonian's integrals, if the reference would take minutes over its terms."""
+    is_sparse: bool = False
+    """Whether nearly all of the full vector is zero, which the reference then skips."""
 
     def params(self, point: int) -> list[float]:
         values = np.random.default_rng(point).uniform(-1, 1, len(self.circuit.parameters))
@@ -57,6 +60,8 @@ class Workload:
     def energy(self, params: Sequence[float]) -> float:
         if self.large_molecule:
             return _energy_by_pyscf(self.large_molecule, reference.state(self.circuit, params))
+        if self.is_sparse:
+            return sparse_expectation(self.circuit, self.hamiltonian, params)
         return reference.expectation(self.circuit, self.hamiltonian, params)
 
 
@@ -117,7 +122,7 @@ def workload(name: str, storage: Storage = "full") -> Workload:
             circuit = _excitations(_labels(storage, qubits // 2))
         if name == "lucj":
             circuit = build_ansatz(name, random_molecule(storage, qubits // 2, (4, 4))).circuit
-        return Workload(name, circuit, PauliSum.from_terms(bonds))
+        return Workload(name, circuit, PauliSum.from_terms(bonds), is_sparse=storage == "irrep")
     water = formats.bundled_molecule("h2o")
     circuits = {
         "ladder": lambda: layers(water.qubits, ["ry", "ry", "ry"]),

@@ -1,4 +1,4 @@
-# Two tests of etcd's members missed their deadline on starved cores
+# Tests of etcd's members missed their deadline on starved cores
 
 State: open
 
@@ -6,6 +6,7 @@ State: open
 
 **How it showed.** Two waits of 90 s ran out in `tests/storage/etcd`. In `test_a_covered_folder_mends_what_was_imported_from_a_damaged_one`, a member had not given up its sealed folder.
 In `test_three_of_five_vouch_for_a_copy`, a member that had been paused did not serve yet.
+Later, in a full run at a load near 350, `test_three_old_folders_of_five_do_not_outvote_a_fourth` and `test_an_import_loses_no_run_to_its_own_requests[5-crash-3-start_cold]` timed out too. Their logs were not kept, so the same cause is a guess, and their passes in later runs settle nothing.
 
 **Likely cause.** All members of such a test share one session, and so the share of one process. etcd's logs show callers that hung up first, as a probe does after 1 or 2 s. The supervisors' messages were not kept.
 
