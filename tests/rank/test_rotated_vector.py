@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from qshard.chemistry import jordan_wigner
+from qshard.compiler import full_planner
+from qshard.compiler.operators.planner import HomeGain
 from qshard.compiler.planner import make_plan
 from qshard.forecast.measured import RankProbe
 from qshard.model.builder import CircuitBuilder
@@ -118,7 +120,8 @@ def test_the_adjoint_starts_in_the_layout_that_a_visit_leaves():
     assert Shuffle not in map(type, place(plan, 1).phases["backward"].actions)
 
 
-def test_only_a_remap_lies_between_two_visits_with_the_same_columns():
+def test_only_a_remap_lies_between_two_visits_with_the_same_columns(monkeypatch):
+    monkeypatch.setattr(full_planner, "home_gain", lambda *_: HomeGain())
     plan = make_plan(Problem(ladder(38, 1, ("ry", "rz")).build(), molecule(19)), 512)
     kinds = list(map(type, place(plan, 512).phases["hamiltonian"].actions))
     assert plan.phases["hamiltonian"].turns_psi

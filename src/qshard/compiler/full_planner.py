@@ -5,17 +5,19 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import basis_state
-from qshard.arithmetic.operations import LoweredCircuit, Rotation, Unitary
+from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation, Unitary
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.gates.framing import FramedCircuit, followed_by, framed
 from qshard.compiler.gates.ordering import ordered_for_remaps
 from qshard.compiler.gates.parity_stages import quietest_circuit
 from qshard.compiler.gates.spreading import spread
+from qshard.compiler.gates.stage_costs import SWEPT_VECTOR_NANOSECONDS, sweep_cost
 from qshard.compiler.gates.stages import (
     Stage,
     backwards,
     plan_stages,
+    split_off_last_stage,
     stage_starts,
     stages_with_opening,
 )
@@ -23,9 +25,10 @@ from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.operators.density import DensityElements
 from qshard.compiler.operators.excitations import noise_unit
-from qshard.compiler.operators.planner import Tour, plan_hamiltonian
+from qshard.compiler.operators.planner import Tour, home_gain, plan_hamiltonian
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.numerics.gf2 import union
 from qshard.state.layout import Shape, mask_of
 
 _HEADROOM_BITS = 2
@@ -34,8 +37,8 @@ _HEADROOM_BITS = 2
 def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool) -> Plan:
     """`plan` has everything but its phases."""
     # Only the finished passes show on how many axes their tiles lie.
-    options = []
-    for gates in _circuits_by_cost(plan, circuit):
+    options, usual = [], _circuits_by_cost(plan, circuit)
+    for gates in *_ending_at_a_stop(plan, problem, circuit, usual[0], gradient), *usual:
         options.append(_with_phases(plan, problem, gates, gradient, _fills(circuit)))
         if _headroom(options[-1]) >= _HEADROOM_BITS:
             break
@@ -67,15 +70,45 @@ def _fills(circuit: LoweredCircuit) -> bool:
 
 def _circuits_by_cost(plan: Plan, circuit: LoweredCircuit) -> list[FramedCircuit]:
     """The cheapest first. The last has plain stages of qubits, whose tiles always fit a shard."""
-    operations, initial = circuit.operations, circuit.initial
+    shape, initial = plan.shape, circuit.initial
+    forms = [framed(stages, shape, initial) for stages in _stagings(plan, circuit.operations)]
+    by_qubits = spread(forms, shape)
+    found = quietest_circuit(by_qubits, shape, initial), by_qubits, forms[0]
+    return list({id(each.stages): each for each in found}.values())
+
+
+def _stagings(plan: Plan, operations: Sequence[Operation]) -> list[tuple[Stage, ...]]:
+    """Cut the operations into plain stages, and into ones with an opening if there are any."""
     shape, start = plan.shape, plan.start_layout
     mask = None if start is None else mask_of(start[shape.shard_bits :])
     stages = plan_stages(operations, shape, start_global_mask=mask)
     opened = stages_with_opening(operations, shape) if len(stages) > 1 else ()
-    forms = [framed(each, shape, initial) for each in (stages, opened) if each]
-    by_qubits = spread(forms, shape)
-    found = quietest_circuit(by_qubits, shape, initial), by_qubits, forms[0]
-    return list({id(each.stages): each for each in found}.values())
+    return [stages, opened] if opened else [stages]
+
+
+def _ending_at_a_stop(
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, usual: FramedCircuit, gradient: bool
+) -> list[FramedCircuit]:
+    """Return stages that end with a whole spin local, if H gains more by that than the sweeps lose.
+
+    An energy alone has a third of the sweeps' bytes, and about half of the tour's.
+    """
+    shape, initial, operator = plan.shape, circuit.initial, problem.hamiltonian
+    if operator is None or not _fills(circuit):
+        return []
+    unit = noise_unit(operator) * operator_share(plan, gradient)
+    gain = home_gain(operator, shape, usual.last.global_mask, unit)
+    forms = []
+    for kept_local in gain.kept_local:
+        earlier, last = split_off_last_stage(circuit.operations, shape, kept_local)
+        unflipped = (1 << shape.qubits) - 1 & ~union(map(flipped_qubits, earlier))
+        starts = _stagings(plan, earlier) + [(Stage(tuple(earlier), unflipped),)] * bool(unflipped)
+        forms += [framed([*start, last], shape, initial) for start in starts]
+    if not forms:
+        return []
+    best = quietest_circuit(spread(forms, shape), shape, initial, gain.kept_local)
+    lost = (sweep_cost(best) - sweep_cost(usual)) * SWEPT_VECTOR_NANOSECONDS
+    return [best] if lost * (1 if gradient else 2 / 3) < gain.nanoseconds else []
 
 
 def _headroom(plan: Plan) -> int:

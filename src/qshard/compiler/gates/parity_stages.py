@@ -5,7 +5,7 @@ same search proposes it. So a CX never ends a stage, and a rotation of any width
 dimension. The search starts at the circuit's end, where the global axes must be qubits.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from heapq import nsmallest
 from math import isqrt
 from typing import NamedTuple
@@ -16,12 +16,10 @@ from qshard.arithmetic.gate_passes import RealGate
 from qshard.arrays import Ints
 from qshard.compiler.gates.footprints import NEEDS, PAULI_X, PAULI_Z, READS, WEIGHT
 from qshard.compiler.gates.framing import FramedCircuit, framed
-from qshard.compiler.gates.hill_climbing import SCRATCH_LENGTH, climb
 from qshard.compiler.gates.pending import Pending
 from qshard.compiler.gates.spreading import spread
 from qshard.compiler.gates.stage_costs import sweep_cost
-from qshard.compiler.gates.stages import Stage
-from qshard.compiler.gates.subset_search import SubsetRules
+from qshard.compiler.gates.stages import Stage, last_global_masks
 from qshard.compiler.gates.subspace_search import (
     FIRST_STRING,
     WINDOW,
@@ -40,7 +38,6 @@ _LEAST_SAVING = 0.2
 _GREEDY_ERROR = 1.3
 _WIDEST_BEAM = 16
 _SUBSPACES_A_PATH = 8
-_CLIMBS = 48
 
 
 class _Path(NamedTuple):
@@ -56,14 +53,20 @@ class _Path(NamedTuple):
     later: "_Path | None"
 
 
-def quietest_circuit(given: FramedCircuit, shape: Shape, initial: int) -> FramedCircuit:
-    """The circuit as it is given, or in stages of parities if those send less."""
+def quietest_circuit(
+    given: FramedCircuit, shape: Shape, initial: int, kept_local: Sequence[int] = (0,)
+) -> FramedCircuit:
+    """Return the circuit as it is given, or in stages of parities if those send less.
+
+    Their last stage has all qubits of one of the masks `kept_local` local.
+    """
     most = sweep_cost(given) - _LEAST_SAVING
     # The lowest bits stay in place during a remap, which may change all global ones.
     staying = max(MOST_BLOCK_BITS, tile_sizes(shape, False, given.operations).lowest_bits)
     if most <= 0 or shape.global_bits + staying > shape.shard_bits:
         return given
-    search = _Search(framed([Stage(tuple(given.operations), 0)], shape, initial), shape)
+    whole = framed([Stage(tuple(given.operations), 0)], shape, initial)
+    search = _Search(whole, shape, kept_local)
     best = spread([search.run(1)], shape)
     width = min(_WIDEST_BEAM, isqrt(_effort(shape) // len(best.stages)))
     if width > 1 and sweep_cost(best) < _GREEDY_ERROR * most + 1:
@@ -79,8 +82,8 @@ def _effort(shape: Shape) -> int:
 class _Search:
     """A beam search over stages. `circuit` has all its gates in one."""
 
-    def __init__(self, circuit: FramedCircuit, shape: Shape) -> None:
-        self._circuit, self._shape = circuit, shape
+    def __init__(self, circuit: FramedCircuit, shape: Shape, kept_local: Sequence[int]) -> None:
+        self._circuit, self._shape, self._kept_local = circuit, shape, kept_local
         self._gates = circuit.stages[0].gates
         self._table = string_table(self._gates)
         self._allowed = np.ones(len(self._gates), np.int64)
@@ -110,12 +113,10 @@ class _Search:
         table[:, NEEDS] = [union(gate.flips) & qubits for gate in self._gates]
         table[:, WEIGHT] = 1
         table[:, [PAULI_X, PAULI_Z]] = self._table[:, FIRST_STRING : FIRST_STRING + 2]
-        rules = SubsetRules(self._shape.qubits - self._shape.global_bits, qubits)
-        pending, found = Pending.all_of(count), np.empty((_CLIMBS, 3), np.int64)
-        climb(table, pending.front, rules.limits, np.zeros(SCRATCH_LENGTH, np.int64), found)
-        for mask in dict.fromkeys((qubits & ~found[:, 0]).tolist()):
-            local = units(((1 << self._shape.axes) - 1) & ~mask)
-            yield self._completed(_Path(np.arange(0), local, mask, pending, None))
+        for kept in self._kept_local:
+            for mask in last_global_masks(table, self._shape, kept):
+                local = units(((1 << self._shape.axes) - 1) & ~mask)
+                yield self._completed(_Path(np.arange(0), local, mask, Pending.all_of(count), None))
 
     def _earlier_stages(self, later: _Path, width: int) -> Iterator[_Path]:
         path = _Path(np.arange(0), [], later.unmoved & ~union(later.local), later.pending, later)

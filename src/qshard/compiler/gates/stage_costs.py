@@ -12,6 +12,8 @@ from qshard.placement.planned_rates import PLANNED_RATES
 
 _VECTORS = 3
 """Psi forwards, and then both vectors backwards."""
+SWEPT_VECTOR_NANOSECONDS = _VECTORS * PLANNED.sent_nanoseconds
+"""The unit of `sweep_cost`, for one double."""
 _TRIPS_A_REMAP = 2
 """Even zeros are read and written, and a drop or a short pass comes with them."""
 _MOST_PEERS = 64
@@ -27,7 +29,7 @@ def sweep_cost(circuit: FramedCircuit) -> float:
     stages = circuit.stages
     shard_bits, global_bits = len(stages[0].local), len(stages[0].global_parities)
     axes, reached, total = shard_bits + global_bits, Basis(), 0.0
-    whole = _VECTORS * PLANNED.sent_nanoseconds
+    whole = SWEPT_VECTOR_NANOSECONDS
     gate = PLANNED_RATES["turns"] + PLANNED_RATES["adjoint turns"]
     gate += _VECTORS * PLANNED_RATES["gate trips"] / _GATES_A_PASS
 

@@ -10,6 +10,7 @@ from msgspec import Struct
 from qshard.arithmetic.operations import Flip, Operation
 from qshard.arrays import Ints
 from qshard.compiler.gates.footprints import NEEDS, WEIGHT, footprints
+from qshard.compiler.gates.hill_climbing import SCRATCH_LENGTH, climb
 from qshard.compiler.gates.pending import Pending
 from qshard.compiler.gates.subset_search import (
     Batch,
@@ -24,6 +25,7 @@ LANE_QUBITS = 3
 """Local qubits that an operation must leave alone, for the kernels' vector lanes."""
 _FLIPS_PER_ROTATION = 1000
 _UNFLIPPED_QUBITS = 8, 6, 4, 3, 2
+_LAST_STAGE_CLIMBS = 48
 
 
 class Stage(Struct, frozen=True):
@@ -91,6 +93,28 @@ def stages_with_opening(operations: Sequence[Operation], shape: Shape) -> tuple[
             opening = tuple(operations[index] for index in batches[0].operations.tolist())
             least, best = sent, (Stage(opening, unflipped), *later)
     return best
+
+
+def last_global_masks(table: Ints, shape: Shape, kept_local: int) -> list[int]:
+    """Propose global qubits outside `kept_local` with which many of a table's first rows run."""
+    qubits, found = (1 << shape.qubits) - 1, np.empty((_LAST_STAGE_CLIMBS, 3), np.int64)
+    rules = SubsetRules(shape.qubits - shape.global_bits, qubits, forced=kept_local)
+    front = Pending.all_of(len(table)).front
+    climb(table, front, rules.limits, np.zeros(SCRATCH_LENGTH, np.int64), found)
+    return list(dict.fromkeys((qubits & ~found[:, 0]).tolist()))
+
+
+def split_off_last_stage(
+    operations: Sequence[Operation], shape: Shape, kept_local: int
+) -> tuple[list[Operation], Stage]:
+    """Return the earlier operations, and a long last stage in which `kept_local` is local."""
+    table, every = _tables(operations[::-1], shape)[-1], Pending.all_of(len(operations))
+    masks = last_global_masks(table, shape, kept_local)
+    ran = {mask: runnable(table, every, ~mask) for mask in masks}
+    mask = max(masks, key=lambda own: int(table[ran[own], WEIGHT].sum()))
+    late = set((len(operations) - 1 - ran[mask]).tolist())
+    earlier = [operation for at, operation in enumerate(operations) if at not in late]
+    return earlier, Stage(tuple(operations[at] for at in sorted(late)), mask)
 
 
 def backwards(stages: Sequence[Stage]) -> list[Stage]:

@@ -28,7 +28,7 @@ from qshard.compiler.operators.encodings import to_jordan_wigner
 from qshard.compiler.operators.excitations import Excitations, find_excitations, usual_spins
 from qshard.compiler.operators.flip_tiles import FlipGroup, fill_layout, plan_groups
 from qshard.compiler.operators.parity_frames import ModePass, ParityAxes, in_parity_frames
-from qshard.compiler.operators.rotated_tours import choose_rotated_tour
+from qshard.compiler.operators.rotated_tours import choose_rotated_tour, is_large_enough
 from qshard.compiler.operators.rotated_visits import plan_visits
 from qshard.compiler.operators.tile_order import PlacedTile
 from qshard.compiler.recent import remembered
@@ -114,6 +114,36 @@ def plan_hamiltonian(
     return HamiltonianPlan(_clearing_lam(passes), basis_change, cleanup)
 
 
+class HomeGain(NamedTuple):
+    """What an operator gains if the circuit ends with one of these sets of qubits all local."""
+
+    kept_local: tuple[int, ...] = ()
+    nanoseconds: float = 0.0
+    """For one double of a closed tour."""
+
+
+def home_gain(operator: PauliSum, shape: Shape, home: int, unit: float) -> HomeGain:
+    """Compare `home` with one that has a whole spin local, and so can be a stop of the tour."""
+    if not (shape.global_bits and is_large_enough(shape)):
+        return HomeGain()
+    basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
+    found = find_excitations(terms, shape, usual_spins(terms), unit)
+    if basis_change or len(found.parts) > 1 or len(found.doubles) <= _fewest_doubles(shape):
+        return HomeGain()
+    spins = found.spins
+    if not all(home & spin for spin in spins) or spins[1].bit_count() < shape.global_bits:
+        return HomeGain()
+    aligned = sum(units(spins[1])[: shape.global_bits])
+    usual, better = (choose_rotated_tour(found, shape, own) for own in (home, aligned))
+    if not (usual and better and len(better.stops) < len(usual.stops)):
+        return HomeGain()
+    return HomeGain(tuple(spins), usual.nanoseconds - better.nanoseconds)
+
+
+def _fewest_doubles(shape: Shape) -> int:
+    return _DOUBLES_A_QUBIT * shape.qubits
+
+
 def _runs_at(each: _Applying, home: int) -> bool:
     return not each.global_axes and not (each.tile | each.partner) & home
 
@@ -125,10 +155,10 @@ def _shares(
 
     If the second kind has more doubles, it takes in the first.
     """
-    if shape.axes < _FEWEST_AXES or len(terms) <= _DOUBLES_A_QUBIT * shape.qubits:
+    if shape.axes < _FEWEST_AXES or len(terms) <= _fewest_doubles(shape):
         return
     is_small = shape.axes <= _MOST_PACKED_AXES or shape.shard_bits <= _MOST_PACKED_SHARD_BITS
-    costs, fewest = CostModel(shape, is_small), _DOUBLES_A_QUBIT * shape.qubits
+    costs, fewest = CostModel(shape, is_small), _fewest_doubles(shape)
     found = find_excitations(terms, shape, usual_spins(terms), unit)
     mixing = find_excitations(found.rest, shape, [0], unit)
     is_dense = len(found.doubles) > max(fewest, len(mixing.doubles))

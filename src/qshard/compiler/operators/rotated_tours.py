@@ -2,7 +2,8 @@
 
 Each pair of row orbitals must be turned at a stop that has both local, and nearly all columns too.
 Three stops with disjoint global rows do that. A fourth, with global columns, takes the rows' own
-terms. Whatever is too little for a visit of its own stays with electron passes.
+terms, unless home has all rows local and does that itself. Whatever is too little for a visit of
+its own stays with electron passes.
 """
 
 from collections.abc import Iterator, Sequence
@@ -61,6 +62,8 @@ class RotatedTour(NamedTuple):
     row_spin: int
     column_spin: int
     visits: list[Visit]
+    nanoseconds: float = 0.0
+    """What it is forecast to take for one double, with its legs."""
 
     def holds(self, flips: Ints, watched: Ints | int = 0) -> NDArray[np.bool_]:
         """Say which terms it applies, of those that flip some modes and depend on another."""
@@ -72,9 +75,14 @@ class RotatedTour(NamedTuple):
         return held
 
 
+def is_large_enough(shape: Shape) -> bool:
+    """Say whether rotated bases can pay on a state and shards of this size."""
+    return shape.axes >= _FEWEST_AXES and shape.shard_bits >= _FEWEST_SHARD_BITS
+
+
 def choose_rotated_tour(found: Excitations, shape: Shape, home: int) -> RotatedTour | None:
     """Return the quickest tour, or None if electron passes are quicker still."""
-    if shape.axes < _FEWEST_AXES or shape.shard_bits < _FEWEST_SHARD_BITS:
+    if not is_large_enough(shape):
         return None
     flips, spins = found.flips, found.spins
     weights = np.where(np.bitwise_count(flips) == 4, 1, HOP_EXCITATIONS)
@@ -97,7 +105,7 @@ def choose_rotated_tour(found: Excitations, shape: Shape, home: int) -> RotatedT
                 total = rotated_nanoseconds(tour) + PLANNED.sent_nanoseconds * (sent + handicap)
                 total += _LEFTOVER_FACTOR * direct_nanoseconds(~tour.holds(flips))
                 if total < least:
-                    best, least = tour, total
+                    best, least = tour._replace(nanoseconds=total), total
     return best
 
 
@@ -114,6 +122,9 @@ def _own_stops(
     for label in sorted({0, shape.imaginary_mask if size and parities else 0}):
         away = _stops_of_one_spin(rows, columns, size - label.bit_count(), home)
         yield _shortened([*(stop | label for stop in away), home], parities)
+        if len(away) > 1 and not home & rows:
+            of_rows = (stop | label for stop in away if stop & rows)
+            yield _shortened([*of_rows, home], parities)
 
 
 def _stops_of_one_spin(rows: int, columns: int, size: int, home: int) -> list[int]:
@@ -151,10 +162,11 @@ def _is_tour(stops: list[int], flips: Ints, parities: list[int], shape: Shape) -
 
 def _with_visits(tour: RotatedTour, shape: Shape) -> Iterator[RotatedTour]:
     """Yield the tour with one visit, with two and so on. Those with the most columns come first."""
-    sides, numbers = (tour.row_spin, tour.column_spin), range(max(1, len(tour.stops) - 1))
-    if not all(_has_room(tour, number, shape) for number in numbers):
+    numbers = range(max(1, len(tour.stops) - 1))
+    hosts = [number for number, stop in enumerate(tour.stops) if not stop & tour.row_spin][:1]
+    if not (hosts and all(_has_room(tour, number, shape) for number in {*numbers, *hosts})):
         return
-    if not all(any(not tour.stops[number] & side for number in numbers) for side in sides):
+    if all(tour.stops[number] & tour.column_spin for number in numbers):
         return
     visits, reach = list[Visit](), tour.column_spin
     pairs = np.array([sum(pair) for pair in combinations(units(tour.row_spin), 2)])

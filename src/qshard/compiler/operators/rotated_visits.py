@@ -42,10 +42,31 @@ class _Extras(NamedTuple):
     weight: float = 0.0
 
 
+class FittedTour(NamedTuple):
+    """The bases of a tour with their weights, and the excitations that they leave."""
+
+    chains: dict[int, BasisChain]
+    """By the number of a visit's stop."""
+    blocks: dict[int, tuple[SpinBlock, ...]]
+    """By spin, for its own terms, unless a chain has them."""
+    constant: float
+    weight: float
+    left: Excitations
+
+
 def plan_visits(
     found: Excitations, tour: RotatedTour, shape: Shape, unit: float
 ) -> RotatedShare | None:
-    """Return None if the weights miss too much, as they do for complex orbitals."""
+    """List the passes of each stop, unless `fit_tour` fails."""
+    if not (fitted := fit_tour(found, tour, shape, unit)):
+        return None
+    extras = _Extras(fitted.constant, fitted.weight)
+    passes = list(_passes_by_stop(tour, fitted.chains, fitted.blocks, extras))
+    return RotatedShare(passes, fitted.left)
+
+
+def fit_tour(found: Excitations, tour: RotatedTour, shape: Shape, unit: float) -> FittedTour | None:
+    """Fit the weights. Return None if they miss too much, as they do for complex orbitals."""
     taken, left = (_moves_of(found, tour, is_held) for is_held in (True, False))
     integrals = integrals_in(replace(found, parts=(taken,), rest=found.rest[:0]), shape, unit)
     chains, missed = _fit_between(tour, integrals)
@@ -63,9 +84,9 @@ def plan_visits(
     if not is_within_budget(missed, unit):
         return None
     sizes = np.abs(np.append(taken.doubles.amplitudes, taken.hops.amplitudes))
-    extras = _Extras(integrals.constant, math.fsum(sizes.tolist()) - abs(integrals.constant))
-    passes = list(_passes_by_stop(tour, chains, blocks, extras))
-    return RotatedShare(passes, replace(found, parts=(left,), cleanup=missed))
+    weight = math.fsum(sizes.tolist()) - abs(integrals.constant)
+    rest = replace(found, parts=(left,), cleanup=missed)
+    return FittedTour(chains, blocks, integrals.constant, weight, rest)
 
 
 def _moves_of(found: Excitations, tour: RotatedTour, is_held: bool) -> Moves:
@@ -139,11 +160,12 @@ def _ends_for(spin: int, tour: RotatedTour) -> list[tuple[int, bool]]:
     """Return the stops that take a spin's own terms, each with whether it does so at its close.
 
     Only these terms leave the same rows alone for long, so they are what hides a remap. The rows'
-    serve both legs of their stop, and the columns' as many other legs as they can.
+    serve both legs of their stop, or at home its one, and the columns' as many others as they can.
     """
     host = next(number for number, stop in enumerate(tour.stops) if not stop & tour.row_spin)
     if spin == tour.row_spin:
-        return [(host, False), (host, True)]
+        is_last_of_several = host == len(tour.stops) - 1 > 0
+        return [(host, True)] if is_last_of_several else [(host, False), (host, True)]
     stops = sorted(visit.stop for visit in tour.visits if visit.reach == spin)
     ends = [(stop, step > 0) for stop in stops for step in (-1, 1) if stop + step != host]
     return ends if host not in stops else [(host, True)]
