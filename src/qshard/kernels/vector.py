@@ -47,6 +47,7 @@ def instruction(result: Any, *parameters: Any) -> Callable[[Callable[..., Any]],
 
     def define(emit: Callable[..., Any]) -> Any:
         def generate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+            _allow_any_base(builder.function)
             operands = [
                 context.make_array(kind)(context, builder, value).data
                 if wanted is ARRAY
@@ -62,6 +63,15 @@ def instruction(result: Any, *parameters: Any) -> Callable[[Callable[..., Any]],
         return intrinsic(functools.wraps(emit)(resolve))
 
     return define
+
+
+def _allow_any_base(function: Any) -> None:
+    """Keep the accesses that count from a null pointer, in a function and wherever it is inlined.
+
+    LLVM may take an access's index as its base while it makes machine code. Numba inlines that
+    rewritten function into callers, where an index of 0 would make the access undefined.
+    """
+    set.add(function.attributes, "null_pointer_is_valid")  # llvmlite's own `add` does not know it.
 
 
 def call_llvm(builder: Any, name: str, result: Any, *operands: Any) -> Any:
