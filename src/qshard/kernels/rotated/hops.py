@@ -1,7 +1,8 @@
 """Adds a *hop*, which moves one electron, of one panel to another.
 
 Between the spins each lane has its own weights, and within a spin each core has. A string of y
-is *opened* before the first chunk that adds to it, and *closed* after the last, for the balance.
+is *opened* before the first chunk that adds to it, and *closed* after the last. Both visits
+serve the balance and the overlap with x.
 """
 
 from qshard.kernels.bits import trailing_zeros
@@ -20,7 +21,7 @@ from qshard.kernels.rotated.addresses import (
 from qshard.kernels.rotated.balance import add_bits
 from qshard.kernels.rotated.cores import multiply_by_core, multiply_by_lane
 from qshard.kernels.rotated.panels import clear, move
-from qshard.kernels.vector import LANES, fma, select, splat
+from qshard.kernels.vector import LANES, Vector, fma, select, splat
 from qshard.numerics.jit import inlined
 
 _WEIGHTS_AT = LINE
@@ -45,21 +46,24 @@ def weigh_lanes(weights: int, orbitals: int, pairs: int, strings: int, spare: in
 
 
 @inlined
-def hop(group: int, x: int, y: int, within: int, first_core: int, spare: int) -> int:
-    """Apply a hop to the strings of one electron count, and return the balance.
+def hop(
+    group: int, x: int, y: int, within: int, first_core: int, flags: int, spare: int
+) -> tuple[int, Vector]:
+    """Apply a hop to the strings of one electron count.
 
+    Return the balance, and each lane's change of the overlap of x and y if the flags ask for it.
     `within` is the table of weights within a spin, or 0 for the lanes' weights. With it,
     `first_core` is the mask of the first core's electrons and of the occupied spectators.
     """
-    read, written = splat(0.0), splat(0.0)
-    opened, closed = 0, 0
+    read = written = change = splat(0.0)
+    opened, closed, partner = 0, 0, x if flags & at.NOTES_OVERLAP else 0
     members, weights = word_at(group, at.MEMBERS), spare + _WEIGHTS_AT
     if within:
         _weigh_core(within, word_at(group, at.PAIR_BYTES), first_core, weights)
     for number in range(word_at(group, at.CHUNK_COUNT)):
         chunk = word_at(group, at.CHUNKS) + 8 * at.CHUNK_WORDS * number
-        for index in range(opened, word_at(chunk, at.END_OPENED)):
-            read = add_bits(read, load_at(y + entry_at(word_at(group, at.OPENED), index)))
+        end_opened, end_closed = word_at(chunk, at.END_OPENED), word_at(chunk, at.END_CLOSED)
+        read, before = _visit(y, partner, word_at(group, at.OPENED), opened, end_opened, read)
         anchor, cores = word_at(chunk, at.ANCHOR), word_at(chunk, at.CORES)
         lower = word_at(group, at.LOWER) + word_at(chunk, at.FIRST_LOWER)
         upper = word_at(group, at.UPPER) + word_at(chunk, at.FIRST_UPPER)
@@ -75,11 +79,25 @@ def hop(group: int, x: int, y: int, within: int, first_core: int, spare: int) ->
             multiply_by_core(members, upper, weights, own_x, own_y, lower, schedule, cores)
         else:
             multiply_by_lane(members, upper, weights, own_x, own_y, lower, schedule, cores)
-        for index in range(closed, word_at(chunk, at.END_CLOSED)):
-            written = add_bits(written, load_at(y + entry_at(word_at(group, at.CLOSED), index)))
-        opened, closed = word_at(chunk, at.END_OPENED), word_at(chunk, at.END_CLOSED)
+        written, after = _visit(y, partner, word_at(group, at.CLOSED), closed, end_closed, written)
+        opened, closed, change = end_opened, end_closed, change + (after - before)
     balance: int = sum_of_words(written) - sum_of_words(read)
-    return balance
+    return balance, change
+
+
+@inlined
+def _visit(
+    y: int, partner: int, entries: int, first: int, end: int, bits: Vector
+) -> tuple[Vector, Vector]:
+    """Add some strings of y to `bits`. Also return their overlap with a partner that is not 0."""
+    overlap = splat(0.0)
+    for index in range(first, end):
+        offset = entry_at(entries, index)
+        value = load_at(y + offset)
+        bits = add_bits(bits, value)
+        if partner:
+            overlap = fma(value, load_at(partner + offset), overlap)
+    return bits, overlap
 
 
 @inlined

@@ -9,6 +9,7 @@ from qshard.kernels.rotated.balance import bits_of_panel
 from qshard.kernels.rotated.hops import hop, weigh_lanes
 from qshard.kernels.rotated.turns import turn
 from qshard.kernels.vector import splat
+from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import inlined
 
 SLOTS_AT = TOTALS_DOUBLES
@@ -42,7 +43,9 @@ def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, li
     source, target = own[SLOTS_AT + step[at.SOURCE]], own[SLOTS_AT + step[at.TARGET]]
     spare, balance = spare_of(own), 0
     if kind == at.HOP:
-        balance = hop(table, source, target, weights, detail, spare)
+        balance, change = hop(table, source, target, weights, detail, count, spare)
+        if count & at.NOTES_OVERLAP:
+            panels.add_each_lane(own[LIMBS:], change, spare, live)
     elif kind == at.TURN:
         balance = turn(target, weights, count, table, detail, spare)
     elif kind == at.WEIGH_LANES:
@@ -59,7 +62,9 @@ def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, li
         factor = double_at(weights, 0)
         balance = panels.scatter(source, target, count, table, detail, piece_starts, factor)
     elif kind == at.OVERLAP:
-        panels.add_each_lane(
-            own[weights:], panels.overlap(source, target, count) * splat(detail), spare, live
-        )
+        overlap = panels.overlap(source, target, count)
+        if detail:
+            panels.add_each_lane(own, overlap * splat(detail), spare, live)
+        if weights:
+            panels.add_each_lane(own[LIMBS:], overlap * splat(double_at(weights, 0)), spare, live)
     return balance

@@ -39,8 +39,15 @@ PSI, LAM, X, Y = range(4)
 
 A skip passes over the next `COUNT` steps if it finds only zeros. In a band it reads the strings
 from number `TABLE` to `DETAIL`. It reads columns in the source and the target, as a load does.
-An overlap is added `DETAIL` times to the thread's sum that starts at the word `WEIGHTS`.
+An overlap is added `DETAIL` times to the energy, and to lam's sum times the double at `WEIGHTS`.
+
+Moves and turns keep the overlap of psi and lam. So lam's sum gets that overlap where the vectors
+enter a program, and each change of it by a term, and loses it where they leave. The check of that
+sum then also shows values that have changed places.
 """
+
+NOTES_OVERLAP = 1
+"""A flag in the `COUNT` of a hop, which then adds its change of the overlap to lam's sum."""
 
 EXCHANGES, SKIPS_CACHES = 1, 2
 """Flags in the `COUNT` of a step that stores columns. An exchange also loads the next item's."""

@@ -99,7 +99,7 @@ def _run_step(step: Ints, item: int, end: int, own: Ints, matrix: Ints, items: I
         own[_CHECKSUM_AT] += sign * words
         if lam:
             add_each_lane(own, overlap * splat(sign), spare, LANES)
-            add_each_lane(own[LIMBS:], total * splat(sign), spare, LANES)
+            add_each_lane(own[LIMBS:], (total - overlap) * splat(sign), spare, LANES)
     elif kind in (at.LOAD_ROWS, at.STORE_ROWS):
         if kind == at.LOAD_ROWS:
             slot, sign = step[at.SOURCE], -1

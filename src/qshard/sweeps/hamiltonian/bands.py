@@ -22,7 +22,14 @@ from qshard.sweeps.rotated.blocks import block_steps
 from qshard.sweeps.rotated.fetches import fetches_of
 from qshard.sweeps.rotated.orders import Entries
 from qshard.sweeps.rotated.program import Trip, TripProgram
-from qshard.sweeps.rotated.steps import PanelStep, energy_steps, groups_of, hop_step, rest_step
+from qshard.sweeps.rotated.steps import (
+    PanelStep,
+    constant_steps,
+    energy_steps,
+    groups_of,
+    hop_step,
+    noting_overlap,
+)
 from qshard.sweeps.rotated.weights import triangles
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -82,8 +89,6 @@ class BandSweep:
         width, finds_lam = len(columns), has_lam and not own.overwrites
         if own.sorts:
             yield self._sorting(order, rows, finds_lam, undoes=False)
-        elif finds_lam:
-            yield rest_step((at.PSI, at.LAM), width, begins=False)
         if has_lam and own.overwrites:
             yield PanelStep(at.CLEAR, target=at.LAM, length=width)
         if own.basis.between is not None:
@@ -93,16 +98,14 @@ class BandSweep:
                 at.WEIGH_LANES, at.X, at.X, weights.shape[1], strings, weights, len(weights)
             )
         if has_lam:
-            for start, size, step in self._terms(at.PSI, at.LAM, columns):
-                yield from _unless_empty(start, size, [step])
+            for start, size, steps in self._terms(at.PSI, at.LAM, columns):
+                yield from _unless_empty(start, size, steps)
         else:
             yield from self._energies(columns)
         within = block_steps(own.blocks, columns, self._orbitals, has_lam)
         yield from _unless_empty(0, width, within)
         if own.unsorts:
             yield self._sorting(order, rows, has_lam, undoes=True)
-        elif has_lam:
-            yield rest_step((at.PSI, at.LAM), width, begins=True)
 
     def _sorting(self, order: SideOrder, rows: Ints, has_lam: bool, undoes: bool) -> PanelStep:
         """Return the step that sorts and subtracts the vectors' overlap, or unsorts and adds it."""
@@ -112,27 +115,27 @@ class BandSweep:
 
     def _terms(
         self, source: int, target: int, columns: Ints
-    ) -> Iterator[tuple[int, int, PanelStep]]:
+    ) -> Iterator[tuple[int, int, list[PanelStep]]]:
         """Add the constant and the terms between the spins from one panel to another.
 
-        Each step comes after the start and the number of the strings that it reads.
+        Each term's steps come after the start and the number of the strings that they read.
         """
         width, groups = len(columns), groups_of(columns, self._orbitals)
         if self._pass.constant:
-            every = _in_order(0, width)
-            yield 0, width, PanelStep(at.SCATTER, source, target, width, every, self._constant)
+            yield 0, width, constant_steps((source, target), _in_order(0, width), self._constant)
         if self._pass.basis.between is not None and groups:
             all_fetches = fetches_of(self._orbitals, groups, width)
             for (electrons, start), fetches in zip(groups, all_fetches, strict=True):
                 hop = hop_step((source, target), self._orbitals, (electrons, start), None, fetches)
-                yield start, comb(self._orbitals, electrons), hop
+                size = comb(self._orbitals, electrons)
+                yield start, size, noting_overlap([hop]) if target == at.LAM else [hop]
 
     def _energies(self, columns: Ints) -> Iterator[PanelStep]:
         """Add up the energy of the same terms, one electron count at a time to save scratch."""
         _, starts, sizes = np.unique(bit_counts(columns), return_index=True, return_counts=True)
         for start, size in zip(starts.tolist(), sizes.tolist(), strict=True):
             strings = columns[start : start + size]
-            if terms := [step for _, _, step in self._terms(at.X, at.Y, strings)]:
+            if terms := [step for *_, own in self._terms(at.X, at.Y, strings) for step in own]:
                 steps = [
                     PanelStep(at.GATHER, at.PSI, at.X, size, _in_order(start, size)),
                     *energy_steps(terms, at.X, size),

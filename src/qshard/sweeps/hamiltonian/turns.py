@@ -23,10 +23,10 @@ from qshard.sweeps.rotated.orders import Entries
 from qshard.sweeps.rotated.program import Trip, TripProgram
 from qshard.sweeps.rotated.steps import (
     PanelStep,
-    between_rests,
     energy_steps,
     groups_of,
     hop_step,
+    noting_overlap,
     turn_steps,
 )
 from qshard.sweeps.rotated.turns import segment_bounds
@@ -119,7 +119,7 @@ class TurnSweep:
                 groups = groups_of(rows, self._orbitals)
                 hops = [hop_step((at.X, at.Y), self._orbitals, own, weights) for own in groups]
                 if at.Y in slots:
-                    yield from between_rests(hops, (at.X, at.Y), len(rows))
+                    yield from noting_overlap(hops)
                 else:
                     yield from energy_steps(hops, at.X, len(rows))
             for slot in slots:

@@ -14,7 +14,7 @@ from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import members_of
 from qshard.state.strings import strings
 from qshard.sweeps.rotated.orders import Entries, reordering_signs
-from qshard.sweeps.rotated.steps import PanelStep, energy_steps, hop_step, turn_steps
+from qshard.sweeps.rotated.steps import PanelStep, energy_steps, hop_step, overlap_step, turn_steps
 from qshard.sweeps.rotated.weights import weights_within
 
 
@@ -68,7 +68,7 @@ def steps_by_part(
 
 
 def _chain(
-    part: Ints, layers: list[list[Ints]], hops: list[PanelStep], adds_energy: bool
+    part: Ints, layers: list[list[Ints]], hops: list[PanelStep], is_borrowed: bool
 ) -> Iterator[PanelStep]:
     """Turn X to the last basis, and collect the hops in Y on the way back."""
     for own in layers:
@@ -79,8 +79,7 @@ def _chain(
         if number:
             yield from turn_steps(at.X, part, layers[number], goes_back=True)
         else:
-            if adds_energy:
-                yield PanelStep(at.OVERLAP, at.X, at.Y, len(part), detail=1)
+            yield overlap_step((at.X, at.Y), len(part), energy=is_borrowed, lam_sum=not is_borrowed)
             yield PanelStep(at.DISCARD, at.X, length=len(part))
         yield from turn_steps(at.Y, part, layers[number], goes_back=True)
 

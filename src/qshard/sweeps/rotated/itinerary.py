@@ -22,11 +22,12 @@ from qshard.sweeps.rotated.orders import Entries, padded, sort_for_panel
 from qshard.sweeps.rotated.program import Trip
 from qshard.sweeps.rotated.steps import (
     PanelStep,
-    between_rests,
+    constant_steps,
     energy_steps,
     groups_of,
     hop_step,
-    rest_step,
+    noting_overlap,
+    overlap_step,
     turn_steps,
 )
 from qshard.sweeps.rotated.weights import triangles, weights_within
@@ -118,27 +119,21 @@ class Itinerary:
             yield PanelStep(at.LOAD_ROWS, vector, at.X, table=self._entries)
             yield PanelStep(at.MOVE, at.X, vector, width)
         if at.LAM in vectors:
-            yield PanelStep(at.OVERLAP, at.PSI, at.LAM, width, detail=-1)
-            yield rest_step((at.PSI, at.LAM), width, begins=True)
+            yield overlap_step((at.PSI, at.LAM), width, energy=-1, lam_sum=1)
         elif has_lam:
             yield PanelStep(at.CLEAR, target=at.LAM, length=width)
 
     def _own_terms(self, has_lam: bool) -> Iterator[PanelStep]:
         """Apply the constant and the terms within the columns."""
-        width = self._width
-        if has_lam:
-            yield rest_step((at.PSI, at.LAM), width, begins=False)
         if self._constant[0]:
-            target = at.LAM if has_lam else at.Y
-            scaled = [
-                PanelStep(at.SCATTER, at.PSI, target, width, np.sort(self._entries), self._constant)
-            ]
+            width, slots = self._width, (at.PSI, at.LAM if has_lam else at.Y)
+            scaled = constant_steps(slots, np.sort(self._entries)[:width], self._constant)
             yield from scaled if has_lam else energy_steps(scaled, at.PSI, width)
         yield from self._blocks[has_lam]
 
     def _leave(self, vectors: list[int]) -> Iterator[PanelStep]:
         if at.LAM in vectors:
-            yield PanelStep(at.OVERLAP, at.PSI, at.LAM, self._width, detail=1)
+            yield overlap_step((at.PSI, at.LAM), self._width, energy=1, lam_sum=-1)
         for vector in vectors:
             yield PanelStep(at.MOVE, vector, at.X, self._width)
             yield PanelStep(at.STORE_ROWS, at.X, vector, table=self._entries)
@@ -157,12 +152,14 @@ class Itinerary:
             return []
         orbitals, pairs = basis.between.shape
         slots = at.PSI, at.LAM if has_lam else at.Y
-        steps = [PanelStep(at.WEIGH_LANES, *slots, pairs, rows.placed, basis.between, orbitals)]
-        for group, fetches in zip(self._groups, self._fetches, strict=True):
-            steps.append(hop_step(slots, self._column_orbitals, group, None, fetches))
-        if has_lam:
-            return between_rests(steps, slots, self._width)
-        return energy_steps(steps, at.PSI, self._width)
+        hops = [
+            hop_step(slots, self._column_orbitals, group, None, fetches)
+            for group, fetches in zip(self._groups, self._fetches, strict=True)
+        ]
+        return [
+            PanelStep(at.WEIGH_LANES, *slots, pairs, rows.placed, basis.between, orbitals),
+            *(noting_overlap(hops) if has_lam else energy_steps(hops, at.PSI, self._width)),
+        ]
 
     def _way_back(
         self, rows: _MatrixRows, basis: _RowBasis, vectors: list[int]
@@ -180,7 +177,7 @@ class Itinerary:
         ]
         yield from (rows.load(vector, slot) for vector, slot in held)
         if at.LAM in vectors:
-            yield from between_rests(hops, (at.X, at.Y), len(rows.panel))
+            yield from noting_overlap(hops)
         else:
             yield from energy_steps(hops, at.X, len(rows.panel))
         for vector, slot in held:

@@ -1,6 +1,6 @@
 """The steps of a program, and the lists of them that turn a panel or apply a hop."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -10,7 +10,6 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts
-from qshard.numerics.exact import LIMBS
 from qshard.state.strings import BINOMIALS
 from qshard.sweeps.rotated.cores import cores_of
 from qshard.sweeps.rotated.fetches import fetches_of
@@ -76,20 +75,27 @@ def hop_step(
     return PanelStep(at.HOP, *slots, 0, sizes + tables, weights, first_core)
 
 
-def rest_step(slots: tuple[int, int], length: int, *, begins: bool) -> PanelStep:
-    """Return the step that begins or ends a time in which psi and lam are only moved and turned.
+def overlap_step(slots: tuple[int, int], length: int, *, energy: int, lam_sum: float) -> PanelStep:
+    """Return the step that adds these multiples of an overlap to the energy and to lam's sum."""
+    factor = np.array([lam_sum], float) if lam_sum else 0
+    return PanelStep(at.OVERLAP, *slots, length, weights=factor, detail=energy)
 
-    That keeps their overlap. It is added to lam's sum at the one end and taken off at the other, so
-    the check of that sum also shows values that have changed places.
+
+def noting_overlap(hops: Iterable[PanelStep]) -> list[PanelStep]:
+    """Make hops into lam add their change of the overlap to lam's sum."""
+    return [step._replace(length=step.length | at.NOTES_OVERLAP) for step in hops]
+
+
+def constant_steps(slots: tuple[int, int], entries: Entries, constant: Floats) -> list[PanelStep]:
+    """Return the steps that add a multiple of the first slot to the second.
+
+    The `entries` list the panel's strings in order.
     """
-    return PanelStep(at.OVERLAP, *slots, length, weights=LIMBS, detail=1 if begins else -1)
-
-
-def between_rests(
-    steps: Sequence[PanelStep], slots: tuple[int, int], length: int
-) -> list[PanelStep]:
-    """Surround steps that add to lam with the end of one rest and the beginning of the next."""
-    return [rest_step(slots, length, begins=False), *steps, rest_step(slots, length, begins=True)]
+    source, target = slots
+    steps = [PanelStep(at.SCATTER, source, target, len(entries), entries, constant)]
+    if target == at.LAM:
+        steps.append(PanelStep(at.OVERLAP, source, source, len(entries), weights=constant))
+    return steps
 
 
 def energy_steps(hops: Sequence[PanelStep], source: int, length: int) -> list[PanelStep]:
@@ -97,6 +103,6 @@ def energy_steps(hops: Sequence[PanelStep], source: int, length: int) -> list[Pa
     return [
         PanelStep(at.CLEAR, target=at.Y, length=length),
         *hops,
-        PanelStep(at.OVERLAP, source, at.Y, length, detail=1),
+        overlap_step((source, at.Y), length, energy=1, lam_sum=0),
         PanelStep(at.DISCARD, at.Y, length=length),
     ]
