@@ -7,7 +7,7 @@ import numpy as np
 
 from qshard.arrays import Ints
 from qshard.errors import CorruptionError
-from qshard.kernels.state.projection import PROJECTION_UNIT, project_grid
+from qshard.kernels.state.projection import PROJECTION_UNIT, PROJECTIONS, project_grid
 from qshard.rank.padding import check_padding
 from qshard.rank.state import Digest, LocalState
 
@@ -30,13 +30,13 @@ def measuring(state: LocalState, before: Digest, phases: Iterable[str]) -> Itera
     if projection is None:
         state.check_unchanged(before, "measured")
         return
-    (change,) = (_projection(state) - projection) * PROJECTION_UNIT
-    if state.digest().unexplained or abs(change) > _MOST_ROUNDING:
+    change = np.abs((_projection(state) - projection) * PROJECTION_UNIT).max()
+    if state.digest().unexplained or change > _MOST_ROUNDING:
         raise CorruptionError("the state is damaged: it changed while it was measured")
 
 
 def _projection(state: LocalState) -> Ints:
-    total = np.zeros(1, np.int64)
+    total = np.zeros(PROJECTIONS, np.int64)
     for _, grid in state.digest_keys(state.layout):
         state.scan(project_grid, state.work.psi, *grid, total)
     return state.mesh.all_reduce(total)
