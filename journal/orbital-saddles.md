@@ -33,7 +33,7 @@ In cc-pVDZ on one core that test took 7 s for water (6, 12), 16 s for its cation
 
 **So each trial relaxes (chosen).** The selected CI's density matrices go to the same Newton's method that a run uses, and the two take turns, mostly two or three. Relaxed orbitals have several minima, so each order on the way is relaxed again from the orbitals that the run will start in, and the lowest is kept.
 That matters: for triplet formaldehyde the last order gains 26 mHa from the natural orbitals, and the test sees none from the run's. A real run in that order gained 3 mHa, after a long plateau.
-Starting runs in the relaxed orbitals would get the rest, we expect, but a run's note holds only an order.
+So the run now starts in the natural orbitals where only they reach the lowest end (below).
 
 | Case | In natural orbitals | Relaxed |
 | --- | --- | --- |
@@ -47,6 +47,18 @@ Starting runs in the relaxed orbitals would get the rest, we expect, but a run's
 
 The other eleven of 18 cases were the same, and none ended above the unchanged order. In spaces this small the selected CI is exact. In large ones its error remains, which the margin of 1 mHa must cover.
 Water (6, 12) now takes 27 s of processor time, measured on an overloaded machine. The larger spaces were not timed again.
+
+**Starting where the test did.** The natural orbitals are turned only among the filled and among the empty ones, so they keep Hartree-Fock's determinant and energy, which relaxed orbitals would not.
+The same command finds the turn again from the run's stored coefficients, so other signs do no harm. Any two sets of orbitals are related by some turn, so a note also holds how much of the source's active space it kept, which tells another choice of orbitals.
+With that safe, bolder trials lose nothing: eight in a round, down to a fiftieth of the rival's correlation. They take up to twice as long. Gains in mHa, by PySCF's CASSCF from the chosen orbitals:
+
+| Case | CASSCF and Hessian | Before | From natural orbitals | And bolder |
+| --- | --- | --- | --- | --- |
+| Triplet formaldehyde (6, 6) | 18.4 | 0 | 26.3 | 26.3 |
+| Ethylene (4, 4) | 5.8 | 0 | 1.9 | 5.8 |
+| Triplet methylene (4, 6) | 0.8 | 0 | 0 | 0 |
+
+Five other cases were the same in all columns. Methylene's gain is within the margin of 1 mHa.
 
 **A wrong guess.** Each irrep's natural orbitals first took its places in rising order of correlation. The energies were right, but the run then set out without N2's own pi* orbitals. The most correlated now take the places nearest to the Fermi level.
 

@@ -11,5 +11,6 @@ State: fixed
 **Fix.** Orbitals that qshard has found are tested, also with an irrep, an open shell or several states, and [at any size](../orbital-saddles.md). A run that began without the test keeps its orbitals.
 
 **Independent attempt** (by a model). The test for large spaces made formaldehyde's states up to 10.5 mHa worse, and missed 19 mHa for water's. It now relaxes each trial's orbitals.
+That lost 18 mHa for triplet formaldehyde, whose gain only the natural orbitals reach. A run now starts from those where they end lower.
 
 **Test.** `tests/api/test_orbital_saddles.py`

@@ -1,5 +1,6 @@
 """The orbitals of a symmetric geometry do not relax to a saddle, whatever states are wanted."""
 
+import numpy as np
 import pytest
 from pyscf import gto, mcscf
 
@@ -11,13 +12,16 @@ from qshard.chemistry.pyscf_import import single_threaded_pyscf
 
 WATER = "O 0 0 0.1173; H 0 0.7572 -0.4692; H 0 -0.7572 -0.4692"
 FORMALDEHYDE = "C 0 0 -0.5297; O 0 0 0.677; H 0 0.9349 -1.1153; H 0 -0.9349 -1.1153"
+ETHYLENE = "C 0 0 0.6695; C 0 0 -0.6695;" + ";".join(
+    f"H 0 {y} {z}" for y in (0.9289, -0.9289) for z in (1.2321, -1.2321)
+)
 HYDROXYL = "O 0 0 0; H 0 0 0.97"
 
 
-def held_by_symmetry(atoms, space, states, spin, orbitals=None):
+def held_by_symmetry(atoms, space, states, spin, orbitals=None, group="C2v"):
     """PySCF's CASSCF, which keeps the irreps that Hartree-Fock's order gives the active space."""
     with single_threaded_pyscf("these tests"):
-        field = gto.M(atom=atoms, basis="6-31g", spin=spin, symmetry="C2v", verbose=0).RHF().run()
+        field = gto.M(atom=atoms, basis="6-31g", spin=spin, symmetry=group, verbose=0).RHF().run()
         cas = mcscf.CASSCF(field, space[1], space[0])
         if states > 1:
             cas.fcisolver = mcscf.casci.fci.direct_spin1.FCI(field.mol)
@@ -65,6 +69,36 @@ def test_a_large_space_is_judged_in_relaxed_orbitals(atoms, states, least_gain, 
         assert end < held_by_symmetry(atoms, (6, 6), states, 0) - least_gain
     else:
         assert question.system.point_group == molecule.point_group
+
+
+@pytest.mark.parametrize("is_solved", [False, True])
+def test_a_run_sets_out_from_the_natural_orbitals_that_reach_the_gain(
+    is_solved, tmp_path, cluster, monkeypatch
+):
+    """From Hartree-Fock's orbitals, triplet formaldehyde relaxes to a higher minimum."""
+    monkeypatch.setattr(active_irreps, "is_exact_quick", lambda _: False)
+    field = gto.M(atom=FORMALDEHYDE, basis="6-31g", spin=2, verbose=0).RHF().run()
+    source, own = (field, {}) if is_solved else (FORMALDEHYDE, {"basis": "6-31g", "spin": 2})
+    where = {"run": tmp_path, "cluster": cluster, "threads": 1}
+    molecule = qshard.load_molecule(source, active_space=(6, 6), **own)
+    found = qshard.solve(molecule, optimize_orbitals=True, **where)
+    assert found.converged and found.reference_energy == pytest.approx(field.e_tot, abs=1e-7)
+    assert found.energy < held_by_symmetry(FORMALDEHYDE, (6, 6), 1, 2) - 0.025
+    monkeypatch.delattr(relaxation, "stable_order")
+    field.mo_coeff = field.mo_coeff * (-1) ** np.arange(len(field.mo_coeff))
+    again = qshard.load_molecule(source, active_space=(6, 6), **own)
+    assert qshard.solve(again, **where).status.energy == found.status.energy
+    with pytest.raises(qshard.InputError, match="was started with another"):
+        qshard.solve(qshard.load_molecule(source, orbitals=[4, 6, 7, 8, 9, 10], **own), **where)
+
+
+def test_a_weakly_correlated_orbital_is_tried_too(monkeypatch):
+    """Ethylene's best exchange has under a quarter of its rival's correlation."""
+    molecule = qshard.load_molecule(ETHYLENE, basis="6-31g", active_space=(4, 4))
+    monkeypatch.setattr(active_irreps, "is_exact_quick", lambda _: False)
+    _, found, _ = relaxation.first_orbitals(resolve(molecule), None)
+    end = held_by_symmetry(ETHYLENE, (4, 4), 1, 0, found.basis.mo_coeff, "D2h")
+    assert end < held_by_symmetry(ETHYLENE, (4, 4), 1, 0, None, "D2h") - 0.005
 
 
 def test_a_geometry_that_an_earlier_release_began_keeps_its_orbitals(

@@ -19,6 +19,9 @@ ALL_ORBITALS = "all_orbitals"
 ORBITAL_ORDER = "orbital_order"
 """The note on how such a run's orbitals changed places. It is null if labelled ones stayed, and
 absent in runs of 0.4.0, which lack the next note too."""
+ORBITAL_OVERLAP = "orbital_overlap"
+"""The note that such a run has if its source's orbitals were turned too: how much of the source's
+active orbitals stayed among the active ones."""
 OWN_TERMS = "own_terms"
 """The note that such a run has if its mean field added terms to those of the bare molecule."""
 

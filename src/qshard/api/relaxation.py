@@ -11,6 +11,7 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import (
     ALL_ORBITALS,
     ORBITAL_ORDER,
+    ORBITAL_OVERLAP,
     OWN_TERMS,
     noted_orbitals,
     with_orbitals,
@@ -23,7 +24,7 @@ from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.active_irreps import stable_order
 from qshard.chemistry.active_space import surroundings_in
 from qshard.chemistry.axial import wanted_momentum
-from qshard.chemistry.natural_irreps import Relaxer
+from qshard.chemistry.natural_irreps import OrbitalChoice, Relaxer
 from qshard.chemistry.relaxing import in_order, kept_irreps, mixes_irreps, require_own_integrals
 from qshard.chemistry.states.momenta import first_intruder
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
@@ -39,6 +40,7 @@ RELAXING_TOLERANCES = 1e-4, 1e-7
 """Of the gradient and the energy, near those of PySCF. Rotations among the active orbitals nearly
 repeat a circuit's singles, so the last microhartrees lie in a long, flat valley."""
 _LAST_GAIN = 1e-4
+_NOT_ORTHOGONAL, _OTHER_OVERLAP = 1e-8, 1e-4
 
 
 def all_orbitals_of(system: Molecule | SpinLattice) -> AllOrbitals:
@@ -71,17 +73,43 @@ def first_orbitals(
         is_chosen = bool(earlier and not stored)
     if target.keeps_reference or is_chosen or _has_orbitals_of(earlier, found):
         return question, found, {ORBITAL_ORDER: "null"}
-    order = stored or stable_order(molecule, found, question.states, _relaxer)
-    if order != given == sorted(order):
-        moved, reordered = in_order(molecule, found, order)
+    if earlier and stored:
+        order, rotation = _stored_choice(earlier, stored, found, molecule.orbitals)
+    else:
+        order, rotation = stable_order(molecule, found, question.states, _relaxer)
+    if given == sorted(order) and (order != given or rotation is not None):
+        moved, reordered = in_order(molecule, found, order, rotation)
         if wanted_momentum(moved) is None or first_intruder(moved, question.states) is None:
-            places = [k for k in given if order[k] != k]
-            log.info(
-                "Orbitals %s change places, since symmetry would hold them at a saddle.", places
-            )
-            question = question._replace(system=in_orbitals_of(earlier, moved))
-            return question, reordered, {ORBITAL_ORDER: json.dumps(order)}
+            notes = {ORBITAL_ORDER: json.dumps(order)}
+            if places := [k for k in given if order[k] != k]:
+                log.info(
+                    "Orbitals %s change places, since symmetry would hold them at a saddle.", places
+                )
+            if rotation is not None:
+                log.info("The run sets out from natural orbitals, which lead to a lower minimum.")
+                notes[ORBITAL_OVERLAP] = f"{_overlap(rotation, found.core, molecule.orbitals):.8f}"
+            return question._replace(system=in_orbitals_of(earlier, moved)), reordered, notes
     return question, found, {ORBITAL_ORDER: json.dumps(None if has_labels else given)}
+
+
+def _stored_choice(
+    earlier: Problem, order: list[int], found: AllOrbitals, active: int
+) -> OrbitalChoice:
+    """Find how a run's first orbitals follow from these, whose signs may differ from its source's.
+
+    Those of another molecule or active space are not turned, so that the run is refused.
+    """
+    own = ORBITAL_OVERLAP in earlier.notes and noted_orbitals(earlier, ALL_ORBITALS)
+    if not (own and own.active.shape == found.basis.active.shape):
+        return OrbitalChoice(order)
+    rotation = np.linalg.lstsq(found.basis.active, own.active[:, np.argsort(order)])[0]
+    change = _overlap(rotation, found.core, active) - float(earlier.notes[ORBITAL_OVERLAP])
+    is_rotation = abs(rotation.T @ rotation - np.eye(len(order))).max() < _NOT_ORTHOGONAL
+    return OrbitalChoice(order, rotation if is_rotation and abs(change) < _OTHER_OVERLAP else None)
+
+
+def _overlap(rotation: Floats, core: int, active: int) -> float:
+    return float(np.square(rotation[core : core + active, core : core + active]).sum())
 
 
 def _relaxer(found: AllOrbitals, active: int) -> Relaxer:

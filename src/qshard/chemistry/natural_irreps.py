@@ -7,7 +7,7 @@ journal/orbital-saddles.md.
 
 from collections.abc import Callable
 from itertools import product
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,14 +21,22 @@ from qshard.chemistry.states.guesses import Guess, lowest_guesses
 
 _LEAST_GAIN = 1e-3
 """Hartree. The selected CI cannot tell a smaller one."""
-_MOST_EXCHANGES, _MOST_TRIALS = 4, 4
-_RIVAL = 0.25
+_MOST_EXCHANGES, _MOST_TRIALS = 4, 8
+_RIVAL = 0.02
 """An orbital is tried in place of another if it has this share of its correlation."""
 _MOST_RELAXATIONS, _SETTLED = 8, 2e-4
 
 Relaxer: TypeAlias = Callable[[Floats, Floats, Floats], tuple[Floats, float]]
 """Takes a rotation of all orbitals and the two density matrices. Returns the rotation that suits
 those best, and the energy gained."""
+
+
+class OrbitalChoice(NamedTuple):
+    """How a run's first orbitals follow from all of its source's."""
+
+    order: list[int]
+    rotation: Floats | None = None
+    """Turns them before they are ordered. It keeps their irreps, and the reference determinant."""
 
 
 def natural_order(
@@ -39,7 +47,7 @@ def natural_order(
     irreps: Ints,
     filled: Ints,
     relaxer_in: Callable[[list[int]], Relaxer],
-) -> list[int]:
+) -> OrbitalChoice:
     """Order all orbitals so that the active ones have the irreps of the most correlated.
 
     `field` has the Hamiltonian over those orbitals, and `filled` is the reference at [spin, p].
@@ -85,10 +93,13 @@ def natural_order(
             break
         order, lowest = trials[gains.argmax()], lowest - gains.max()
         path.append(order)
-    if len(path) > 1:  # A run sets out from the given orbitals, and may end in another minimum.
-        ends = [energy(each, np.eye(len(places))) for each in path]
-        order = next(x for x, end in zip(path, ends, strict=True) if end <= min(ends) + _LEAST_GAIN)
-    return order.tolist()
+    if lowest is None:
+        return OrbitalChoice(order.tolist())
+    # The given orbitals may relax to another minimum than the natural ones, a lower or a higher.
+    ends = [(energy(each, np.eye(len(places))), OrbitalChoice(each.tolist())) for each in path]
+    ends.append((lowest, OrbitalChoice(order.tolist(), natural)))
+    enough = min(end for end, _ in ends) + _LEAST_GAIN
+    return next(choice for end, choice in ends if end <= enough)
 
 
 def _mp2_density(pyscf: Any, field: Any, filled: Ints) -> Floats:

@@ -44,16 +44,19 @@ class OrbitalBasis(Struct, frozen=True, eq=False):
         """The coefficients of the orbitals that became qubits."""
         return self.mo_coeff[..., self.ncore :]
 
-    def relaxed(self, rotation: Floats, core: int, active: int) -> "OrbitalBasis":
-        """Rotate the active orbitals. Then freeze the first `core`, and keep `active` more."""
-        turned = self.active @ rotation
-        whole = replace(self, mo_coeff=np.hstack([self.core, turned]))
+    def rotated(self, rotation: Floats) -> "OrbitalBasis":
+        """Rotate the active orbitals, which must be real and restricted."""
+        whole = replace(self, mo_coeff=np.hstack([self.core, self.active @ rotation]))
         if self.dipole:
             integrals = rotation.T @ self.dipole.integrals @ rotation
             whole = replace(whole, dipole=replace(self.dipole, integrals=integrals))
-        places = np.tile(np.arange(core + active), (2, 1))
+        return whole
+
+    def relaxed(self, rotation: Floats, core: int, active: int) -> "OrbitalBasis":
+        """Rotate the active orbitals. Then freeze the first `core`, and keep `active` more."""
+        whole, places = self.rotated(rotation), np.tile(np.arange(core + active), (2, 1))
         narrow = whole.narrowed(places[:, :core], places[:, core:])
-        return replace(narrow, empty=turned[:, core + active :])
+        return replace(narrow, empty=whole.active[:, core + active :])
 
     def narrowed(self, frozen: Ints, kept: Ints) -> "OrbitalBasis":
         """Freeze some of the active orbitals and keep others. Both arrays are [spin, place]."""

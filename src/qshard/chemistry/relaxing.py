@@ -28,11 +28,12 @@ _INTEGRAL_NOISE = 1e-7
 
 
 def in_order(
-    molecule: Molecule, found: AllOrbitals, order: list[int]
+    molecule: Molecule, found: AllOrbitals, order: list[int], rotation: Floats | None
 ) -> tuple[Molecule, AllOrbitals]:
-    """Put all orbitals in this order, and take the active ones again."""
+    """Turn all orbitals, put them in this order, and take the active ones again."""
     require_own_integrals(molecule, found)
-    found, places = found.permuted(order), np.tile(range(found.core + molecule.orbitals), (2, 1))
+    found = (found if rotation is None else _rotated(found, rotation)).permuted(order)
+    places = np.tile(range(found.core + molecule.orbitals), (2, 1))
     constant, one, two = _active_integrals(found, molecule.orbitals)
     terms = without_noise(constant, one[None], two[None], molecule.electrons)
     basis = found.basis.narrowed(*np.hsplit(places, [found.core]))
@@ -47,6 +48,17 @@ def in_order(
         orbital_basis=molecule.orbital_basis and basis,
         surroundings=Surroundings(lambda: found),
     ), found
+
+
+def _rotated(found: AllOrbitals, rotation: Floats) -> AllOrbitals:
+    with single_threaded_pyscf("optimised orbitals") as pyscf:
+        turned = pyscf.ao2mo.full(found.pair_integrals(), rotation)
+        by_pairs = pyscf.ao2mo.restore(4, turned, len(rotation))
+    return found._replace(
+        basis=found.basis.rotated(rotation),
+        one_body=rotation.T @ found.one_body @ rotation,
+        pair_integrals=lambda: by_pairs,
+    )
 
 
 def _group_of(molecule: Molecule, basis: OrbitalBasis, found: AllOrbitals) -> PointGroup | None:
