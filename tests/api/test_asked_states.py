@@ -42,12 +42,12 @@ def distant_atoms():
     return qshard.load_molecule(APART, active_space=(6, 6), multiplicity=3, irrep="A2")
 
 
-def uneven_oxygen(irrep):
+def uneven_oxygen(irrep, raised_by=5e-4):
     molecule = qshard.load_molecule(
         OXYGEN, spin=2, active_space=(6, 4), multiplicity=1, irrep=irrep
     )
     one, antibonding = molecule.one_body.copy(), molecule.point_group.orbitals.index(2)
-    one[:, antibonding, antibonding] += 5e-4
+    one[:, antibonding, antibonding] += raised_by
     return replace(molecule, one_body=one)
 
 
@@ -245,7 +245,8 @@ def test_ranks_find_the_exact_energy_in_nearly_cylindrical_orbitals(where, monke
     for module in yardsticks, exact_yardstick:
         monkeypatch.setattr(module, "is_exact_quick", lambda _: False)
     monkeypatch.delattr(exact_yardstick, "target_energies")
-    found = qshard.solve(molecule := uneven_oxygen("A1g"), steps=1, **where)
+    molecule, penalties = uneven_oxygen("A1g"), {"lz": 0.13}
+    found = qshard.solve(molecule, steps=1, penalties=penalties, **where)
     assert found.exact_energy == pytest.approx(target_energies(molecule, 1)[0], abs=1e-10, rel=0)
 
 
@@ -259,6 +260,39 @@ def test_no_penalty_moves_a_state_in_nearly_cylindrical_orbitals(irrep, where):
     assert qshard.solve(uneven_oxygen(irrep), **where).energy == found.energy
     with pytest.raises(qshard.InputError, match="has 1 state"):
         qshard.analyze(state=1, **where)
+
+
+def test_the_usual_ansatz_gives_way_where_its_penalty_would_move_the_state(where):
+    molecule = uneven_oxygen("A1g")
+    found = qshard.solve(molecule, ansatz={"pool_gain": 1e-11, "pool_gradient": 1e-7}, **where)
+    assert found.converged and abs(found.energy - target_energy(molecule)) < 2e-8
+    assert qshard.solve(molecule, **where).energy == found.energy
+
+
+@pytest.mark.parametrize(
+    "choices",
+    [
+        {"ansatz": "uccsd"},
+        {"ansatz": "uccsd", "states": 2},
+        {"ansatz": "adapt", "penalties": {"spin_squared": 0.1}},
+    ],
+)
+def test_a_penalty_that_would_move_the_state_is_refused(choices, where):
+    with pytest.raises(qshard.InputError, match=r"would move the energy\. Use the ansatz adapt"):
+        qshard.solve(uneven_oxygen("A1g"), **choices, **where)
+
+
+def test_a_penalty_holds_orbitals_that_only_rounding_has_made_uneven(where):
+    molecule = uneven_oxygen("A1g", 1e-8)
+    found = qshard.solve(molecule, ansatz="uccsd", **where)
+    assert found.energy > target_energy(molecule) - 1e-10
+
+
+def test_pyscf_s_solver_refuses_that_penalty_too():
+    molecule, mole = uneven_oxygen("A1g"), gto.M(atom=OXYGEN, spin=2, symmetry=True, verbose=0)
+    solver = FciSolver("uccsd", mol=mole).set(orbsym=molecule.point_group.orbitals, wfnsym="A1g")
+    with pytest.raises(qshard.InputError, match="would move the energy"):
+        solver.kernel(molecule.one_body[0], molecule.two_body[0], 4, molecule.electrons)
 
 
 def test_no_penalty_moves_the_state_of_pyscf_s_solver():

@@ -53,6 +53,9 @@ RESPONSE_STEPS = 12
 REFIT_STEPS = 30
 """Before ADAPT-VQE goes on, so that it adds no gates for what the old ones can do."""
 _MOST_LEVELS = 6
+_MANY_ANGLES, _STRETCH_STEPS = 2000, 50
+"""A circuit of so many angles is judged after each stretch, since its steps gain little and the
+pool's limits would take many times as long as the tolerance."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -110,6 +113,8 @@ class StateSearch:
     """Those that the verdict needs."""
     starts: StartVectors | None = None
     """Those of the circuits, if they are for several states."""
+    suffices: Callable[["StateSearch", Ansatz], bool] | None = None
+    """Tells whether a search's circuit leaves no doubt, and so need not grow."""
 
     @property
     def spin_order(self) -> SpinOrder:
@@ -194,17 +199,20 @@ class StateSearch:
         order, (level, expected, _) = self.spin_order, goal
         unit = state_penalty(level.molecule, axial_momentum(level.molecule), order)
         objective, ends = jordan_wigner(level.molecule, order) + shift * unit, []
-        for molecule, found in self._attempts(level, objective, earlier):
+
+        def judged(molecule: Molecule, found: Ansatz) -> tuple[float, TrainedState]:
             state = self.analysed(molecule, found, shift * unit, unit)
             contamination, variance = state.analysis.observables[0], state.analysis.variance
             value = state.energy + shift * contamination
             doubt = expected.doubt(
                 value, variance, contamination, self.tolerance, level.space.scale
             )
-            state = replace(state, doubt=doubt)
-            log.debug(
-                "%d angles reach %.8f: %s", len(found.params), value, state.doubt or "converged"
-            )
+            log.debug("%d angles reach %.8f: %s", len(found.params), value, doubt or "converged")
+            return value, replace(state, doubt=doubt)
+
+        search = replace(self, suffices=lambda _, found: not judged(level.molecule, found)[1].doubt)
+        for molecule, found in search._attempts(level, objective, earlier):
+            value, state = judged(molecule, found)
             if state.doubt is None or (_is_contaminated(state) and shift < level.space.shift):
                 return state
             ends.append((value, state))
@@ -241,7 +249,7 @@ class StateSearch:
         for _ in range(3 if self.persists else 1):
             name = self.ansatz.pool or "fermionic"
             pool = build_pool(name, molecule, self.spin_order, is_paired)
-            if pool.parameters:
+            if pool.parameters and not self._is_large_enough(start):
                 start = self.trained(objective, start, self.steps, pool, limits)
             yield molecule, start
             limits["pool_gain"] /= 30
@@ -294,12 +302,23 @@ class StateSearch:
         problem = with_pool(problem, pool, limits, optimizer) if pool else problem
         if sector := self._small_sector(start.circuit, [objective], pool):
             return trained_here(sector, problem, start.params, optimizer, steps)
-        client = self.connection.client
+        client, stretch = self.connection.client, _STRETCH_STEPS if pool else steps
         with started(self.resources) as (_, options), self._temporary_run() as run:
-            events = client.train(run, problem, start.params, optimizer, steps, "never", options)
-            follow(self.connection, events, None)
-            result, params = client.result(client.snapshot(events.run))
-            return Ansatz(result.circuit, params)
+            total = min(stretch, steps)
+            events = client.train(run, problem, start.params, optimizer, total, "never", options)
+            while True:
+                status = follow(self.connection, events, None)
+                result, params = client.result(client.snapshot(events.run))
+                found = Ansatz(result.circuit, params)
+                has_ended = status.converged or status.stalled or not total == status.step < steps
+                if has_ended or self._is_large_enough(found):
+                    return found
+                total = min(total + stretch, steps)
+                events = client.resume(run, total, "never", options)
+
+    def _is_large_enough(self, found: Ansatz) -> bool:
+        is_judged = self.persists and len(found.params) >= _MANY_ANGLES
+        return bool(is_judged and self.suffices and self.suffices(self, found))
 
     def _small_sector(
         self, circuit: Circuit, operators: list[PauliSum], pool: Circuit | None = None
@@ -326,8 +345,8 @@ class StateSearch:
 
 
 def _goals(levels: list[Level]) -> list[_Goal]:
-    """Where full CI takes seconds, it settles what would otherwise take far longer to train."""
-    if (exact := settled(levels)) is None:
+    """Where full CI takes minutes at most, it settles what would take far longer to train."""
+    if (exact := settled(levels, may_wait=True)) is None:
         return [_Goal(level, Expectation.of(level), level.least) for level in levels]
     lowest = [(level, exact[level.space]) for level in levels if level.space in exact]
     return [_Goal(level, Expectation(energy, None), energy) for level, energy in lowest]

@@ -13,7 +13,7 @@ from qshard.api.targets import Aim
 from qshard.api.verdict import doubts
 from qshard.api.wanted import Question
 from qshard.chemistry import Ansatz, Molecule, jordan_wigner
-from qshard.chemistry.axial import momentum_meter, with_any_momentum
+from qshard.chemistry.axial import momentum_meter, require_harmless_penalty, with_any_momentum
 from qshard.chemistry.fci import is_cheap, target_energies
 from qshard.chemistry.states.start import with_random_gates, without_forbidden_gates
 from qshard.model.pauli import PauliSum
@@ -26,6 +26,8 @@ def lowest_states(
     """Find the states that are asked for. They share one `doubt`, and go on from `earlier`."""
     if search.ansatz.name == "adapt" and (wider := with_other_momenta(question)):
         return _above_other_momenta(search, question, wider, earlier)
+    assert isinstance(question.system, Molecule)
+    require_harmless_penalty(question.system)
     if question.states == 1:
         return [search.lowest(question, earlier if earlier and earlier.count == 1 else None)]
     return _several(search, question, earlier)
@@ -57,13 +59,18 @@ def _several(
     spin_weight = max(aim.penalties.spin_squared, search.least_spin_penalty)
     penalty = structs.replace(aim.penalties, spin_squared=spin_weight).operator(molecule, order)
     exact = target_energies(molecule, question.states).tolist() if is_cheap(molecule) else None
-    ends = []
-    for own, found in _attempts(search, aim, jordan_wigner(molecule, order) + penalty, earlier):
+    objective, occupied, ends = jordan_wigner(molecule, order) + penalty, aim.state.occupied, []
+
+    def judged(own: StateSearch, found: Ansatz) -> list[TrainedState]:
         states = _eigenstates(own, molecule, found, penalty)
         analyses = [state.analysis for state in states]
-        doubt = next(doubts(question, analyses, exact, search.tolerance, aim.state.occupied), None)
-        ends.append([replace(state, doubt=doubt) for state in states])
-        if doubt is None:
+        doubt = next(doubts(question, analyses, exact, search.tolerance, occupied), None)
+        return [replace(state, doubt=doubt) for state in states]
+
+    search = replace(search, suffices=lambda own, found: not judged(own, found)[0].doubt)
+    for own, found in _attempts(search, aim, objective, earlier):
+        ends.append(judged(own, found))
+        if ends[-1][0].doubt is None:
             return ends[-1]
     return min(ends, key=lambda states: sum(state.energy for state in states))
 

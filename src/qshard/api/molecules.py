@@ -66,7 +66,12 @@ from qshard.chemistry import (
     SpinLattice,
     SpinOrder,
 )
-from qshard.chemistry.axial import wanted_momentum, with_any_momentum
+from qshard.chemistry.axial import (
+    is_moved_by_a_penalty,
+    require_harmless_penalty,
+    wanted_momentum,
+    with_any_momentum,
+)
 from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.pools import PoolName, build_pool
 from qshard.chemistry.states.momenta import require_same_component
@@ -173,7 +178,8 @@ def solve(  # type: ignore[misc]
     given. The result is compared with that state's `exact` energy if asked, or by default if that
     is cheap, and otherwise with CCSD(T) where that is valid. The same call again resumes the run,
     and a setting that is not given stays as the run has stored it. A new run trains `uccsd`, or on
-    a lattice `hva`, by `lbfgs` for up to 200 steps.
+    a lattice `hva`, by `lbfgs` for up to 200 steps. It trains `adapt` where a penalty on Lz would
+    move the energy.
 
     With several `states`, one circuit (`adapt` by default) is trained for the mean energy of the
     target's lowest, and the solution has their `energies` and transition dipoles.
@@ -205,7 +211,6 @@ def solve(  # type: ignore[misc]
         count = state_count(run, states, stored if earlier else None, determinants is not None)
         defaults = {**defaults, "name": "adapt"} if count > 1 else defaults
         choice = chosen_ansatz(ansatz, {**defaults, **stored.ansatz}, determinants is not None)
-        grows = choice.name == "adapt"
         first, system = start_of_system(determinants, loaded, choice.name, choice.spin_order)
         if stored.determinants and not first:
             system = _with_stored_start(system, stored.determinants, stored)
@@ -217,7 +222,11 @@ def solve(  # type: ignore[misc]
             question, all_orbitals, places = first_orbitals(question, earlier)
         system = question.system
         others = relaxation_differences(earlier, all_orbitals) if earlier else []
-        may_add_states = grows and not (first or relaxes or penalties)
+        may_add_states = not (first or relaxes or penalties)
+        if may_add_states and not earlier and _needs_lower_states(system):
+            choice = chosen_ansatz(ansatz, {**defaults, "name": "adapt"}, False)
+        grows = choice.name == "adapt"
+        may_add_states &= grows
         if earlier:
             require_same_component(system, orbitals_of(earlier))
             aim = aim_of_run(system, stored.state, PARITIES in earlier.notes)
@@ -236,6 +245,9 @@ def solve(  # type: ignore[misc]
         if not is_same:  # The run will be refused.
             usual_weights = replace(usual_weights, lz=0.0)
         weights = _weights(penalties, usual_weights)
+        if weights.lz and not (earlier or _weights(penalties, Penalties()).lz):
+            assert isinstance(system, Molecule)
+            require_harmless_penalty(system)
         asked, loaded = _asked_of(loaded, aim.state is not None, stored), aim.system
         reference = _reference_of(loaded, aim.state, weights)
         built = choice.build(loaded)
@@ -383,6 +395,11 @@ def _with_stored_bytes(
 
 def usual_ansatz(system: Molecule | SpinLattice) -> AnsatzName:
     return "hva" if isinstance(system, SpinLattice) or system.on_sites else "uccsd"
+
+
+def _needs_lower_states(system: Molecule | SpinLattice) -> bool:
+    """Tell whether only orthogonality to those of another Lz gives the wanted eigenstate."""
+    return isinstance(system, Molecule) and is_moved_by_a_penalty(system)
 
 
 def _weights(given: Penalties | Fields | None, usual: Penalties) -> Penalties:

@@ -22,6 +22,8 @@ _LARGEST_ASYMMETRY = 1e-3
 """The change of the integrals for each radian of a rotation about the axis, in hartree."""
 _EXACT_ASYMMETRY = 1e-11
 """A penalty on Lz moves nearly equal levels by up to that change. Rounding gives about 1e-15."""
+_HARMLESS_ASYMMETRY = 3e-7
+"""Levels that are a millihartree apart move by its square over that, which is 1e-10."""
 _UNRESOLVED = 1e-10
 """Of the largest squared change. Below it, rounding hides which rotation changes H least."""
 LARGEST_EXCESS = 0.5
@@ -102,9 +104,23 @@ def with_exact_axis(molecule: Molecule) -> Molecule:
 
 def is_nearly_cylindrical(molecule: Molecule) -> bool:
     """Tell whether H keeps Lz well enough to name the target, but not to give its eigenvalue."""
-    if not ((group := molecule.point_group) and axial_momentum(molecule)):
-        return False
-    return not _generator(with_exact_axis(molecule), np.array(group.orbitals))[1]
+    return _tolerated_asymmetry(molecule) >= _EXACT_ASYMMETRY
+
+
+def is_moved_by_a_penalty(molecule: Molecule) -> bool:
+    """Tell whether a penalty on Lz would move the target's energy by more than its accuracy."""
+    return _tolerated_asymmetry(molecule) > _HARMLESS_ASYMMETRY
+
+
+def require_harmless_penalty(molecule: Molecule) -> None:
+    """Refuse a penalty on Lz that nobody has asked for, if it would move the target's energy."""
+    if is_moved_by_a_penalty(molecule):
+        raise BrokenAxisError(
+            "a state of another angular momentum lies lower, and the orbitals are only nearly "
+            "cylindrical, so the penalty on Lz that keeps it away would move the energy. Use the "
+            "ansatz adapt without determinants or penalties, or give the irrep together with the "
+            "geometry. For the state of pure Lz, which is no eigenstate, give that penalty yourself"
+        )
 
 
 def wanted_momentum(molecule: Molecule) -> int | None:
@@ -155,6 +171,17 @@ def broken_axis(molecule: Molecule) -> BrokenAxisError:
     )
 
 
+def _tolerated_asymmetry(molecule: Molecule) -> float:
+    """Return how far H is from keeping Lz, or 0 if the target is not held to its Lz."""
+    if not ((group := molecule.point_group) and axial_momentum(molecule)):
+        return 0.0
+    return _asymmetry(molecule, _generator(molecule, np.array(group.orbitals))[0])
+
+
+def _asymmetry(molecule: Molecule, generator: Floats) -> float:
+    return float(abs(_change(molecule, generator)).max() / molecule.energy_unit)
+
+
 def _nearest_momentum(molecule: Molecule) -> tuple[AxialMomentum | None, bool]:
     """Also whether H keeps it."""
     if (wanted := wanted_momentum(molecule)) is None:
@@ -199,9 +226,8 @@ def _generator(molecule: Molecule, irreps: np.ndarray) -> tuple[Floats, bool]:
     for momentum, rows, columns in blocks:
         left, _, right = np.linalg.svd(generator[np.ix_(rows, columns)], full_matrices=False)
         generator[np.ix_(rows, columns)] = momentum * left @ right
-    change = abs(_change(molecule, generator)).max() / molecule.energy_unit
     limit = _EXACT_ASYMMETRY if molecule.target.needs_exact_axis else _LARGEST_ASYMMETRY
-    return generator, is_paired and change < limit
+    return generator, is_paired and _asymmetry(molecule, generator) < limit
 
 
 def _least_change(molecule: Molecule, places: list[tuple[int, int]], changes: Floats) -> Floats:

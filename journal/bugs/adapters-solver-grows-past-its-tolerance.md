@@ -1,0 +1,12 @@
+# `FciSolver` went on growing a circuit that was good enough
+
+State: fixed
+
+**Found by** a model that ran it on N2 with 10 electrons in 12 orbitals, and stopped it after 46 minutes, at 6,802 angles and an error of 5.7e-6.
+
+**Cause.** The state was judged only when the pool promised under 1e-7. In a large circuit a step removes under 1% of the error, and its time grows with the angles, so that limit lies far beyond the tolerance of 1e-5.
+Above 100,000 determinants the judge also went by the variance, which asks for more, although the last verdict computed the full CI anyway.
+
+**Fix.** On ranks the circuit grows in stretches of 50 steps. From 2,000 angles on it is judged after each, and before the first. Smaller ones still reach the tight limits, which CASSCF's gradients profit from. The full CI, if cheap, comes first.
+
+**Test.** `tests/adapters/test_growing_solver.py`
