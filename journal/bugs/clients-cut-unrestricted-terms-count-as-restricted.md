@@ -1,6 +1,6 @@
 # Cut Pauli terms of unrestricted orbitals counted as restricted
 
-State: partly fixed
+State: fixed
 
 **Found by** review of the known limits, by a model.
 
@@ -22,4 +22,8 @@ So did nearly all under a penalty on Sz² of weight 3, which makes unlike spins 
 No restricted one changed its verdict, except two orbitals under that penalty (`test_weakly_polarised_orbitals_are_known_after_such_a_cut` and the test after it).
 
 That mend took any attraction for a penalty, so a random operator of the oracle got each spin's matrices where 0.4.1 gave their sum. Like spins must now repel by as much as unlike ones attract (seed 107 of `tests/oracle/test_moving.py`).
-In an independent attempt on that, by a model, none of 600 molecular cases changed its verdict. Still misjudged are small unrestricted chains with both a penalty of 1 and a cut at 1e-2, and some restricted ones under a penalty.
+In an independent attempt on that, by a model, none of 600 molecular cases changed its verdict.
+
+Two ways to "restricted" were still open under a penalty: it could cancel one repulsion, or outweigh them where no term moved two electrons. Both were read as a model's terms. Of 3,060 unrestricted cases
+(15 molecules, 17 weights, six cuts, before or after the penalty) 445 took them, and none does now. A penalty is known by like spins that all repel, in terms that keep each spin's parity.
+Where it has removed the evidence the orbitals count as unrestricted. That gives each spin's matrices, which are right in either case, no S², and a refusal of correlations that names `--restricted`.

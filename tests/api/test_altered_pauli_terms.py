@@ -88,6 +88,19 @@ def test_a_penalty_that_outweighs_the_repulsion_hides_nothing():
         assert found != molecule.restricted
 
 
+@pytest.mark.parametrize("cut", [1e-4, 1e-2])
+@pytest.mark.parametrize(("atoms", "spacing"), [(2, 2.0), (2, 3.0), (3, 1.5), (4, 3.0)])
+def test_no_penalty_and_cut_together_make_orbitals_look_shared(atoms, spacing, cut):
+    """The penalty may cancel a repulsion, and the cut may leave no term for two electrons."""
+    molecule = unrestricted_chain(atoms, spacing)
+    terms, unit = jordan_wigner(molecule), qshard.Penalties(sz=1.0)
+    for weight in *np.arange(0.1, 1.6, 0.1), 3.0:
+        whole = terms + weight * unit.operator(molecule, "interleaved")
+        kept = np.where(abs(whole.coefficients) > cut, whole.coefficients, 0)
+        left = qshard.PauliSum.from_masks(whole.x, whole.z, kept)
+        assert is_unrestricted_molecule(left, atoms, "interleaved"), weight
+
+
 def test_unrestricted_terms_give_no_total_spin(cluster):
     molecule = unrestricted_chain(2, 2.0)
     terms = jordan_wigner(molecule)

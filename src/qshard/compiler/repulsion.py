@@ -30,20 +30,21 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
     """Tell whether terms of unknown origin are a molecule's, with other orbitals for each spin.
 
     A molecule has only integrals over one and two electrons, and its orbitals repel each other.
-    Any other operator may simply act differently on the two spins.
+    Any other operator may simply act differently on the two spins. A molecule whose terms no
+    longer show the answer counts as unrestricted, since nothing is then summed over its spins.
     """
     qubits, energies = qubit_map(orbitals, spin_order), pair_energies(operator, 2 * orbitals)
     repulsions = energies[np.ix_(*qubits)]
     meet = abs(repulsions) > _PRINTED_ROUNDING  # A cut takes that of distant orbitals away.
     repel = (repulsions >= 0).all() and meet.any(axis=1).all()
     moves_two = (np.bitwise_count(operator.x) == 4).any()
-    may_be_penalised = moves_two and meet.all() and _repel_but_for_a_penalty(energies, qubits)
-    if operator.qubits > 2 * orbitals or not (repel or may_be_penalised):
+    is_penalised = _shows_a_penalty(operator, energies, qubits)
+    if operator.qubits > 2 * orbitals or not (repel or is_penalised):
         return False
     if _densities_differ(energies, qubits):
         return True
-    if not meet.all():
-        return False
+    if not meet.all():  # A penalty has then cancelled a repulsion, and with it the evidence.
+        return is_penalised
     integrals = _integrals(operator, qubits)
     spoiled = integrals.rest.x  # Cutting or rounding leaves a few groups of terms no integral.
     if not (spoiled.all() and len(spoiled) <= _MOST_SPOILED * len(operator.x)):
@@ -64,14 +65,19 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
     return bool(abs(exchanged).max() > _CONVERGED or is_unpaired)
 
 
-def _repel_but_for_a_penalty(energies: Floats, qubits: Ints) -> bool:
-    """Tell whether a penalty on Sz explains all attraction.
+def _shows_a_penalty(operator: PauliSum, energies: Floats, qubits: Ints) -> bool:
+    """Tell whether some unlike spins do not repel, and a penalty on Sz explains that.
 
     It takes the same amount from each pair of unlike spins as it adds to each pair of like ones.
     """
-    others = ~np.eye(qubits.shape[1], dtype=bool)
-    least_like = min(energies[np.ix_(spin, spin)][others].min(initial=np.inf) for spin in qubits)
-    return bool(least_like + energies[np.ix_(*qubits)].min() >= -_PRINTED_ROUNDING)
+    if qubits.shape[1] < 2 or any(
+        (np.bitwise_count(operator.x & (1 << spin).sum()) & 1).any() for spin in qubits
+    ):
+        return False
+    others, least_unlike = ~np.eye(qubits.shape[1], dtype=bool), energies[np.ix_(*qubits)].min()
+    least_like = min(energies[np.ix_(spin, spin)][others].min() for spin in qubits)
+    is_explained = least_like + least_unlike >= -_PRINTED_ROUNDING
+    return bool(is_explained and least_unlike <= _PRINTED_ROUNDING < least_like)
 
 
 def _densities_differ(energies: Floats, qubits: Ints) -> bool:
