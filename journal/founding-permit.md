@@ -20,7 +20,8 @@ A permit in a folder that takes no writes could never be used up, and does not c
 The permit is used up by the first answer, and not by the first run. Otherwise a laptop that only asked for the status would keep it for good. The price is one `cluster found` if the folders are changed before any run.
 
 **The notes stay**, since files of earlier releases and hand-written ones do not ask for a permit. They outrank a permit.
-At first a note of the present, emptied folder stopped every cluster. That broke 0.4.1's documented way to start afresh, by removing the folders, for files that had not asked for the change. It now counts only with `needs_permit`.
+At first a note of the present, emptied folder stopped every cluster. That broke 0.4.1's documented way to start afresh, by removing the folders, for files that had not asked for the change. It then counted only with `needs_permit`, which left every cluster of 0.4.1 open to emptied disks. So it counts again: a start afresh costs one more step, and a lost ledger is never silent.
+Asking every file for a permit would also cover new machines, but no file that is written by hand would then start by itself.
 
 **What is left.** A permit that is copied into an image, or that nobody used because `cluster found` was given elsewhere, allows one more founding where no note objects.
 A file without the line is guarded only by notes and witnesses.

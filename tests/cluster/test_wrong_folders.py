@@ -16,7 +16,6 @@ from qshard.cluster.admin import backups
 from qshard.cluster.admin import standing as admin
 from qshard.cluster.client import Client
 from qshard.cluster.client.trouble import LedgerTrouble
-from qshard.cluster.etcd.former_folder import FormerFolder
 from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.status import ClusterStatus
@@ -75,21 +74,19 @@ def test_a_ledger_that_never_had_a_run_does_not_hide_the_real_one(standing, tmp_
     eventually(lambda: not (wrong / "n0/etcd/unused").exists())
 
 
-def test_removing_every_nodes_folder_starts_afresh(stopped, tmp_path):
+def test_removing_every_nodes_folder_and_the_notes_starts_afresh(stopped, tmp_path):
     shutil.rmtree(tmp_path / "nodes")
+    shutil.rmtree(f"{stopped.path}.folders")
     stopped.start(0)
     assert not runs_of(stopped)
 
 
-def test_the_same_path_on_another_mount_is_another_folder(stopped, tmp_path, monkeypatch):
-    arguments = stopped.path, stopped.file, 0, tmp_path / "nodes/n0/etcd"
-    assert not FormerFolder(*arguments).elsewhere
-    monkeypatch.setattr(Path, "is_mount", lambda path: path.name == "nodes")
-    assert FormerFolder(*arguments).elsewhere
-
-
-def test_a_note_of_the_emptied_folder_outranks_a_stray_permit(stopped, tmp_path, capfd):
-    stopped.path.write_bytes(as_toml(replace(stopped.file, ledger=OwnEtcd(needs_permit=True))))
+@pytest.mark.parametrize("needs_permit", [False, True])
+def test_a_note_of_the_emptied_folder_outranks_a_stray_permit(
+    stopped, tmp_path, capfd, needs_permit
+):
+    ledger = OwnEtcd(needs_permit=needs_permit)
+    stopped.path.write_bytes(as_toml(replace(stopped.file, ledger=ledger)))
     Permit.beside(stopped.path).give()
     shutil.rmtree(tmp_path / "nodes")
     stopped.start(0)

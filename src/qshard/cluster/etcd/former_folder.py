@@ -1,7 +1,7 @@
 """Where a member last served runs, noted beside the cluster file, which every start must find.
 
-So a wrong `--name` or `--data-folder`, or a disk that is not mounted, passes for no first start,
-even where the cluster file asks for no permit.
+So a wrong `--name` or `--data-folder`, or a disk that is emptied or not mounted, passes for no
+first start, even where the cluster file asks for no permit.
 """
 
 import os
@@ -43,11 +43,6 @@ class FormerFolder:
         self._is_noted = noted == _place_of(folder)
         self.place = str(noted or "")
         """The noted place, for people. Empty if there is none."""
-
-    @property
-    def elsewhere(self) -> str:
-        """The noted place, unless it is the present one."""
-        return "" if self._is_noted else self.place
 
     @property
     def is_unused(self) -> bool:

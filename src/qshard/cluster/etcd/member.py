@@ -495,19 +495,13 @@ class EtcdMember:
             proposal=keeper.proposal,
             failure=". ".join(filter(None, troubles)),
             waiting=self._waiting or keeper.waiting,
-            former_folder=self._former_place(),
+            former_folder=self._former.place if self._former else "",
             is_unused=bool(self._former and self._former.is_unused),
             may_found=not found.folders and await asyncio.to_thread(self._may_found),
         )
 
     def _may_found(self) -> bool:
         return not self._needs_permit or any(permit.is_given() for permit in self._permits)
-
-    def _former_place(self) -> str:
-        """Give the note that objects to an empty start. Without permits, emptying starts afresh."""
-        if not self._former:
-            return ""
-        return self._former.place if self._needs_permit else self._former.elsewhere
 
     async def _quorum(self, statuses: Statuses) -> Quorum | None:
         """The members that show that they are up to date in a generation that serves, if any do."""
