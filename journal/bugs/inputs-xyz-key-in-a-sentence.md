@@ -12,7 +12,8 @@ State: fixed
 Beside any other word the key is not read, so the geometry is refused until a comma or an option settles it. That costs a comma after a trivial name such as "caffeine".
 
 Reading keys only in a comment without any other word would end the kind, but would refuse "hydroxide charge=-1", which is common and has one reading.
-The chemical name of a part, as in "ammonium charge=1" above glycine, has the same form, and is still obeyed. So is a key that commas set off within a sentence.
+The name of a part or of another molecule, as in "ammonium charge=1" above glycine, has the same form. So a name or formula must count the file's atoms, but for the protons of its charge.
+`chemistry/formulas.py` knows about 100 names, and any other needs a comma. A key that commas set off is obeyed wherever it stands.
 
 **Independent attempt.** The first fix kept the lists, and added a limit of three words. A model then got "ignore units=bohr", "ligands charge=-2" and
 "TODO try charge=1 mult=2" obeyed, and replaced both by the present list.

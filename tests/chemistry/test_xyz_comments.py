@@ -164,6 +164,25 @@ def test_a_key_counts_beside_the_molecules_name(atoms, name):
     )
 
 
+GLYCINE = "N C C O O H H H H H"
+
+
+@pytest.mark.parametrize(
+    ("atoms", "name"),
+    [
+        *((GLYCINE, name) for name in ("ammonium", "NH4+", "CH3NO2", "acetate", "benzonitrile")),
+        *(("O H H", name) for name in ("ammonia", "NH3", "H2O2", "hydrogen peroxide", "LiH")),
+        *(("C C H H", name) for name in ("ethylene", "CH", "C2H6")),
+        *(("Li H", "sodium hydride"), ("Li H", "lithium fluoride"), ("O O", "O3")),
+    ],
+)
+@pytest.mark.parametrize("keys", ["charge=1", "charge=1 mult=2"])
+def test_a_key_beside_another_molecules_name_is_refused(atoms, name, keys):
+    rows = [f"{symbol} 0 0 {k}" for k, symbol in enumerate(atoms.split())]
+    with pytest.raises(InputError, match="--charge"):
+        parse_geometry("\n".join([str(len(rows)), f"{name} {keys}", *rows]), spin=1)
+
+
 def test_the_formula_of_a_part_is_no_name():
     with pytest.raises(InputError, match="--charge"):
         parse_geometry("3\nOH charge=-1\nNa 0 0 0\nO 0 0 2\nH 0 0 3")

@@ -25,6 +25,12 @@ def read(folder, text):
         "# best point, angle_units: mdeg\n1\n2\n",
         "1 # unit = gradi\n2\n",
         "# scale=0.001\n1\n2\n",
+        "Winkel in Grad\n1\n2\n",
+        "# ángulos en grados\n1\n2\n",
+        "# углы в градусах\n1\n2\n",
+        "# all values are multiplied by 1000\n1\n2\n",
+        "# half angles\n1\n2\n",
+        "Values in reverse order\n1\n2\n",
         '{"params": [1, 2], "Unit": "deg"}',
         '{"params": [1, 2], "angle_unit": "degrees"}',
         '{"params": [1, 2], "comment": "in degrees"}',
@@ -48,6 +54,15 @@ def test_another_unit_is_refused_in_any_spelling(tmp_path, text):
 )
 def test_words_that_state_no_unit_are_passed_over(tmp_path, text):
     assert read(tmp_path, text) == [1, 2]
+
+
+@pytest.mark.parametrize("prose", ["# kulmat asteina", "Szögek fokban megadva"])
+def test_any_prose_may_explain_values_that_are_too_large_for_radians(tmp_path, prose):
+    with pytest.raises(InputError, match=r"line 1.*unit=radians"):
+        read(tmp_path, f"{prose}\n45\n90\n")
+    assert read(tmp_path, f"{prose}\n1\n2\n") == [1, 2]
+    for above in f"# unit=radians\n{prose}", "# step=3 energy=-1", "# in radians", "value":
+        assert read(tmp_path, f"{above}\n45\n90\n") == [45, 90]
 
 
 def test_a_series_gives_qiskit_parameters_their_values_by_label():

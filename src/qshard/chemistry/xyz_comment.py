@@ -64,7 +64,7 @@ def parse_comment(comment: str, symbols: Collection[str]) -> Statements:
         kind = next((kind for kind, keys in _KEYS.items() if re.fullmatch(keys, key)), None)
         if kind == "cell":
             cell[key] = value
-        elif kind and _is_value(kind, value, comment) and _stands_alone(pair, names):
+        elif kind and _is_value(kind, value, comment) and _stands_alone(pair, names, kind):
             values[kind].append(value.lower())
         else:
             continue
@@ -92,14 +92,18 @@ def pairs_in(comment: str) -> dict[str, str]:
     return {pair["key"].lower(): pair["value"].strip("\"'") for pair in _PAIR.finditer(comment)}
 
 
-def _stands_alone(pair: re.Match[str], names: MoleculeNames) -> bool:
+def _stands_alone(pair: re.Match[str], names: MoleculeNames, kind: str) -> bool:
     """Tell whether a pair's clause has nothing else but pairs and the molecule's name."""
     text = _PAIR.sub(lambda other: "=" * len(other[0]), pair.string)
     ends = [end.end() for end in _CLAUSE_END.finditer(text)]
     start = max((end for end in ends if end <= pair.start()), default=0)
     stop = min((end for end in ends if end > pair.start()), default=len(text))
     states = _WHOLE_STATE.finditer(pair.string)
-    return names.cover(text[start:stop], any(x.start() <= pair.start() < x.end() for x in states))
+    has_whole_state = any(x.start() <= pair.start() < x.end() for x in states)
+    charge = re.search(rf"(?i)(?:{_KEYS['charge']})\W?\s?[=:]\s?([+-]?\d+)", pair.string)
+    return names.cover(
+        text[start:stop], has_whole_state, int(charge[1] if charge else 0), kind == "unit"
+    )
 
 
 def _is_value(kind: str, value: str, comment: str) -> bool:

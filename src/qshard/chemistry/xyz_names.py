@@ -4,8 +4,10 @@ Any other word may make the key one of a part, of another file or of another sta
 """
 
 import re
+from collections import Counter
 from collections.abc import Collection
 
+from qshard.chemistry.formulas import NAMED_FORMULAS, atoms_in
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 
 _DESCRIPTION = re.compile(
@@ -17,7 +19,7 @@ _DESCRIPTION = re.compile(
     r"|a|at|in|of|with|and|[aå]ngstr[oö]ms?|å|ev|eh|ha|hartrees?"
 )
 _SUBSTANCE = re.compile(
-    r"water|ammonia|ozone|urea|acid|heme|di(?:oxy|nitro|hydro)gen"
+    r"acid|heme"
     r"|.*(?:eth|prop|but|pent|hex|benz|phen|pyr|hydr|ox|az|nitr|carb|sul[fp]|phos|chlor|fluor"
     r"|brom|iod|cyan|am[im]|form|acet|all|vin|sil|bor|gly|ala|ferr|naph|tolu|trop|fur|thi)"
     r".*(?:[aey]ne|[ia]te|ide|ine?|ium|ole?|one|yl|yde|ic|ane?)"
@@ -32,39 +34,69 @@ class MoleculeNames:
     """Knows the names of one molecule, and those of its atoms, which are only its parts."""
 
     def __init__(self, symbols: Collection[str]) -> None:
-        self._elements = {symbol.rstrip("0123456789").lower() for symbol in symbols}
+        self._atoms = Counter(symbol.rstrip("0123456789").lower() for symbol in symbols)
+        self._elements = set(self._atoms)
         self._is_atom = len(symbols) == 1
 
-    def cover(self, text: str, has_whole_state: bool) -> bool:
+    def cover(self, text: str, has_whole_state: bool, charge: int, is_of_unit: bool) -> bool:
         """Tell whether all words of this text name or describe the whole molecule.
 
         A charge beside a multiplicity is hardly an atom's, so an acronym may be a name there.
+        A name must have the file's atoms, but for the protons that make up the `charge`. One whose
+        formula is not known may stand only beside a unit, which all parts of a molecule share.
         """
         words = [word.strip("().") for word in _WORD.findall(_ORCA_TITLE.sub("", text))]
         words = [word for word in words if not _DESCRIPTION.fullmatch(word.lower())]
         words = [word for word in words if not (self._is_atom and word.lower() == "atom")]
-        spelled = self._spelled_elements() if words else set()
+        spelled = self._spelled_elements() if words else {}
         names = [word for word in words if word.lower() not in spelled]
-        if names != words and len(self._elements) > 1 and not any(map(_is_substance, names)):
-            return False  # "lithium" is a part of LiH, unlike "lithium hydride".
-        return all(self._is_name(word, has_whole_state) for word in names)
+        chemical = [word.lower() for word in words if word not in names or _is_substance(word)]
+        if chemical and not self._is_called(chemical, spelled, charge, is_of_unit):
+            return False
+        others = (word for word in words if word.lower() not in chemical)
+        return all(self._is_formula_or_label(word, has_whole_state, charge) for word in others)
 
-    def _is_name(self, word: str, has_whole_state: bool) -> bool:
-        named = {symbol.lower() for symbol in re.findall("[A-Z][a-z]?", word)}
-        if (_FORMULA.fullmatch(word) and named and named <= self._elements) or (
-            word.lower().rstrip("0123456789") in self._elements
-        ):
-            is_one_atom = word.lower() in self._elements and not self._is_atom
-            return named == self._elements and not is_one_atom
-        is_label = re.search(r"[\d_]|[^.]\.\w", word)
-        return bool(is_label or _is_substance(word) or (has_whole_state and word.isupper()))
+    def _is_called(
+        self, words: list[str], spelled: dict[str, str], charge: int, is_of_unit: bool
+    ) -> bool:
+        """Tell whether these words are the molecule's chemical name."""
+        if formula := NAMED_FORMULAS.get(" ".join(words)):
+            return self._has_atoms(atoms_in(formula), charge)
+        parts = [spelled.get(word) or NAMED_FORMULAS.get(word) for word in words]
+        if not all(parts):
+            return is_of_unit
+        # "lithium" is a part of LiH, unlike "lithium hydride".
+        return set(atoms_in("".join(filter(None, parts)))) == self._elements
 
-    def _spelled_elements(self) -> set[str]:
-        with single_threaded_pyscf("a molecule from its geometry") as pyscf:
-            table = pyscf.data.elements
-        pairs = zip(table.ELEMENTS, table.ATOMIC_NAMES, strict=False)
-        return {name.lower() for symbol, name in pairs if symbol.lower() in self._elements}
+    def _is_formula_or_label(self, word: str, has_whole_state: bool, charge: int) -> bool:
+        if word.lower().rstrip("0123456789") in self._elements:
+            return self._atoms == atoms_in(word.capitalize())
+        is_acronym = has_whole_state and word.isalpha() and word.isupper()
+        atoms = atoms_in(word if _FORMULA.fullmatch(word) else "")
+        if atoms and atoms.keys() <= (_symbols() if len(atoms) > 1 else set()) | self._elements:
+            return self._has_atoms(atoms, charge)
+        return bool(re.search(r"[\d_]|[^.]\.\w", word) or is_acronym)
+
+    def _has_atoms(self, atoms: Counter[str], charge: int) -> bool:
+        protons = self._atoms["h"] - atoms["h"]
+        return protons in (0, charge) and self._atoms == Counter({**atoms, "h": self._atoms["h"]})
+
+    def _spelled_elements(self) -> dict[str, str]:
+        """Give the symbol for the name of each of the molecule's elements."""
+        pairs = _elements().items()
+        return {name: symbol for symbol, name in pairs if symbol.lower() in self._elements}
+
+
+def _elements() -> dict[str, str]:
+    with single_threaded_pyscf("a molecule from its geometry") as pyscf:
+        table = pyscf.data.elements
+    return dict(zip(table.ELEMENTS[1:], map(str.lower, table.ATOMIC_NAMES[1:]), strict=False))
+
+
+def _symbols() -> set[str]:
+    """List the elements up to xenon. Later symbols, such as U and W, are mostly an acronym's."""
+    return {symbol.lower() for symbol in [*_elements()][:54]}
 
 
 def _is_substance(word: str) -> bool:
-    return bool(_SUBSTANCE.fullmatch(word.lower()))
+    return word.lower() in NAMED_FORMULAS or bool(_SUBSTANCE.fullmatch(word.lower()))

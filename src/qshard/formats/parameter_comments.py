@@ -7,6 +7,8 @@ that settles the unit.
 import math
 import re
 
+from qshard.arrays import Floats
+from qshard.errors import InputError
 from qshard.formats.parameter_mentions import OTHER_ORDER, InputMentions
 from qshard.formats.parameter_names import ParameterNames
 from qshard.formats.parameter_tables import words_of
@@ -24,11 +26,21 @@ NO_UNIT_OF_ANGLES = re.compile(
 """Beside `RADIANS`, a key `unit` may only have these."""
 
 _DEGREES = {"deg", "degs", "degree", "degrees", "°", "º", "˚"}
+_DEGREES |= {"grados", "gradi", "graus", "graden", "grader", "stopniach", "derece"}
 _OTHER_UNITS = _DEGREES | {"pi", "π", "turns", "halfturns", "revolutions", "gradians"}
 _OTHER_UNITS |= {"mrad", "milliradian", "milliradians", "arcmin", "arcsec"}
 _UNIT_KEY = re.compile(r"(?im)^[ \t]*#[ \t]*units? *[=:] *(?:rad|radians?|as-is)[ \t,;]*$")
 _NO_UNIT = re.compile(r"(?i)\[ *(?:0|-pi|-π), *(?:2[ *]?)?(?:pi|π) *[\])]|\bof degree \d")
 """A range of radians, or the degree of a graph."""
+_CHANGE = re.compile(
+    r"(?i)\b(?:(?:scaled|multiplied|divided) by|(?:times|units of) \d\S*|halved|doubled|negated"
+    r"|half[ -]angles?|(?:opposite|flipped|inverted|reversed?) (?:signs?|order)|signs? flipped"
+    r"|reversed|backwards|last to first|in (?:percent|thousandths|hundredths|millionths|grad)"
+    r"|degrés|bogenminuten|градус\w*)\b|[(\[]grad[)\]]|(?<!\w)[x\u00d7*] ?1(?:00+|e-?\d+)\b|[(\uff08]度"
+)
+"""Says that the values are not the inputs as they stand, or names degrees in another language."""
+_TWO_WORDS = re.compile(r"(?<![\w.])([^\W\d_]{2,})[^\w=:,;]+[^\W\d_]{2,}(?![\w\[]| *[=:])")
+_LARGEST_ANGLE = 4 * math.pi
 _WORD = re.compile(r"[\w\[\].°˚-]+")
 _LETTERS = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[°º˚π]")
 _KEY = re.compile(rf"(?i)(?<![\w-]){OF_VALUES}(?:(units?)|{SCALE}) *[=:] *['\"]?([\w.°-]*[\w°])")
@@ -53,22 +65,48 @@ def has_other_unit(text: str) -> bool:
 
 def refuse_other_units(text: str, path: FilePath, names: ParameterNames) -> None:
     """Refuse text that has a word for another unit than radians, whatever it says of that unit."""
-    if not (has_other_unit(text) or _KEY.search(text)) or _UNIT_KEY.search(text):
+    if _UNIT_KEY.search(text):
         return
-    takes_degrees = all("deg" in name.lower() for name in names.declared or [""])
+    if (change := _CHANGE.search(text)) and names.first_place(change[0]) is None:
+        raise _unclear_unit(path, 1 + text.count("\n", 0, change.start()), change[0])
+    if not (has_other_unit(text) or _KEY.search(text)):
+        return
+    takes_degrees = _takes_degrees(names)
     doubtful = _OTHER_UNITS - _DEGREES if takes_degrees else _OTHER_UNITS
     for number, line in enumerate(text.split("\n"), 1):
         stated = _other_units_stated(line.partition("#")[2], takes_degrees)
         for word in *stated, *_WORD.findall(_NO_UNIT.sub(" ", line)):
             is_unit = word in stated or not doubtful.isdisjoint(lower_words(word))
             if is_unit and names.first_place(word) is None and not _spells_its_value(line):
-                raise located(
-                    path,
-                    number,
-                    f"{word[:40]!r} may state the values' unit, but they are never converted, "
-                    "and gates take radians. Convert them if need be, and add the line "
-                    "'# unit=radians', or '# unit=as-is' if the circuit converts them itself",
-                )
+                raise _unclear_unit(path, number, word)
+
+
+def refuse_prose_above_large_values(
+    text: str, path: FilePath, names: ParameterNames, values: Floats
+) -> None:
+    """Refuse prose in any language, if it may explain values that are too large for radians."""
+    if abs(values).max(initial=0) <= _LARGEST_ANGLE or _UNIT_KEY.search(text):
+        return
+    if _takes_degrees(names):
+        return
+    for number, line in enumerate(text.split("\n"), 1):
+        words = _TWO_WORDS.search(line)
+        if words and names.first_place(words[1]) is None and "radian" not in line.lower():
+            raise _unclear_unit(path, number, line[words.start() :].strip())
+
+
+def _takes_degrees(names: ParameterNames) -> bool:
+    return all("deg" in name.lower() for name in names.declared or [""])
+
+
+def _unclear_unit(path: FilePath, line: int, words: str) -> InputError:
+    return located(
+        path,
+        line,
+        f"{words[:40]!r} may state the values' unit, scale or order, but they are never converted, "
+        "and gates take radians. Convert them if need be, and add the line '# unit=radians', or "
+        "'# unit=as-is' if the circuit converts them itself",
+    )
 
 
 def _other_units_stated(comment: str, takes_degrees: bool) -> list[str]:

@@ -14,6 +14,7 @@ from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.formats.parameter_comments import (
     refuse_other_units,
+    refuse_prose_above_large_values,
     with_names_uncommented,
     with_titles_commented,
 )
@@ -50,7 +51,7 @@ def read_params(path: FilePath, names: Sequence[str] | None = None) -> Floats:
     A file that gives its values by name needs `names`, the circuit's parameters in order.
     The values carry the spin order that the file records.
     """
-    data, known = read_bytes(path), ParameterNames(names)
+    data, known, text = read_bytes(path), ParameterNames(names), ""
     if describe_bytes(data) in (NUMPY_ARRAY, ZIP_ARCHIVE):
         values, order = _numpy_values(data, path, known), None
     else:
@@ -59,9 +60,12 @@ def read_params(path: FilePath, names: Sequence[str] | None = None) -> Floats:
         if describe_text(text) == JSON and (entry := _ORDER_IN_JSON.search(text)):
             order = checked_order(entry[1])
     try:
-        return in_spin_order(parameter_values(values, names), order)
+        checked = parameter_values(values, names)
     except InputError as error:
         raise InputError(f"{path}: {error}") from None
+    if describe_text(text) != JSON:
+        refuse_prose_above_large_values(text, path, known, checked)
+    return in_spin_order(checked, order)
 
 
 def write_params(params: Floats) -> str:
