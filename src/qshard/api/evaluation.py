@@ -26,7 +26,7 @@ from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.events import Result
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.composition import as_overlap
-from qshard.model.numbers import listed
+from qshard.model.numbers import flag, listed
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.rank.requests import Evaluate, Prepare
@@ -90,7 +90,7 @@ def evaluate(
         problem, values = load_state(
             start_for(content, determinants, loaded, spin_order), content, values, spin_order
         )
-        request = Evaluate(values, gradient)
+        request = Evaluate(values, flag(gradient, "gradient"))
         result = connection.session(problem, options).request(request)
         assert result.outcome.energy is not None
         return Evaluation(

@@ -34,6 +34,7 @@ from qshard.forecast.gate_order import reordered_bytes
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machine_counts import MachineSearch, forecast_within_memory
 from qshard.formats.determinants import DeterminantsLike
+from qshard.model.numbers import flag
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.state.sector import Storage
@@ -103,6 +104,7 @@ def plan(
         order = loaded.spin_order_under(spin_order) or "interleaved"
         operator = None if content is None else load_operator(content, order)
         problem = Problem(start_for(content, determinants, loaded, order), operator)
+    gradient = flag(gradient, "gradient")
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:

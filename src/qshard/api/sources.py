@@ -20,7 +20,7 @@ from qshard.errors import InputError
 from qshard.formats.fcidump import fcidump_molecule, is_fcidump
 from qshard.formats.lattices import is_lattice, parse_lattice
 from qshard.formats.text import read_text
-from qshard.model.numbers import whole_number, whole_numbers, whole_pair
+from qshard.model.numbers import listed, whole_number, whole_numbers, whole_pair
 from qshard.paths import FilePath, names_file
 
 _ALREADY_CHOSEN = (
@@ -177,7 +177,7 @@ def _selection(
         return whole_pair(size, "an active space's (electrons, orbitals)")
     if avas is None or isinstance(avas, Avas):
         return avas or (None if orbitals is None else OrbitalList.of(orbitals))
-    return Avas((avas,) if isinstance(avas, str) else tuple(avas))
+    return Avas((avas,) if isinstance(avas, str) else tuple(listed(avas, "avas")))
 
 
 def _read(source: FilePath, for_active_space: bool) -> Molecule | SpinLattice | str:

@@ -26,7 +26,7 @@ from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.orbital_order import orbital_order, require_clear_core
 from qshard.chemistry.surroundings import AllOrbitals, Surroundings
 from qshard.errors import InputError
-from qshard.model.numbers import whole_numbers
+from qshard.model.numbers import listed, real_number, whole_numbers
 
 _ORTHONORMAL = 1e-10
 _TURN = "pqrs,pi,qj,rk,sl->ijkl"
@@ -48,6 +48,12 @@ class Avas(Struct, frozen=True):
 
     labels: tuple[str, ...]
     threshold: float = 0.2
+
+    def __post_init__(self) -> None:
+        for label in listed(self.labels, "the labels of AVAS"):
+            if not isinstance(label, str):
+                raise InputError(f'a label of AVAS is text such as "N 2p", not {label!r:.60}')
+        real_number(self.threshold, "the threshold of AVAS")
 
 
 OrbitalChoice: TypeAlias = tuple[int, int] | OrbitalList | Avas | None

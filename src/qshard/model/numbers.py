@@ -20,6 +20,13 @@ def whole_number(value: Any, what: str) -> int:
         raise InputError(f"{what} must be a whole number, not {value!r:.60}") from None
 
 
+def flag(value: Any, what: str) -> bool:
+    """Take True or False, also as 1, 0 or NumPy's."""
+    if not (isinstance(value, int | np.integer | np.bool_) and value in (0, 1)):
+        raise InputError(f"{what} must be True or False, not {value!r:.60}")
+    return bool(value)
+
+
 def whole_numbers(values: Any, what: str) -> tuple[int, ...]:
     """A sequence or an array of them. `what` names it in the plural."""
     if not np.iterable(values):
