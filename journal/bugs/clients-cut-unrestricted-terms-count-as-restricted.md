@@ -25,5 +25,5 @@ That mend took any attraction for a penalty, so a random operator of the oracle 
 In an independent attempt on that, by a model, none of 600 molecular cases changed its verdict.
 
 Two ways to "restricted" were still open under a penalty: it could cancel one repulsion, or outweigh them where no term moved two electrons. Both were read as a model's terms. Of 3,060 unrestricted cases
-(15 molecules, 17 weights, six cuts, before or after the penalty) 445 took them, and none does now. A penalty is known by like spins that all repel, in terms that keep each spin's parity.
+(15 molecules, 17 weights, six cuts, before or after the penalty) 483 took them, and none does now. A penalty is known by like spins that all repel, in terms that keep each spin's parity.
 Where it has removed the evidence the orbitals count as unrestricted. That gives each spin's matrices, which are right in either case, no S², and a refusal of correlations that names `--restricted`.

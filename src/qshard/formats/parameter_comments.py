@@ -36,7 +36,8 @@ _CHANGE = re.compile(
     r"(?i)\b(?:(?:scaled|multiplied|divided) by|(?:times|units of) \d\S*|halved|doubled|negated"
     r"|half[ -]angles?|(?:opposite|flipped|inverted|reversed?) (?:signs?|order)|signs? flipped"
     r"|reversed|backwards|last to first|in (?:percent|thousandths|hundredths|millionths|grad)"
-    r"|degrés|bogenminuten|градус\w*)\b|[(\[]grad[)\]]|(?<!\w)[x\u00d7*] ?1(?:00+|e-?\d+)\b|[(\uff08]度"
+    r"|degrés|bogenminuten|градус\w*)\b|[(\[]grad[)\]]"
+    r"|(?<!\w)[x\u00d7*] ?1(?:00+|e-?\d+)\b|[(\uff08]度"
 )
 """Says that the values are not the inputs as they stand, or names degrees in another language."""
 _TWO_WORDS = re.compile(r"(?<![\w.])([^\W\d_]{2,})[^\w=:,;]+[^\W\d_]{2,}(?![\w\[]| *[=:])")
