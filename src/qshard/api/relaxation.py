@@ -24,7 +24,7 @@ from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.active_irreps import stable_order
 from qshard.chemistry.active_space import surroundings_in
 from qshard.chemistry.axial import wanted_momentum
-from qshard.chemistry.natural_irreps import OrbitalChoice, Relaxer
+from qshard.chemistry.natural_irreps import Rearrangement, Relaxer
 from qshard.chemistry.relaxing import in_order, kept_irreps, mixes_irreps, require_own_integrals
 from qshard.chemistry.states.momenta import first_intruder
 from qshard.chemistry.surroundings import AllOrbitals, FixedOrbitalsError
@@ -94,18 +94,18 @@ def first_orbitals(
 
 def _stored_choice(
     earlier: Problem, order: list[int], found: AllOrbitals, active: int
-) -> OrbitalChoice:
+) -> Rearrangement:
     """Find how a run's first orbitals follow from these, whose signs may differ from its source's.
 
     Those of another molecule or active space are not turned, so that the run is refused.
     """
     own = ORBITAL_OVERLAP in earlier.notes and noted_orbitals(earlier, ALL_ORBITALS)
     if not (own and own.active.shape == found.basis.active.shape):
-        return OrbitalChoice(order)
+        return Rearrangement(order)
     rotation = np.linalg.lstsq(found.basis.active, own.active[:, np.argsort(order)])[0]
     change = _overlap(rotation, found.core, active) - float(earlier.notes[ORBITAL_OVERLAP])
     is_rotation = abs(rotation.T @ rotation - np.eye(len(order))).max() < _NOT_ORTHOGONAL
-    return OrbitalChoice(order, rotation if is_rotation and abs(change) < _OTHER_OVERLAP else None)
+    return Rearrangement(order, rotation if is_rotation and abs(change) < _OTHER_OVERLAP else None)
 
 
 def _overlap(rotation: Floats, core: int, active: int) -> float:

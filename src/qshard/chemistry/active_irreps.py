@@ -11,7 +11,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import Molecule, log
-from qshard.chemistry.natural_irreps import OrbitalChoice, Relaxer, natural_order
+from qshard.chemistry.natural_irreps import Rearrangement, Relaxer, natural_order
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.relaxing import kept_irreps
@@ -28,7 +28,7 @@ def stable_order(
     found: AllOrbitals,
     count: int,
     relaxer_of: Callable[[AllOrbitals, int], Relaxer],
-) -> OrbitalChoice:
+) -> Rearrangement:
     """Order all orbitals so that those of `count` states do not relax to a saddle.
 
     They stay as they are if they have relaxed already. A minimum of broken symmetry is not sought:
@@ -36,9 +36,9 @@ def stable_order(
     """
     given = [*range(len(found.irreps))]
     if not has_pyscf() or molecule.energy_unit != 1 or len(given) == molecule.orbitals:
-        return OrbitalChoice(given)
+        return Rearrangement(given)
     if not (irreps := np.array(kept_irreps(found, 1.0))).any():
-        return OrbitalChoice(given)
+        return Rearrangement(given)
     places = np.subtract(given, found.core)
     filled = np.array(
         [(places < 0) | np.isin(places, x) for x in reference_occupation(molecule)], int
@@ -48,7 +48,7 @@ def stable_order(
     with single_threaded_pyscf("optimised orbitals") as pyscf:
         field = _mean_field(pyscf, molecule, found)
         if is_exact_quick(molecule):
-            return OrbitalChoice(_relaxed_order(pyscf, field, molecule, count, irreps, filled))
+            return Rearrangement(_relaxed_order(pyscf, field, molecule, count, irreps, filled))
         labelled = found._replace(irreps=tuple(irreps.tolist()))
 
         def relaxer_in(order: list[int]) -> Relaxer:

@@ -31,7 +31,7 @@ Relaxer: TypeAlias = Callable[[Floats, Floats, Floats], tuple[Floats, float]]
 those best, and the energy gained."""
 
 
-class OrbitalChoice(NamedTuple):
+class Rearrangement(NamedTuple):
     """How a run's first orbitals follow from all of its source's."""
 
     order: list[int]
@@ -47,7 +47,7 @@ def natural_order(
     irreps: Ints,
     filled: Ints,
     relaxer_in: Callable[[list[int]], Relaxer],
-) -> OrbitalChoice:
+) -> Rearrangement:
     """Order all orbitals so that the active ones have the irreps of the most correlated.
 
     `field` has the Hamiltonian over those orbitals, and `filled` is the reference at [spin, p].
@@ -94,10 +94,10 @@ def natural_order(
         order, lowest = trials[gains.argmax()], lowest - gains.max()
         path.append(order)
     if lowest is None:
-        return OrbitalChoice(order.tolist())
+        return Rearrangement(order.tolist())
     # The given orbitals may relax to another minimum than the natural ones, a lower or a higher.
-    ends = [(energy(each, np.eye(len(places))), OrbitalChoice(each.tolist())) for each in path]
-    ends.append((lowest, OrbitalChoice(order.tolist(), natural)))
+    ends = [(energy(each, np.eye(len(places))), Rearrangement(each.tolist())) for each in path]
+    ends.append((lowest, Rearrangement(order.tolist(), natural)))
     enough = min(end for end, _ in ends) + _LEAST_GAIN
     return next(choice for end, choice in ends if end <= enough)
 
