@@ -52,6 +52,12 @@ def use_new_client(cluster):
     cluster.client = Client(cluster.path)
 
 
+def lose_with_its_note(cluster, folder):
+    """Only the witnesses then know that there was a ledger."""
+    shutil.rmtree(cluster.folder / folder)
+    shutil.rmtree(f"{cluster.path}.folders", ignore_errors=True)
+
+
 @pytest.mark.parametrize("disk", ["snapshot", "empty"])
 def test_a_worker_that_comes_late_stops_a_lone_member_that_went_back(standing, capfd, disk):
     cluster = standing(1, "etcd")
@@ -63,7 +69,7 @@ def test_a_worker_that_comes_late_stops_a_lone_member_that_went_back(standing, c
     await_record(cluster, 1)
     await_record(cluster, 2)
     cut_power(cluster, 0, 1, 2)
-    roll_back() if disk == "snapshot" else shutil.rmtree(cluster.folder / "nodes/n0")
+    roll_back() if disk == "snapshot" else lose_with_its_note(cluster, "nodes/n0")
     use_new_client(cluster)
     cluster.start(0, slots=4)
     assert cluster.client.cluster_status().runs == ("a",) * (disk == "snapshot")
@@ -94,7 +100,7 @@ def test_a_lone_members_own_node_notices_that_its_etcd_went_back(standing, capfd
     cut_power(cluster, 0)
     record = cluster.folder / "nodes/n0" / witness.POSITION_FILE
     seen = record.read_bytes()
-    roll_back() if disk == "snapshot" else shutil.rmtree(cluster.folder / "nodes/n0/etcd")
+    roll_back() if disk == "snapshot" else lose_with_its_note(cluster, "nodes/n0/etcd")
     record.write_bytes(seen)
     use_new_client(cluster)
     cluster.start(0, slots=4)
