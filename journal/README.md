@@ -72,7 +72,8 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [parity-skipping.md](parity-skipping.md) | Skipping odd excitation levels in the sweeps |
 | | [last-singles.md](last-singles.md) | Half storage, in which the last singles turn the integrals |
 | | [idle-gates.md](idle-gates.md) | Leaving out gates that act on nothing |
-| | [phased-shears.md](phased-shears.md) | Two shears for LUCJ, timed and not adopted |
+| | [phased-shears.md](phased-shears.md) | Two shears for LUCJ, timed and not adopted alone |
+| | [givens-windows.md](givens-windows.md) | Orbital rotations as shears, in windows that stay in L1 |
 | Hamiltonians | [hamiltonian-kernel.md](hamiltonian-kernel.md) | The kernel for molecules |
 | | [hamiltonian-layouts.md](hamiltonian-layouts.md) | Few layouts that make every term local |
 | | [packed-lanes.md](packed-lanes.md) | Electron sectors and small states |

@@ -1,4 +1,6 @@
-# Two shears for a phased rotation: not adopted
+# Two shears for a phased rotation: not adopted alone
+
+They were [built later](givens-windows.md), together with windows that stay in L1.
 
 ## Problem
 

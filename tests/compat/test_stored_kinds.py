@@ -38,6 +38,7 @@ SINCE_THE_LAST_RELEASE = """
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     SavedPosition.spare_bytes
+    SectorShearPass
 """
 """Only a release stores runs, so the next one must store some with these."""
 

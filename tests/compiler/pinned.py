@@ -76,6 +76,24 @@ def coupled_cluster(orbitals, electrons):
     return Problem(builder.build(), molecule(orbitals))
 
 
+def jastrow(orbitals, layers=2, electrons=None):
+    """Orbital rotations whose angles both spins share, with controlled phases between them."""
+    builder = CircuitBuilder(2 * orbitals)
+    for qubit in range(electrons or orbitals // 2 * 2):
+        builder.x(qubit)
+    for layer in range(layers):
+        for p in range(orbitals if layer else 0):
+            builder.cp(builder.parameter(), 2 * p, 2 * p + 1)
+        steps = [
+            (p, builder.parameter(), builder.parameter())
+            for first in reversed(range(orbitals - 1))
+            for p in range(first, orbitals - 1)
+        ]
+        for spin, (p, angle, phase) in product(range(2), steps):
+            builder.fermionic_single(angle, 2 * p + spin, 2 * p + 2 + spin).p(phase, 2 * p + spin)
+    return Problem(builder.build(), molecule(orbitals) * (1 / 16))
+
+
 def ladder(qubits, layers, rotations=("ry",)):
     builder = CircuitBuilder(qubits)
     for layer, qubit in product(range(layers), range(qubits)):
@@ -145,6 +163,7 @@ PROBLEMS = {
     "dilute sector": (_with_huge_integrals, 1, "sector"),
     "rotated sector": (lambda: excitations(12, 6, 10), 1, "sector"),
     "strips": (lambda: Problem(excitations(13, 6, 90).circuit, chain(26)), 1, "sector"),
+    "orbital rotations": (lambda: jastrow(13), 1, "sector"),
     "half-filled sector": (lambda: excitations(14, 7, 100), 16, "sector"),
     "sector with Pauli terms": (
         lambda: Problem(excitations(10, 5, 40).circuit, chain(20)),

@@ -110,6 +110,22 @@ def use_strips(monkeypatch, longest=40):
     monkeypatch.setitem(PLANNED_RATES, "sector strip permutations", 0.0)
 
 
+def use_shears(monkeypatch, set_bytes=1024):
+    """Let small sectors take shears for all gates that can, in windows of a few qubits."""
+    monkeypatch.setattr("qshard.compiler.sector.gate_tiles._IN_PLACE_STATES", range(0))
+    for name, value in {
+        "FEWEST_ROTATIONS": 1,
+        "FEWEST_ELEMENTS": 0,
+        "SET_BYTES": set_bytes,
+    }.items():
+        monkeypatch.setattr(f"qshard.compiler.sector.shears._{name}", value)
+    monkeypatch.setattr("qshard.compiler.sector.shears._price", _price_of_plain_turns)
+
+
+def _price_of_plain_turns(rotations, shape, is_sheared):
+    return 0 if is_sheared else len(rotations)
+
+
 def _random_binding(rng, shape, tile, lowest, is_adjoint, most_ranks):
     outside = rng.permutation(members_of(((1 << shape.qubits) - 1) & ~tile)).tolist()
     top = outside[: rng.integers(min(len(outside), 5) + 1)]

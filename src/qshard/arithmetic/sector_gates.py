@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from functools import lru_cache, reduce
+from itertools import accumulate, pairwise
 from operator import xor
 from typing import ClassVar, Self, TypeAlias
 
@@ -93,6 +94,25 @@ class SectorStripPass(SectorGatePass, frozen=True, kw_only=True, tag="SectorStri
             yield pattern[0] | more, pattern[1] | (self.initial & more)
 
 
+class SectorShearPass(SectorGatePass, frozen=True, kw_only=True, tag="SectorShearPass"):
+    """Givens rotations as two shears each, and diagonal rotations, on a tile of one side.
+
+    They also act where an unflipped qubit of the tile rules out any amplitude.
+    """
+
+    groups: tuple[int, ...] = field(name="groups")
+    """The lengths of consecutive groups. Each has only Givens rotations, whose qubits are its
+    *window*, or only diagonal ones."""
+
+    def runs_in_place(self, column_axes: int) -> bool:
+        return False
+
+    def grouped(self) -> Iterator[tuple[RealRotation, ...]]:
+        """Yield the rotations of each group."""
+        bounds = pairwise(accumulate(self.groups, initial=0))
+        return (self.rotations[first:end] for first, end in bounds)
+
+
 class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
     """One rotation that may flip global qubits. Ranks exchange just the amplitudes that it changes.
 
@@ -132,7 +152,7 @@ class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
         return replace(self, fixed=self.fixed | more, ones=self.ones | (initial & more))
 
 
-SectorSweepPass: TypeAlias = SectorGatePass | SectorStripPass | SectorDirectPass
+SectorSweepPass: TypeAlias = SectorGatePass | SectorStripPass | SectorShearPass | SectorDirectPass
 
 
 def spares_rows(rotation: RealRotation, shape: Shape) -> bool:
@@ -164,6 +184,22 @@ def fits_strips(rotation: RealRotation, imaginary_mask: int) -> bool:
     if not pattern or flipped & ~pattern[0] or isinstance(rotation, PhasedRotation):
         return False
     return 2 * (flipped & pattern[1]).bit_count() == flipped.bit_count()
+
+
+def is_givens(rotation: RealRotation, shape: Shape) -> bool:
+    """Say whether it rotates 01 into 10 on two qubits of one side, with any signs and phase."""
+    flipped = rotation.x & ~shape.imaginary_mask
+    if flipped.bit_count() != 2 or not dot(rotation.x, rotation.z):
+        return False
+    is_complex_linear = not (rotation.x ^ rotation.z) & shape.imaginary_mask
+    has_one_side = any(not flipped & ~side.axes for side in shape.sides)
+    return is_complex_linear and has_one_side and rotation.conditions == ((flipped, 1),)
+
+
+def has_complex_sine(rotation: RealRotation, imaginary_mask: int) -> bool:
+    """Say whether it flips qubits, and also mixes real and imaginary parts."""
+    is_mixing = isinstance(rotation, PhasedRotation) or rotation.x & imaginary_mask
+    return bool(is_mixing and rotation.x & ~imaginary_mask)
 
 
 def as_direct_pass(rotation: RealRotation, imaginary_mask: int) -> SectorDirectPass | None:

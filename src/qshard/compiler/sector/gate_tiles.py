@@ -63,6 +63,8 @@ class TileLimits(NamedTuple):
     """If so, a tile has all columns, and leaves them in their order."""
     free: int = 0
     """In place, these qubits enter a tile only for their own gates, since they add zeros to it."""
+    is_one_sided: bool = False
+    """Whether a tile has row axes alone or column axes alone, as shears need."""
 
     def oriented(self, transposed: bool) -> "TileLimits":
         exchanged = self._replace(row_axes=self.column_axes, column_axes=self.row_axes)
@@ -85,6 +87,12 @@ class TileLimits(NamedTuple):
             may_grow=True,
         )
         rows_alone = SubsetRules(self.most_rows, local & self.row_axes)
+        if self.is_one_sided:
+            columns = local & self.column_axes
+            return [
+                mixed._replace(size=self.most_columns, allowed=columns, most_rows=0),
+                rows_alone,
+            ]
         if not self.costs:
             return [mixed] if mixed.most_rows == self.most_rows else [mixed, rows_alone]
         mixed = mixed._replace(run=self.shared, shuffle_cost=_SHUFFLE_COST)

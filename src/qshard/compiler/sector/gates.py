@@ -24,6 +24,7 @@ from qshard.compiler.gates.subset_search import search_subsets
 from qshard.compiler.sector.gate_tiles import TileLimits, in_place_limits, tile_limits
 from qshard.compiler.sector.idle_rotations import without_idle_rotations
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
+from qshard.compiler.sector.shears import in_windows, with_shears
 from qshard.compiler.sector.skipping import with_drops, with_reach
 from qshard.compiler.sector.stages.segments import Segment, plan_segments
 from qshard.compiler.sector.stages.spin_swaps import can_swap_spins, is_transposed
@@ -92,10 +93,15 @@ def plan_gates(
     block_bytes = _LABELLED_BLOCK_BYTES if shape.sector and shape.sector.labels else _BLOCK_BYTES
 
     strips, sizes = None, strip_sizes(shape)
+    usual = tile_limits(shape, block_bytes[0] // 2, flips, free)
+    one_sided, batches = usual._replace(is_one_sided=True), partial(_greedy_batches, table, shape)
     if sizes and rotations:
         strips = StripPlanner(sizes, rotations, initial, spread)
-        usual = tile_limits(shape, block_bytes[0] // 2, flips, free)
-        segments = list(strips.divided(segments, partial(_greedy_batches, table, shape, usual)))
+        segments = list(strips.divided(segments, partial(batches, usual)))
+    if not in_place_limits(shape, free):
+        segments = list(with_shears(segments, rotations, shape, (usual, one_sided), batches))
+
+    in_plain_blocks = [part for part in segments if not (part.inner or part.is_sheared)]
 
     @cache
     def in_blocks(limits: TileLimits) -> list[list[SectorSweepPass]]:
@@ -107,7 +113,7 @@ def plan_gates(
 
     def best_limits(vectors: int) -> TileLimits:
         large, small = (tile_limits(shape, each // vectors, flips, free) for each in block_bytes)
-        numbers = (k for segment in segments if not segment.inner for k in segment.rotations)
+        numbers = (k for part in in_plain_blocks for k in part.rotations)
         turns = sum(1 / (1 << len(rotations[number].conditions)) for number in numbers)
         saving, in_place = _SMALL_BLOCK_SAVING * turns, in_place_limits(shape, free)
         if in_place and count(large) > _IN_PLACE_COST * turns / (1 + bool(free)):
@@ -118,10 +124,13 @@ def plan_gates(
 
     def sweep(vectors: int) -> list[SectorSweepPass]:
         limits, passes = best_limits(vectors), list[SectorSweepPass]()
-        for segment, own in zip(segments, in_blocks(limits), strict=True):
-            passes += (
-                strips.passes(segment, vectors, is_trained) if strips and segment.inner else own
-            )
+        for number, segment in enumerate(segments):
+            if strips and segment.inner:
+                passes += strips.passes(segment, vectors, is_trained)
+            elif segment.is_sheared:
+                passes += (_sheared(own, shape, vectors) for own in in_blocks(one_sided)[number])
+            else:
+                passes += in_blocks(limits)[number]
         passes = passes if initial is None else list(_from_start(passes, initial, spread, shape))
         return list(_ordered(passes if vectors == 1 else passes[::-1], limits))
 
@@ -179,21 +188,22 @@ def _passes(
     flipped: int,
     is_trained: bool = True,
 ) -> Iterator[list[SectorSweepPass]]:
-    """Yield the passes of each segment, but none for one that takes strips.
+    """Yield the passes of each segment, but none for one that takes strips or other `limits`.
 
     A tile keeps the columns that it does not flip, since they lengthen its runs.
     """
     previous = 0
     effort = is_trained * _effort(shape) // max(1, sum(not each.is_direct for each in segments))
-    for top, numbers, is_direct, inner, _, spared in segments:
+    for top, numbers, is_direct, inner, _, spared, is_sheared in segments:
         transposed, passes = is_transposed(top, shape), list[SectorSweepPass]()
         sides = limits.oriented(transposed)
-        previous &= 0 if inner else sides.column_axes
+        is_left_out = inner or is_sheared != limits.is_one_sided
+        previous &= 0 if is_left_out else sides.column_axes
         for number in numbers.tolist() if is_direct else ():
             direct = as_direct_pass(rotations[number], shape.imaginary_mask)
             assert direct
             passes.append(replace(direct, global_axes=top, transposed=transposed))
-        if is_direct or inner:
+        if is_direct or is_left_out:
             flipped |= union(rotations[number].x for number in numbers.tolist())
             yield passes
             continue
@@ -210,6 +220,11 @@ def _passes(
                 passes.append(replace(found, global_axes=top, transposed=transposed))
                 flipped |= union(each.x for each in own)
         yield passes
+
+
+def _sheared(whole: SectorSweepPass, shape: Shape, vectors: int) -> SectorSweepPass:
+    assert isinstance(whole, SectorGatePass)
+    return in_windows(whole, _table_of(whole.rotations, shape), shape, vectors)
 
 
 def _worth_applying(

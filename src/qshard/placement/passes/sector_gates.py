@@ -1,14 +1,20 @@
 """The rows of the passes that apply gates to a sector."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import accumulate
 from operator import mul
 from typing import Any
 
 import numpy as np
 
-from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
+from qshard.arithmetic.gate_passes import RealRotation
+from qshard.arithmetic.sector_gates import (
+    SectorDirectPass,
+    SectorGatePass,
+    SectorShearPass,
+    has_complex_sine,
+)
 from qshard.arrays import Floats
 from qshard.kernels.vector import LANES
 from qshard.numerics.gf2 import dot, units
@@ -36,6 +42,9 @@ _AMPLE_DIRECT_ROUNDS = 32
 _CLASSES_A_SPECTATOR = 1.5
 """Those of one label that hold most amplitudes."""
 _MOST_BITS = 32
+HALF_FILLING = [1.0] * _MOST_BITS
+_REAL_SHEARS = 0.6
+"""The time that they take a double, in units of that of complex ones."""
 
 
 def largest_block(each: Pass, setting: PassSetting) -> int:
@@ -44,15 +53,37 @@ def largest_block(each: Pass, setting: PassSetting) -> int:
     return blocks.largest_block(setting.shape.sector, each.tile)
 
 
+def gate_work(
+    rotations: Sequence[RealRotation],
+    imaginary: int,
+    vectors: int,
+    is_sheared: bool,
+    shares: list[float] = HALF_FILLING,
+) -> Iterator[tuple[str, float]]:
+    """Yield each kind of work that a pass of blocks does for one double that it visits."""
+
+    def turns(among: Iterable[RealRotation]) -> float:
+        return sum(shares[turn.x.bit_count() // 2] / (1 << len(turn.conditions)) for turn in among)
+
+    plain = [turn for turn in rotations if not (is_sheared and turn.x & ~imaginary)]
+    yield "sector gate trips", vectors
+    yield "sector gate visits", len(plain)
+    yield "sector adjoint turns" if vectors == 2 else "sector gate turns", turns(plain)
+    if is_sheared:
+        shears = turns(turn for turn in rotations if turn.x & ~imaginary)
+        shears *= (
+            1 if any(has_complex_sine(turn, imaginary) for turn in rotations) else _REAL_SHEARS
+        )
+        yield "sector shear trips", vectors
+        yield "sector adjoint shears" if vectors == 2 else "sector shears", shears
+
+
 def _work(each: SectorGatePass, site: Site) -> WorkCounts:
-    vectors, shares = site.phase.vectors, pair_shares(site.holdings)
-    reached = unskipped(each, site) * _idle_lanes(each, site.holdings)
-    turned = sum(
-        shares[turn.x.bit_count() // 2] / (1 << len(turn.conditions)) for turn in each.rotations
-    )
-    yield "sector gate trips", vectors * reached
-    yield "sector gate visits", len(each.rotations) * reached
-    yield "sector adjoint turns" if vectors == 2 else "sector gate turns", turned * reached
+    held, is_sheared = site.holdings, isinstance(each, SectorShearPass)
+    reached = unskipped(each, site) * _idle_lanes(each, held)
+    imaginary, vectors = held.stored.shape_in(site.layout).imaginary_mask, site.phase.vectors
+    for kind, count in gate_work(each.rotations, imaginary, vectors, is_sheared, pair_shares(held)):
+        yield kind, count * reached
 
 
 def _idle_lanes(each: SectorGatePass, holdings: Holdings) -> float:
@@ -133,17 +164,20 @@ def _coupled_bits(each: SectorGatePass, site: Site) -> int:
 
 
 ROWS: list[Row[Any]] = [
-    Row(
-        kind=SectorGatePass,
-        sweep="qshard.sweeps.sector.gates.sweep:SectorGateSweep",
-        shares_sweep=True,
-        work=_work,
-        sent=sends_nothing,
-        scratch_doubles=_scratch_doubles,
-        coupled_bits=_coupled_bits,
-        kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
-        lane_bits=4,  # beside the adjacent columns
-        lanes_share_labels=True,
+    *(
+        Row(
+            kind=kind,
+            sweep="qshard.sweeps.sector.gates.sweep:SectorGateSweep",
+            shares_sweep=True,
+            work=_work,
+            sent=sends_nothing,
+            scratch_doubles=_scratch_doubles,
+            coupled_bits=_coupled_bits,
+            kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
+            lane_bits=4,  # beside the adjacent columns
+            lanes_share_labels=True,
+        )
+        for kind in (SectorGatePass, SectorShearPass)
     ),
     Row(
         kind=SectorDirectPass,

@@ -9,19 +9,18 @@ from qshard.arithmetic.gate_passes import RealRotation
 from qshard.arithmetic.sector_gates import SectorStripPass
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.row import Row, Site, sends_nothing, usual_scratch
-from qshard.placement.passes.sector_gates import pair_shares, unskipped
+from qshard.placement.passes.sector_gates import HALF_FILLING, pair_shares, unskipped
 from qshard.state.blocks import typical_block
 from qshard.state.layout import bits_of, mask_of
 
 _WINDOWS_BY_BIT = 1.8, 1.8, 1.8, 1.7, 1.55, 1.4, 1.25, 1.15, 1.08
 """A flip of one of the lowest bits empties lanes, and so multiplies the windows by this."""
-_HALF_FILLING = [1.0] * 32
 _STRIP_OVERHEAD = 60
 """Finding and pairing a strip takes as long as rotating so many of its doubles."""
 
 
 def window_turns(
-    rotations: Iterable[RealRotation], order: tuple[int, ...], shares: list[float] = _HALF_FILLING
+    rotations: Iterable[RealRotation], order: tuple[int, ...], shares: list[float] = HALF_FILLING
 ) -> float:
     """Return the lanes that these rotations turn for each double, empty ones included."""
     lowest, total = mask_of(order[: len(_WINDOWS_BY_BIT)]), 0.0

@@ -48,6 +48,8 @@ class Segment(NamedTuple):
     """The parities by which the strips are sorted."""
     spared: int = 0
     """Axes that are to stay out of all tiles, since the Hamiltonian may want them global."""
+    is_sheared: bool = False
+    """Whether the rotations take passes of shears."""
 
 
 class SegmentedSweep(NamedTuple):

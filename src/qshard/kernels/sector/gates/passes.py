@@ -5,72 +5,22 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count, next_within
 from qshard.kernels.sector.gates import tables as t
+from qshard.kernels.sector.gates.blocks import rotate_copy, rotate_in_place
 from qshard.kernels.sector.gates.checksums import checksum_in_place, checksum_of_copy
 from qshard.kernels.sector.gates.copies import read_block, write_block
 from qshard.kernels.sector.gates.lanes import LaneSource, find_lanes, select_block
 from qshard.kernels.sector.gates.patterns import prepare_pass, prepare_tile
 from qshard.kernels.sector.gates.places import PlaceTables, list_offsets, locate_block, set_start
-from qshard.kernels.sector.gates.rotations import Block, PairTables, Variant, rotate_block
+from qshard.kernels.sector.gates.rotations import Rotations
+from qshard.kernels.sector.gates.shears import Groups, shear_copy
 from qshard.kernels.strings.numbers import number_after
 from qshard.kernels.team import fetch_add, finish, load_acquire, wait_until
-from qshard.kernels.vector import LANES, Vector, splat, store
-from qshard.numerics.exact import LIMBS, accumulate
+from qshard.kernels.vector import LANES
+from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import entry, inlined, kernel
 
 _JOBS_A_THREAD = 32
 _MOST_BLOCKS_A_JOB = 16
-_Rotations = tuple[Ints, Floats, PairTables]
-"""Those of a pass, their factors, and their pairs."""
-
-
-@inlined
-def _rotate_each(
-    sizes: Ints,
-    rotations: _Rotations,
-    submatrices: Ints,
-    lanes: int,
-    block: Block,
-    variant: Variant,
-) -> None:
-    """In the adjoint, each of the first `lanes` adds its own terms to each rotation's two sums."""
-    (rows, factors, tables), sums = rotations, block[2][sizes[t.SUMS] :]
-    scratch = block[2].view(np.float64)
-    for number in range(len(rows)):
-        rotation, own = rows[number], factors[number]
-        if rotation[t.AXIS] >= 0:
-            slopes = rotate_block(rotation, own, tables, submatrices, sizes, block, variant, True)
-            if variant[0] == 2:
-                _add_lanes(sums[LIMBS * (2 * number + 1) :], slopes[1], lanes, scratch)
-        else:
-            slopes = rotate_block(rotation, own, tables, submatrices, sizes, block, variant, False)
-        if variant[0] == 2 and rotation[t.ANGLE] >= 0:
-            terms = slopes[0] * splat(own[t.SLOPE_WEIGHT])
-            _add_lanes(sums[LIMBS * 2 * number :], terms, lanes, scratch)
-
-
-@kernel
-def _rotate_copy(
-    sizes: Ints, rotations: _Rotations, submatrices: Ints, lanes: int, copy: Floats, words: Ints
-) -> None:
-    if sizes[t.VECTORS] == 1:
-        _rotate_each(sizes, rotations, submatrices, lanes, (copy, LANES, words), (1, False))
-    else:
-        _rotate_each(sizes, rotations, submatrices, lanes, (copy, LANES, words), (2, False))
-
-
-@kernel
-def _rotate_in_place(sizes: Ints, rotations: _Rotations, submatrices: Ints, block: Block) -> None:
-    if sizes[t.VECTORS] == 1:
-        _rotate_each(sizes, rotations, submatrices, 1, block, (1, True))
-    else:
-        _rotate_each(sizes, rotations, submatrices, 1, block, (2, True))
-
-
-@inlined
-def _add_lanes(total: Ints, terms: Vector, lanes: int, scratch: Floats) -> None:
-    store(scratch, t.SPILL, terms)
-    for lane in range(lanes):
-        accumulate(total, scratch[t.SPILL + lane])
 
 
 @inlined
@@ -95,7 +45,8 @@ def _run_blocks(
     first: int,
     end: int,
     places: PlaceTables,
-    rotations: _Rotations,
+    rotations: Rotations,
+    groups: Groups,
     psi: Floats,
     lam: Floats,
     words: Ints,
@@ -123,7 +74,7 @@ def _run_blocks(
             list_offsets(sizes, row, submatrices, places, words)
             apart = int(np.int64(lam.ctypes.data) - np.int64(psi.ctypes.data)) // psi.itemsize
             change -= checksum_in_place(sizes, submatrices, words, psi)
-            _rotate_in_place(sizes, rotations, submatrices, (psi, apart, words))
+            rotate_in_place(sizes, rotations, submatrices, (psi, apart, words))
             change += checksum_in_place(sizes, submatrices, words, psi)
         else:
             locate_block(sizes, row, submatrices, places, words, copied)
@@ -133,7 +84,10 @@ def _run_blocks(
                     find_lanes(sizes, row, source, first + LANES * each, words)
                 lanes, copy = min(LANES, end - first), room[each * sizes[t.BLOCK_DOUBLES] :]
                 change -= checksum_of_copy(sizes, submatrices, words, copy, lanes)
-                _rotate_copy(sizes, rotations, submatrices, lanes, copy, words)
+                if row[t.FIRST_GROUP] < row[t.END_GROUP]:
+                    shear_copy(sizes, row, rotations, groups, submatrices, lanes, copy, words)
+                else:
+                    rotate_copy(sizes, rotations, 0, submatrices, lanes, copy, words)
                 change += checksum_of_copy(sizes, submatrices, words, copy, lanes)
             write_block(sizes, submatrices, words, psi, lam, room, copied)
         for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
@@ -143,7 +97,8 @@ def _run_blocks(
 
 @entry(
     "void(i8[::1], i8, i8[::1], i8, i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
-    " i8[:, ::1], i4[::1], i8[:, ::1], u2[::1], i8[:, ::1], i8[::1], i8[:, ::1],"
+    " i8[:, ::1], i4[::1], i8[:, ::1], u2[::1], i8[:, ::1], i8[::1], i8[:, ::1], u2[::1],"
+    " i8[:, ::1], i8[::1], i8[:, ::1],"
     " f8[:, ::1], f8[::1], f8[::1], i8, i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1])"
 )
 def run_gate_passes(
@@ -157,9 +112,13 @@ def run_gate_passes(
     counts: Ints,
     rotations: Ints,
     conditions: Ints,
-    groups: Ints,
+    by_kind: Ints,
     buckets: Ints,
     pairs: Ints,
+    groups: Ints,
+    bounds: Ints,
+    sets: Ints,
+    members: Ints,
     matrix_numbers: Ints,
     row_table: Ints,
     shards: Ints,
@@ -176,7 +135,7 @@ def run_gate_passes(
     """`taken` counts each pass's jobs as they are claimed, and starts at zero."""
     scratch, words, jobs_before = all_scratch[thread], all_words[thread], 0
     sums, change = words[sizes[t.SUMS] :], 0
-    places, tables = (shards, matrix_numbers, row_table), (conditions, groups, buckets, pairs)
+    places, tables = (shards, matrix_numbers, row_table), (conditions, by_kind, buckets, pairs)
     order = 1 << sizes[t.LABEL_BITS]
     for number in range(len(passes)):
         row = passes[number]
@@ -227,6 +186,7 @@ def run_gate_passes(
                     end,
                     places,
                     (rotations[own], factors[own], tables),
+                    (groups[row[t.FIRST_GROUP] : row[t.END_GROUP]], bounds, sets, members),
                     psi,
                     lam,
                     words,

@@ -26,6 +26,8 @@ _Slopes = tuple[Vector, Vector]
 """Each lane's <lam|G psi>, and its derivative by the axis."""
 PairTables = tuple[Ints, Ints, Ints, Ints]
 """The conditions, groups, buckets and pairs of all rotations."""
+Rotations = tuple[Ints, Floats, PairTables]
+"""Some rows of rotations, their factors, and the tables of pairs."""
 
 
 @inlined

@@ -21,7 +21,7 @@ COLUMN_COUNTS, ROW_SPECTATORS, COLUMN_SPECTATORS, FREE_SPECTATORS = range(10, 14
 SUBMATRIX_STARTS = 14
 """Where each submatrix starts in the block, or -1, by its row kind and then its column ones."""
 ROW_STRINGS, UPPER_STRINGS, READ_SLOTS, WRITE_SLOTS = range(15, 19)
-SUBMATRICES, ROW_STARTS, RUNS, SUMS, BLOCKS = range(19, 24)
+SUBMATRICES, ROW_STARTS, RUNS, SUMS, SHEAR_ROOM, BLOCKS = range(19, 25)
 
 # passes
 FIRST_ROTATION, END_ROTATION, FIRST_CLASS, END_CLASS = range(4)
@@ -46,7 +46,29 @@ AXES = 98
 """For each bit of the physical index, its axis."""
 IN_PLACE = AXES + 64
 """Whether its blocks are rotated one by one where they are stored, and not as lanes of a copy."""
-PASS_COLUMNS = IN_PLACE + 1
+FIRST_GROUP, END_GROUP, PATTERNS, IS_COMPLEX = range(IN_PLACE + 1, IN_PLACE + 5)
+"""Of a pass of shears. From PATTERNS on, `bounds` has where the tile's patterns of each kind start
+in `members`. IS_COMPLEX says whether a Givens rotation has an axis or a factor i."""
+PASS_COLUMNS = IS_COMPLEX + 1
+
+# groups: a window of Givens rotations, or diagonal rotations, numbered within their pass
+FIRST_IN_GROUP, END_IN_GROUP, SETS = range(3)
+"""From SETS on, `bounds` has the first of the window's sets in a submatrix of each kind. Diagonal
+rotations have -1."""
+GROUP_COLUMNS = 3
+
+# sets: the patterns that differ only in a window
+FIRST_MEMBER, WINDOW_KIND, OUTSIDE = range(3)
+"""`members` has their positions times LANES. OUTSIDE is the rest of their pattern."""
+SET_COLUMNS = 3
+
+# A thread's room for shears, in doubles. A number has a vector of lanes, or two if it is complex.
+MOST_SHEARED_QUBITS, MOST_IN_WINDOW, LOW_BITS = 15, 64, 6
+SCALES, DIAGONAL, GATES = 0, 2 * LANES * MOST_SHEARED_QUBITS, 3 * LANES * MOST_SHEARED_QUBITS
+FIRST_SHEAR, SECOND_SHEAR, GAINED, LOST, TURN, GATE_DOUBLES = range(0, 12 * LANES, 2 * LANES)
+"""For each rotation of a window. TURN is its axis times the ratio of its qubits' scales."""
+PATTERN_TABLES = GATES + GATE_DOUBLES * MOST_IN_WINDOW
+ROOM_DOUBLES = PATTERN_TABLES + 2 * LANES * (2**LOW_BITS + 2 ** (MOST_SHEARED_QUBITS - LOW_BITS))
 
 # classes: the spectator values whose blocks have the same submatrices
 FIRST_COUNT, END_COUNT, FIRST_SUBMATRIX, END_SUBMATRIX = range(4)
@@ -64,11 +86,14 @@ Z, MIRROR, ANGLE, AXIS, FIRST_CONDITION, END_CONDITION, ROW_GROUPS, COLUMN_GROUP
 """The conditions are those that neither side's pairs meet by themselves. In `groups`, entries
 n and n + 1 after ROW_GROUPS are the range of buckets whose first patterns have kind n. If AXIS is
 an angle's number, the pairs are those of the real parts, and stand for complex numbers."""
-ROTATION_COLUMNS = 8
+TILE_FLIP, TILE_Z = 8, 9
+"""Of a rotation in a window, as patterns: its flip, and its Z outside the window. The window's own
+patterns take the place of its rows."""
+ROTATION_COLUMNS = 10
 
 # factors: a row for each rotation
 COS, SIN, SLOPE_WEIGHT, AXIS_REAL, AXIS_IMAGINARY = range(5)
-"""The sine of a rotation with an axis is SIN times the complex number in the last two."""
+"""With an axis, or in a window, the sine is SIN times the complex number in the last two."""
 
 # buckets: pairs of patterns that a rotation treats alike. `pairs` has their positions.
 FIRST_PAIR, FIRST_NEGATIVE, END_PAIR, OTHER_KIND, PARITIES = range(5)

@@ -87,16 +87,22 @@ class RotationTables:
             self._pairs.whole().ravel(),
         )
 
-    def add(self, rotation: RealRotation, rows: PatternSide, columns: PatternSide) -> None:
+    def add(
+        self,
+        rotation: RealRotation,
+        rows: PatternSide,
+        columns: PatternSide,
+        in_tile: tuple[int, int] = (0, 0),
+    ) -> None:
+        """Append a rotation. One in a window also has its TILE_FLIP and TILE_Z."""
         axis = rotation.axis if isinstance(rotation, PhasedRotation) else -1
         masks = rotation.x, rotation.z, rotation.conditions, isinstance(rotation, PhasedRotation)
         actions, shared = _actions(*masks, rows, columns)
         groups = map(self._groups_of, actions)
         first, mirror = len(self._conditions), -dot(rotation.x, rotation.z)
         self._conditions += shared
-        self.rows.append(
-            (rotation.z, mirror, rotation.angle, axis, first, len(self._conditions), *groups)
-        )
+        own = rotation.z, mirror, rotation.angle, axis, first, len(self._conditions)
+        self.rows.append((*own, *groups, *in_tile))
 
     def _groups_of(self, action: _Action) -> int:
         if action not in self._known:
@@ -148,7 +154,7 @@ def _actions(
 @sealed_cache(_KEPT_ACTIONS)
 def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
     """Its groups, buckets and pairs, numbered from zero."""
-    firsts, kinds, positions = _patterns(action.labels, action.order, action.planes)
+    firsts, kinds, positions = patterns_of(action.labels, action.order, action.planes)
     for mask, value in action.tests:
         firsts = firsts[np.bitwise_count(firsts & mask) & 1 == value]
     keys = (kinds[firsts] << 16) | kinds[firsts ^ action.flip]
@@ -166,7 +172,7 @@ def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
 
 
 @sealed_cache(64)
-def _patterns(labels: Labels, order: int, planes: int) -> tuple[Ints, Ints, Ints]:
+def patterns_of(labels: Labels, order: int, planes: int) -> tuple[Ints, Ints, Ints]:
     """All patterns, their kinds, and their positions among those of their kind."""
     patterns = np.arange(planes << len(labels))
     qubits = patterns & ((1 << len(labels)) - 1)

@@ -19,7 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import RealRotation
-from qshard.arithmetic.sector_gates import SectorGatePass
+from qshard.arithmetic.sector_gates import SectorGatePass, SectorShearPass
 from qshard.arrays import Ints
 from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.sector.gates.passes import run_gate_passes
@@ -35,6 +35,7 @@ from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.gates.factors import PhasedFactors
 from qshard.sweeps.sector.gates.pairs import PatternSide, RotationTables
+from qshard.sweeps.sector.gates.windows import WindowTables
 from qshard.sweeps.tables import GrowingTable
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -58,6 +59,7 @@ class SectorGateSweep:
         self._binding, self._sector, self.length = binding, binding.shape.sector, len(passes)
         self._rotations, self._label_bits = RotationTables(), self._sector.order.bit_length() - 1
         self._classes, self._counts = GrowingTable(np.int64, 4), GrowingTable(np.int64, 2)
+        self._windows = WindowTables(binding, self._rotations)
         self._classes_of: dict[tuple[int, int, int], tuple[int, int]] = {}
         layouts = accumulate(
             passes, lambda now, each: each.layout_after(now), initial=binding.layout
@@ -71,13 +73,14 @@ class SectorGateSweep:
             self._classes.whole(),
             self._counts.whole(),
             *self._rotations.tables(),
+            *self._windows.tables(),
             matrix_numbers,
             string_table((0,) * binding.format.row_bits, 1),
         )
         step = -1 if binding.is_adjoint else 1
         rotations = [rotation for each in passes for rotation in each.rotations[::step]]
         self._factors = PhasedFactors(rotations, binding.is_adjoint, binding.shape.imaginary_mask)
-        del self._rotations
+        del self._rotations, self._windows
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         scratch, rows = work.team.scratch(self.scratch_doubles), self._passes[passes]
@@ -120,9 +123,13 @@ class SectorGateSweep:
         row[t.FIRST_ROTATION] = len(self._rotations.rows)
         imaginary = self._binding.shape.imaginary_mask
         sides = PatternSide(self._sector, rows, imaginary), PatternSide(self._sector, columns)
-        for rotation in list(_where_reached(each))[:: -1 if self._binding.is_adjoint else 1]:
-            assert not self._sector.label_of(rotation.x), "a rotation leaves the irrep"
-            self._rotations.add(rotation, *sides)
+        flips = (rotation.x for rotation in each.rotations)
+        assert not any(map(self._sector.label_of, flips)), "a rotation leaves the irrep"
+        if isinstance(each, SectorShearPass):
+            row[t.FIRST_GROUP : t.IS_COMPLEX + 1] = self._windows.add(each, *sides)
+        else:
+            for rotation in list(_where_reached(each))[:: -1 if self._binding.is_adjoint else 1]:
+                self._rotations.add(rotation, *sides)
         row[t.END_ROTATION] = len(self._rotations.rows)
         row[t.TILE_ROWS] = bits_of(rows, layout) >> column_bits
         row[t.TILE_COLUMNS] = bits_of(columns, layout)
@@ -222,6 +229,7 @@ class SectorGateSweep:
             LANES * stored.planes * int(heights),
             t.RUN_WORDS * int(widths),
             2 * LIMBS * max(len(each.rotations) for each in passes),
+            t.ROOM_DOUBLES * bool(self._passes[:, t.END_GROUP].any()),
             max(largest, blocks * block, 3 << max(rows, columns), offsets),
         )
         *starts, end = accumulate(length + -length % LANES for length in lengths)
