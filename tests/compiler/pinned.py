@@ -156,6 +156,7 @@ PROBLEMS = {
     "parity tour": (lambda: Problem(ladder(24, 2).build(), molecule(12, 4)), 64, "full"),
     "rotated vector": (lambda: Problem(ladder(26, 2).build(), molecule(13)), 1, "full"),
     "rotated tour": (lambda: Problem(ladder(30, 2).build(), molecule(15)), 8, "full"),
+    "lent psi": (lambda: Problem(ladder(28, 2).build(), molecule(14)), 32, "full"),
     "large ladder": (lambda: Problem(ladder(32, 3).build(), chain(32)), 64, "full"),
     "small sector": (lambda: excitations(7, 3, 60), 1, "sector"),
     "complex sector": (lambda: excitations(9, 4, 40, phases=True), 3, "sector"),
@@ -186,7 +187,7 @@ def plan_of(name):
     planner = Planner(problem := build(), storage=storage)
     if isinstance(ranks, tuple):  # Only problems that take long to plan choose such a split.
         return planner._make_plan(split(planner.shapes(1)[0], *ranks))
-    plan = planner.plan(ranks)
+    plan = planner.with_spare(1 << 40 if name == "lent psi" else 0).plan(ranks)
     return grown_plan(plan, problem, range(0, 50, 3)) if problem.adaptation else plan
 
 

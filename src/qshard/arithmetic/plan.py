@@ -12,6 +12,7 @@ from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.arithmetic.integrals import LastSingles
+from qshard.arithmetic.lent import LentPass, LentStop
 from qshard.arithmetic.operations import Superposition
 from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
 from qshard.arithmetic.rotated_full import VisitPass
@@ -47,6 +48,7 @@ class Phase(Struct, frozen=True):
         | SectorSweepPass
         | HamiltonianPass
         | VisitPass
+        | LentPass
         | MolecularPass
         | LateTermsPass
         | DensityPass
@@ -80,6 +82,11 @@ class Phase(Struct, frozen=True):
     @property
     def turns_psi(self) -> bool:
         return any(member.turns_psi for member in self.passes)
+
+    @property
+    def lent_stops(self) -> tuple[LentStop, ...]:
+        """Return the stops to which an operator lends psi, in what is then its only pass."""
+        return self.passes[0].lent_stops if self.passes else ()
 
     @property
     def streamed_vectors(self) -> int:
@@ -155,6 +162,10 @@ class Plan(Struct, frozen=True):
         if self.search:
             return step, (), tuple(name for name in self.phases if name not in step)
         return step, self.analysis, *([self.screening.phases] if self.screening else [])
+
+    @property
+    def lends_psi(self) -> bool:
+        return any(phase.lent_stops for phase in self.phases.values())
 
     @property
     def has_late_terms(self) -> bool:

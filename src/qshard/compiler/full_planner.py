@@ -1,6 +1,7 @@
 """The phases of a plan that stores the full vector."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -34,12 +35,24 @@ from qshard.state.layout import Shape, mask_of
 _HEADROOM_BITS = 2
 
 
-def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool) -> Plan:
-    """`plan` has everything but its phases."""
+class _Wishes(NamedTuple):
+    """What the plan of the Hamiltonian depends on, beside the state's shape and last layout."""
+
+    gradient: bool = False
+    is_filled: bool = False
+    spare_doubles: int = 0
+
+
+def with_full_phases(
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool, spare_doubles: int = 0
+) -> Plan:
+    """Give the plan its phases. For a gradient, H may use `spare_doubles` more on each rank."""
+    is_plain = gradient and not (problem.adaptation or problem.is_transition or problem.bra)
+    wishes = _Wishes(gradient, _fills(circuit), spare_doubles if is_plain else 0)
     # Only the finished passes show on how many axes their tiles lie.
     options, usual = [], _circuits_by_cost(plan, circuit)
-    for gates in *_ending_at_a_stop(plan, problem, circuit, usual[0], gradient), *usual:
-        options.append(_with_phases(plan, problem, gates, gradient, _fills(circuit)))
+    for gates in *_ending_at_a_stop(plan, problem, circuit, usual[0], wishes), *usual:
+        options.append(_with_phases(plan, problem, gates, wishes))
         if _headroom(options[-1]) >= _HEADROOM_BITS:
             break
     return ordered_for_remaps(max(options, key=_headroom))
@@ -51,7 +64,7 @@ def with_largest_tiles(
     """For one shard that will never be divided."""
     gates = framed(plan_stages(circuit.operations, plan.shape), plan.shape, circuit.initial)
     gates = gates._replace(has_headroom=False)
-    return _with_phases(plan, problem, gates, gradient, _fills(circuit))
+    return _with_phases(plan, problem, gates, _Wishes(gradient, _fills(circuit)))
 
 
 def _fills(circuit: LoweredCircuit) -> bool:
@@ -87,17 +100,17 @@ def _stagings(plan: Plan, operations: Sequence[Operation]) -> list[tuple[Stage, 
 
 
 def _ending_at_a_stop(
-    plan: Plan, problem: Problem, circuit: LoweredCircuit, usual: FramedCircuit, gradient: bool
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, usual: FramedCircuit, wishes: _Wishes
 ) -> list[FramedCircuit]:
     """Return stages that end with a whole spin local, if H gains more by that than the sweeps lose.
 
     An energy alone has a third of the sweeps' bytes, and about half of the tour's.
     """
     shape, initial, operator = plan.shape, circuit.initial, problem.hamiltonian
-    if operator is None or not _fills(circuit):
+    if operator is None or not wishes.is_filled:
         return []
-    unit = noise_unit(operator) * operator_share(plan, gradient)
-    gain = home_gain(operator, shape, usual.last.global_mask, unit)
+    unit = noise_unit(operator) * operator_share(plan, wishes.gradient)
+    gain = home_gain(operator, shape, usual.last.global_mask, unit, wishes.spare_doubles)
     forms = []
     for kept_local in gain.kept_local:
         earlier, last = split_off_last_stage(circuit.operations, shape, kept_local)
@@ -108,7 +121,7 @@ def _ending_at_a_stop(
         return []
     best = quietest_circuit(spread(forms, shape), shape, initial, gain.kept_local)
     lost = (sweep_cost(best) - sweep_cost(usual)) * SWEPT_VECTOR_NANOSECONDS
-    return [best] if lost * (1 if gradient else 2 / 3) < gain.nanoseconds else []
+    return [best] if lost * (1 if wishes.gradient else 2 / 3) < gain.nanoseconds else []
 
 
 def _headroom(plan: Plan) -> int:
@@ -118,18 +131,15 @@ def _headroom(plan: Plan) -> int:
     return plan.shape.shard_bits - max(map(int.bit_count, tiles))
 
 
-def _with_phases(
-    plan: Plan, problem: Problem, gates: FramedCircuit, gradient: bool, is_filled: bool
-) -> Plan:
+def _with_phases(plan: Plan, problem: Problem, gates: FramedCircuit, wishes: _Wishes) -> Plan:
     step: dict[str, Phase] = {}
     shape, cleanup = plan.shape, 0.0
     if problem.hamiltonian is not None:
-        step, cleanup = _plan_step(plan, problem, gates, gradient, is_filled)
+        step, cleanup = _plan_step(plan, problem, gates, wishes)
     analysis = _plan_analysis(problem, gates.last.global_mask, plan)
     following = [each for phase in (step or analysis).values() for each in phase.passes]
-    passes = plan_sweep(
-        gates, shape, adjoint=False, lowest=following[0].lowest if following else ()
-    )
+    lowest = following[0].lowest_before if following else ()
+    passes = plan_sweep(gates, shape, adjoint=False, lowest=lowest)
     stops, first = stage_starts(passes, shape), basis_state(passes, gates.start)
     forward = Phase("gates", passes, stops=stops, basis_state=first)
     phases = {"forward": forward} | step | analysis
@@ -137,25 +147,31 @@ def _with_phases(
 
 
 def _plan_operator(
-    operator: PauliSum, entry: int, plan: Plan, gradient: bool = False, is_filled: bool = False
+    operator: PauliSum, entry: int, plan: Plan, wishes: _Wishes
 ) -> tuple[tuple[Stage, ...], Phase, float]:
     """The stages that change the basis, the operator's own phase, and its clean-up."""
-    shape = plan.shape
+    shape, (gradient, is_filled, spare_doubles) = plan.shape, wishes
     tour: Tour = "closed" if gradient else "open"
     unit = noise_unit(operator) * operator_share(plan, gradient)
     planned = plan_hamiltonian(
-        operator, shape, entry_global_mask=entry, tour=tour, unit=unit, is_filled=is_filled
+        operator,
+        shape,
+        entry_global_mask=entry,
+        tour=tour,
+        unit=unit,
+        is_filled=is_filled,
+        spare_doubles=spare_doubles,
     )
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup
 
 
 def _plan_step(
-    plan: Plan, problem: Problem, circuit: FramedCircuit, gradient: bool, is_filled: bool
+    plan: Plan, problem: Problem, circuit: FramedCircuit, wishes: _Wishes
 ) -> tuple[dict[str, Phase], float]:
     assert problem.hamiltonian
-    shape, home = plan.shape, circuit.last.global_mask
-    basis, operator, cleanup = _plan_operator(problem.hamiltonian, home, plan, gradient, is_filled)
+    shape, home, gradient = plan.shape, circuit.last.global_mask, wishes.gradient
+    basis, operator, cleanup = _plan_operator(problem.hamiltonian, home, plan, wishes)
     phases = {"basis": _gates(basis, shape), "hamiltonian": replace(operator, vectors=1 + gradient)}
     if gradient:
         passes = plan_sweep(
@@ -175,7 +191,7 @@ def _plan_step(
 def _plan_analysis(problem: Problem, entry: int, plan: Plan) -> dict[str, Phase]:
     shape, phases = plan.shape, {}
     for number, observable in enumerate(problem.observables):
-        basis, operator, _ = _plan_operator(observable, entry, plan)
+        basis, operator, _ = _plan_operator(observable, entry, plan, _Wishes())
         phases[f"basis {number}"] = _gates(basis, shape)
         phases[f"observable {number}"] = operator
         phases[f"basis {number} undone"] = _gates(backwards(basis), shape)

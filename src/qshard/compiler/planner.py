@@ -21,6 +21,7 @@ from qshard.compiler.halving_costs import half_may_pay, half_pays
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
+from qshard.compiler.operators.lent_stops import useful_spare_doubles
 from qshard.compiler.placed_plan import PlacedPlan
 from qshard.compiler.pool import (
     followed_by,
@@ -102,7 +103,7 @@ class Planner:
             self.circuit = with_pool(self._own, self._pool)
         self.vectors = 1 + (gradient and problem.hamiltonian is not None)
         self._layout, self._gradient = layout, gradient
-        self._plan = cache(self._make_plan)
+        self._plan, self._spare_doubles = cache(self._make_plan), 0
         self._real = self.circuit.real and all(map(is_real, problem.operators))
 
     def with_operations(self, operations: tuple[Operation, ...]) -> "Planner":
@@ -114,6 +115,12 @@ class Planner:
         other._plan = cache(other._make_plan)
         for derived in "_tapering", "halving", "halved":
             vars(other).pop(derived, None)
+        return other
+
+    def with_spare(self, doubles: int) -> "Planner":
+        """Return one whose plans may need so many more on each rank, to lend psi to H's stops."""
+        other = copy.copy(self)
+        other._spare_doubles = doubles
         return other
 
     @cached_property
@@ -208,7 +215,7 @@ class Planner:
     def plan(self, ranks: int) -> Plan:
         """Return the plan whose step is quickest at `PLANNED` and `PLANNED_RATES`."""
         splits = self._splits_to_plan(ranks)
-        best = _best_of([PlacedPlan(self._plan(shape), ranks) for shape in splits])
+        best = _best_of([PlacedPlan(self._roomy_plan(shape), ranks) for shape in splits])
         is_analysed = self.problem.observables or self.problem.density_matrices
         if is_analysed or not (self.may_choose_half and half_may_pay(best, self._own)):
             return best.plan
@@ -233,7 +240,11 @@ class Planner:
         splits = promising_splits(self.shapes(ranks), ranks, swept, flips, self.vectors)
         return splits[:1] if self.storage == "half" else splits  # It is often the third to plan.
 
-    def _make_plan(self, shape: Shape) -> Plan:
+    def _roomy_plan(self, shape: Shape) -> Plan:
+        spare = 0 if shape.sector else useful_spare_doubles(shape, self._spare_doubles)
+        return self._plan(shape, spare) if spare else self._plan(shape)
+
+    def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
         if shape.is_half:
             return self._half_plan(shape)
         own = self.loaded if shape.sector else self._own
@@ -243,7 +254,8 @@ class Planner:
             pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
             circuit = tapered_circuit(circuit, shape.tapering)
         layout = self._layout_for(circuit, shape)
-        plan = plan_for(problem, circuit, shape, layout, self._gradient, self._rules, self._hasty)
+        options = self._gradient, self._rules, self._hasty
+        plan = plan_for(problem, circuit, shape, layout, *options, spare_doubles=spare_doubles)
         if not (problem.adaptation and problem.hamiltonian):
             return plan
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
@@ -352,6 +364,7 @@ def plan_for(
     rules: Rules,
     hasty: bool = False,
     halving: Halving | None = None,
+    spare_doubles: int = 0,
 ) -> Plan:
     allowance = MOST_ROUNDING * (2 if problem.bra else 1) - circuit.rounding
     if circuit.start:
@@ -378,8 +391,10 @@ def plan_for(
         plan = halving.with_phases(plan, circuit, gradient)
     elif shape.sector:
         plan = with_sector_phases(plan, problem, circuit, gradient)
+    elif hasty:
+        plan = with_largest_tiles(plan, problem, circuit, gradient)
     else:
-        plan = (with_largest_tiles if hasty else with_full_phases)(plan, problem, circuit, gradient)
+        plan = with_full_phases(plan, problem, circuit, gradient, spare_doubles)
     if problem.is_transition:
         plan = with_room_for_a_bra(plan)
     drift, removed = Drift(circuit.drift, allowance), circuit.rounding + plan.cleanup

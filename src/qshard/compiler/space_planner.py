@@ -69,7 +69,7 @@ class SpacePlanner(Planner):
         fewest = fewest_local_qubits(self.problem)
         return splits_of(replace(full, sector=sector), tiles, fewest, ranks)
 
-    def _make_plan(self, shape: Shape) -> Plan:
+    def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own
         reading, layout = replace(problem, hamiltonian=None), self._layout_for(circuit, shape)
         plan = plan_for(reading, circuit, shape, layout, False, self._rules)

@@ -4,6 +4,8 @@ import math
 from bisect import bisect_left
 from functools import cache
 
+from msgspec.structs import replace
+
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
 from qshard.errors import RefusedError
@@ -12,6 +14,7 @@ from qshard.forecast.forecast import Forecast, forecast
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machines import AMPLE_BYTES, Host, share_for_jobs
 from qshard.forecast.memory import MACHINE_BYTES
+from qshard.forecast.shortage import with_room_of
 from qshard.placement.placement import most_ranks, place
 from qshard.units import size
 
@@ -57,6 +60,11 @@ def forecast_within_memory(
     known, memory = cache(forecast_by), hardware.memory_bytes
     if memory and planner.may_choose_half and not fits(planner, share_for_jobs(memory)):
         planner = planner.halved if planner.halved and fits(planner.halved, memory) else planner
+    if memory:
+        jobs = replace(hardware, memory_bytes=share_for_jobs(memory))
+        roomy = with_room_of(planner, _like_hosts(planned_ranks, jobs))
+        is_too_large = roomy.plan(planned_ranks).lends_psi and not fits(roomy, memory)
+        planner = planner if is_too_large else roomy
     return planner, known(planner, ranks)
 
 

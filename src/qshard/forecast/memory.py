@@ -51,12 +51,13 @@ class Memory:
     def __init__(self, plan: Plan, ownership: Ownership, threads: int) -> None:
         scratch = max(threads * _THREAD_BYTES, scratch_bytes(plan, ownership, threads))
         densities, turned = _density_bytes(plan), _turned_bytes(plan)
+        held = 8 * sum(row_of(own).held_doubles(own, at) for own, at in _passes(plan, ownership, 1))
         peers = max(0, min(ownership.ranks, _MOST_COUNTED_PEERS) - _PEERS_IN_SMALLEST)
         least = _SMALLEST_RANK_BYTES + _PEER_BYTES * peers
         self.bytes_a_double = 8 * plan.vectors
         """What a rank needs for each further double of its share."""
         self.by_rank = [
-            vectors + max(usual, least + panels + turned) + densities
+            vectors + max(usual, least + panels + turned) + densities + held
             for rank, panels in enumerate(_sector_scratch_bytes(plan, ownership, threads))
             for vectors in [plan.vectors * _in_huge_pages(8 * ownership.doubles_of(rank))]
             # A tile's scratch is touched only as far as the vectors fill it.
@@ -93,6 +94,11 @@ class Memory:
         """What a few ranks need beyond the others is reserved once a machine, not for each rank."""
         largest = sorted(self.by_rank, reverse=True)[: max(2, together)]
         return Reserve(largest[-1], self._shared_bytes + sum(largest) - len(largest) * largest[-1])
+
+
+def room_for_vectors(memory_bytes: int, ranks: int, threads: int) -> int:
+    """Estimate the bytes that a machine leaves for each rank's vectors, before there is a plan."""
+    return (memory_bytes - MACHINE_BYTES) // ranks - _RANK_BYTES - threads * _THREAD_BYTES
 
 
 def scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> int:

@@ -15,7 +15,7 @@ from qshard.forecast.advice import review_storage
 from qshard.forecast.machines import LARGE_STATE_BYTES, Machines, fewest_as_quick, halvings
 from qshard.forecast.measured import speeds_at
 from qshard.forecast.memory import Memory
-from qshard.forecast.shortage import plan_within_memory
+from qshard.forecast.shortage import plan_with_room, plan_within_memory
 from qshard.forecast.step_time import step_time
 from qshard.placement.placement import place
 from qshard.state.layout import Shape
@@ -69,7 +69,7 @@ def _plan_for(planner: Planner, machines: Machines, threads: int | None, ranks: 
     is_full = is_weighted and not planner.shapes(ranks)[0].sector
     if is_full and planner.state_bytes(ranks) >= LARGE_STATE_BYTES:
         ranks = math.ceil(ranks * machines.fineness)
-    return planner.plan(ranks)
+    return plan_with_room(planner, machines, threads, ranks)
 
 
 def _far_too_large(planner: Planner, machines: Machines) -> str | None:

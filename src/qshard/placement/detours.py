@@ -59,6 +59,7 @@ def _layout_after(phase: Phase, action: Action, layout: Layout) -> Layout:
     if isinstance(action, PassRange):
         *_, last = single_passes(action, phase)
         return phase.passes[last.start].layout_after(last.layout)
+    assert isinstance(action, Remap | Shuffle)
     return action.after if isinstance(action, Shuffle) else action.layout_after(layout)
 
 
@@ -84,7 +85,7 @@ def _at_home(
     yield from [run] if run else []
     if layout != end:
         last = stretch[-1]
-        assert not isinstance(last, PassRange)
+        assert isinstance(last, Remap | Shuffle)
         yield Shuffle(layout, end, last.vectors, scope="home")
 
 

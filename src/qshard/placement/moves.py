@@ -1,7 +1,7 @@
 """The actions of a placement: runs of passes, and the moves of data between them."""
 
 from collections.abc import Iterator
-from typing import Literal, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
 
@@ -46,6 +46,18 @@ class Shuffle(Struct, frozen=True, tag=True):
     scope: Scope = "all"
 
 
+class Loan(NamedTuple):
+    """A rank's buffers for a pass that lends psi. Each round that is under way takes one pair."""
+
+    doubles: int
+    """Of each buffer."""
+    pairs: int
+
+    @property
+    def bytes(self) -> int:
+        return 16 * self.doubles * self.pairs
+
+
 class PassRange(Struct, frozen=True, tag=True):
     """The phase's passes from `start` up to `stop`, beginning in `layout`."""
 
@@ -53,9 +65,30 @@ class PassRange(Struct, frozen=True, tag=True):
     stop: int
     layout: Layout
     scope: Scope = "all"
+    loan: Loan | None = None
+    """For a pass that lends psi, if it has more than its least buffers."""
 
 
-Action: TypeAlias = Remap | SpinSwap | Shuffle | PassRange
+RoundStage: TypeAlias = Literal["lend", "send", "compute", "return", "take back"]
+
+
+def stages_of(travels: bool) -> tuple[RoundStage, ...]:
+    """List the stages of a round, which sends nothing unless it `travels`."""
+    if travels:
+        return "lend", "send", "compute", "return", "take back"
+    return "lend", "compute", "take back"
+
+
+class LentRound(Struct, frozen=True, tag=True):
+    """One stage of one round of the pass `run`, which lends psi. Only schedules have these."""
+
+    run: PassRange
+    number: int
+    stage: RoundStage
+    scope: Scope = "all"
+
+
+Action: TypeAlias = Remap | SpinSwap | Shuffle | PassRange | LentRound
 
 
 def moves_between(layout: Layout, target: Layout, shard_bits: int) -> Iterator[Remap | Shuffle]:

@@ -312,6 +312,8 @@ def _place(
         for name in chain:
             phase, before = plan.phases[name], walk.layout
             phases[name] = walk.through(phase)
+            if phase.lent_stops:  # Its pass takes the shards wherever they are.
+                continue
             if walked is not ownership:
                 phases[name] = with_excursions(phase, phases[name], plan.shape, ownership)
             elif leader == "overflow" and allows_excursions(phase):

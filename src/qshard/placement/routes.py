@@ -31,15 +31,24 @@ class Routes:
         self._prefixes = np.array([ownership.format.prefix(shard) for shard in shards])
         self._doubles = np.diff([*map(start, shards), ownership.stored_doubles])
         self._sizes, self._sector = self._doubles / ownership.most_doubles, ownership.sector
-        self._owners = ownership.locate(np.array(shards))[0]
+        self.owners = ownership.locate(np.array(shards))[0]
         self._machines = np.full(1 << ownership.global_bits, -1)
         """By prefix."""
-        self._machines[self._prefixes] = self._owners // ranks_per_machine
-        self._ranks = ownership.ranks
+        self._machines[self._prefixes] = self.owners // ranks_per_machine
+        self._ranks, self._together = ownership.ranks, ranks_per_machine
         self.others = max(0, self._ranks - ranks_per_machine)
         """The ranks that a rank's traffic is counted to."""
         self._scatter = -(-ownership.shards // self._ranks) if ownership.sector else 1
         self._remaps: dict[int, Floats] = {}
+
+    @cached_property
+    def shards_beside(self) -> Ints:
+        """Return a row for each rank with the shards of its machine, filled up with -1."""
+        machines = self._machines[self._prefixes]
+        order, counts = np.argsort(machines, kind="stable"), np.bincount(machines)
+        table = np.full((len(counts), counts.max()), -1)
+        table[np.arange(counts.max()) < counts[:, None]] = order
+        return table[np.arange(self._ranks) // self._together]
 
     def peers(self, shards: int) -> int:
         """If each shard trades with so many. Those of a sector have scattered owners."""
@@ -119,4 +128,4 @@ class Routes:
         return kinds, blocks.reshape(len(kinds), -1)
 
     def _by_rank(self, shares: Floats) -> Floats:
-        return np.bincount(self._owners, shares * self._sizes).astype(np.float64)
+        return np.bincount(self.owners, shares * self._sizes).astype(np.float64)

@@ -7,12 +7,13 @@ from collections.abc import Callable
 from typing import TypeAlias
 
 from qshard.arithmetic.plan import Plan
+from qshard.placement.lending.buffers import with_larger_loan
 from qshard.placement.placement import Placement
 
 Use: TypeAlias = Callable[[Plan, Placement, int], Placement]
 """Spends up to so many bytes of each rank, and adds them to the placement's `spare_bytes`."""
 
-_USES: tuple[Use, ...] = ()
+_USES: tuple[Use, ...] = (with_larger_loan,)
 """Each is offered what the earlier ones have left."""
 _AMPLE_BYTES = 1 << 62
 

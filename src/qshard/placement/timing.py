@@ -11,7 +11,8 @@ import numpy as np
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.arrays import Floats
 from qshard.placement.costs import Rates, WorkCounts
-from qshard.placement.moves import Action, PassRange, Remap, Scope, SpinSwap
+from qshard.placement.moves import Action, LentRound, PassRange, Remap, Scope, SpinSwap
+from qshard.placement.passes.lent import stage_work
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
@@ -65,6 +66,8 @@ class Workload:
         return longest / float(self._doubles.max())
 
     def of_action(self, action: Action, phase: Phase) -> WorkCounts:
+        if isinstance(action, LentRound):
+            return list(stage_work(action, phase, self.holdings))
         if isinstance(action, SpinSwap):
             doubles = action.vectors * self._doubles
             return [("sector shuffles", doubles), ("sector remaps", doubles)]

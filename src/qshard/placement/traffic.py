@@ -6,7 +6,8 @@ import numpy as np
 
 from qshard.arithmetic.plan import Phase
 from qshard.arrays import Floats
-from qshard.placement.moves import Action, PassRange, Remap, SpinSwap
+from qshard.placement.moves import Action, LentRound, PassRange, Remap, SpinSwap
+from qshard.placement.passes.lent import stage_sent
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.routes import Routes, Transmission
@@ -34,6 +35,8 @@ class Traffic:
             volumes = routes.spin_swap if isinstance(action, SpinSwap) else routes.remap(swapped)
             peers = routes.peers((1 << len(action.swaps)) - 1)
             yield Transmission(action.vectors * (volumes * shares), peers)
+        elif isinstance(action, LentRound) and action.stage in ("send", "return"):
+            yield stage_sent(action, phase, self._holdings, self._routes)
         elif isinstance(action, PassRange):
             for each, site in sites_of(action, phase, self._holdings):
                 for sent in row_of(each).sent(each, site, self._routes):

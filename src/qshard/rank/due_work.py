@@ -5,7 +5,7 @@ from functools import cache, cached_property
 
 import numpy as np
 
-from qshard.placement.moves import PassRange
+from qshard.placement.moves import Action
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.timing import Workload
 from qshard.rank.program import Program
@@ -23,7 +23,7 @@ class DueWork:
         self._due_s = cache(self._forecast_s)
 
     def spent_and_due_s(
-        self, passes: Mapping[tuple[str, PassRange], tuple[float, float]]
+        self, passes: Mapping[tuple[str, Action], tuple[float, float]]
     ) -> tuple[float, float]:
         """`passes` is a copy of `Timeline.passes`."""
         spent_s = due_s = 0.0
@@ -36,7 +36,7 @@ class DueWork:
     def _workload(self) -> Workload:
         return Workload(self._program.plan, self._program.placement.ownership)
 
-    def _forecast_s(self, phase: str, run: PassRange) -> float:
+    def _forecast_s(self, phase: str, run: Action) -> float:
         """0 unless this rank and most others have a fair part, so that forecast errors cancel.
 
         A rank with fewer cores may take longer, as far as it was given less to do.

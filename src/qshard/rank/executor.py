@@ -4,16 +4,18 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from itertools import groupby
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 from qshard.arrays import Floats
 from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import fault_context, memory_fault_point
-from qshard.placement.moves import Action, PassRange, Remap, Scope, Shuffle
+from qshard.placement.moves import Action, LentRound, PassRange, Remap, Scope, Shuffle
 from qshard.placement.schedule.tasks import ComputeSlice, Instruction, SendPiece, Wait, WorkSchedule
 from qshard.rank.background import BackgroundPasses
 from qshard.state.slices import EVERYTHING, WHOLE, Piece, Slice
+from qshard.sweeps.chain import Chain
+from qshard.sweeps.lending.sweep import LentSweep
 
 if TYPE_CHECKING:
     from qshard.rank.state import LocalState
@@ -88,10 +90,16 @@ class Executor:
         self, action: Action, phase: str, piece: Piece, is_middle: bool
     ) -> Callable[[], None]:
         state = self.state
+        if isinstance(action, LentRound):
+            return self._start_round(action, phase)
         if isinstance(action, PassRange):
             return self._background.start(state.sweeps[phase], state.work, action, piece)
         assert isinstance(action, Remap)
         return self._start_remap(action, phase, piece, is_middle, may_block=False)
+
+    def _start_round(self, action: LentRound, phase: str) -> Callable[[], None]:
+        sweep = cast(LentSweep, cast(Chain, self.state.sweeps[phase]).only)
+        return sweep.start(self.state.work, action.number, action.stage)
 
     def _start_remap(
         self, remap: Remap, phase: str, piece: Piece, is_middle: bool, may_block: bool
@@ -116,6 +124,11 @@ class Executor:
                 piece, is_whole = Piece(part.fixed, (part.value,)), part == WHOLE
                 with state.stopwatch.timing("exchange"):
                     self._start_remap(action, phase, piece, is_whole, may_block=is_whole)()
+            case LentRound(stage="compute"):
+                with state.timeline.computing(phase, action, part):
+                    self._start_round(action, phase)()
+            case LentRound():
+                self._start_round(action, phase)()
             case _ if action.scope == "overflow" and not state.work.overflow:
                 pass
             case Shuffle(vectors=count) if ownership.sector:

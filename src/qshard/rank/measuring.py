@@ -9,10 +9,7 @@ from qshard.arrays import Ints
 from qshard.errors import CorruptionError
 from qshard.kernels.state.projection import PROJECTION_UNIT, PROJECTIONS, project_grid
 from qshard.rank.padding import check_padding
-from qshard.rank.state import Digest, LocalState
-
-_MOST_ROUNDING = 1e-11
-"""Turning psi and turning it back moves it by about 1e-15."""
+from qshard.rank.state import MOST_TURNING_ERROR, Digest, LocalState
 
 
 @contextmanager
@@ -31,7 +28,7 @@ def measuring(state: LocalState, before: Digest, phases: Iterable[str]) -> Itera
         state.check_unchanged(before, "measured")
         return
     change = np.abs((_projection(state) - projection) * PROJECTION_UNIT).max()
-    if state.digest().unexplained or change > _MOST_ROUNDING:
+    if state.digest().unexplained or change > MOST_TURNING_ERROR:
         raise CorruptionError("the state is damaged: it changed while it was measured")
 
 

@@ -141,7 +141,7 @@ def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
             break
     for vector in vectors:
         state.scan(clear, vector)  # Padding must be zero, and no pass writes there.
-    state.work.copies[:] = 0  # Only all passes of a visit together leave this sum at zero.
+    state.forget_copies()  # Only all passes of a visit together leave their sums at zero.
     state.mesh.step = 0  # A pass may count an exchange without peers, and chunks carry that count.
     return 1 / fmean(slowness) if slowness else state.team.size
 

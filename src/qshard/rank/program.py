@@ -114,7 +114,8 @@ class Program:
             assert len(passes) == len(phase.passes)
             passes = for_one_shard(passes, self.plan.qubits // 2, shape)
         shape = shape.oriented(passes[0].transposed)
-        return bind(passes, Binding(run.layout, shape, ownership, phase.kind == "adjoint"))
+        is_adjoint = phase.kind == "adjoint"
+        return bind(passes, Binding(run.layout, shape, ownership, is_adjoint, run.loan))
 
 
 def _tapes_of(plan: Plan) -> tuple[AngleTape, AngleCombinations, AngleTape, DriftCheck | None]:

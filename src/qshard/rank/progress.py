@@ -14,7 +14,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from qshard.optimizers.settings import needs_gradient
-from qshard.placement.moves import PassRange, Remap
+from qshard.placement.moves import Action, Remap
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
 from qshard.progress import Progress
@@ -62,7 +62,7 @@ class Timeline:
         self.phase_s: float | None = None
         """How long the last of them will compute, if its own pace shows that."""
         self.requests = 0
-        self.passes: dict[tuple[str, PassRange], tuple[float, float]] = {}
+        self.passes: dict[tuple[str, Action], tuple[float, float]] = {}
         """Over all requests: how often each range of a phase has run, and its computing time."""
 
     def now(self) -> Usage:
@@ -73,7 +73,7 @@ class Timeline:
         self.entered, self.phase_s = (*self.entered, (phase, self.now())), None
 
     @contextmanager
-    def computing(self, phase: str, run: PassRange, part: Slice) -> Iterator[None]:
+    def computing(self, phase: str, run: Action, part: Slice) -> Iterator[None]:
         began_s = self.now().compute_s
         yield
         times, seconds = self.passes.get((phase, run), (0.0, 0.0))

@@ -51,7 +51,8 @@ def rehearse(state: LocalState, params: Floats) -> int:
             state.executor.run(schedule, phase)
             if schedule.tasks:  # The adjoint undoes the circuit, and might undo its mistakes too.
                 hashes.append(hash_of([*vectors, work.checksum]))
-        work.is_rehearsal, work.copies[:] = False, 0  # Made-up copies match no original.
+        work.is_rehearsal = False
+        state.forget_copies()
         memory_fault_point("handover.rehearsed", work.psi)
         digests = state.digest_sums()
         for lam in vectors[1:]:  # No sweep clears its padding.

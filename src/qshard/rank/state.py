@@ -12,6 +12,7 @@ from qshard import codec
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError, InputError
+from qshard.exchange.buffers import exchange_rectangles
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.replay import Replay
 from qshard.faults import INJECTED_DAMAGE, fault_context, fault_point
@@ -23,6 +24,7 @@ from qshard.kernels.state.digest import (
     checksum_of,
     digest_grid,
 )
+from qshard.kernels.state.projection import PROJECTION_UNIT
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
@@ -43,6 +45,8 @@ from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
 from qshard.sweeps.workspace import Workspace
 
+MOST_TURNING_ERROR = 1e-11
+"""Of a projection. Turning psi and turning it back moves it by about 1e-15."""
 _DOUBLES_PER_THREAD = 1 << 17
 """A plain trip through fewer than this is over before another thread could start."""
 
@@ -111,6 +115,7 @@ class LocalState:
             energy_sum=zero_sums(),
             stream=self._stream,
             exchange_buffers=self._exchange_buffers,
+            exchange_rectangles=self._exchange_rectangles,
             overlaps=len(set(mesh.machines)) > 1,
             overflow=(len(home) << shard_bits, overflow[0].start << shard_bits)
             if overflow
@@ -161,7 +166,9 @@ class LocalState:
     def sums(self) -> list[Any]:
         """List every array of the workspace but the vectors, in a fixed order."""
         fields = vars(self.work).items()
-        return arrays_in(*(value for name, value in fields if name not in ("team", "psi", "lam")))
+        return arrays_in(
+            *(value for name, value in fields if name not in ("team", "psi", "lam", "loans"))
+        )
 
     @property
     def point(self) -> tuple[Floats, Floats, bool]:
@@ -335,6 +342,12 @@ class LocalState:
         start = timed(self.mesh.exchange_buffers)
         return timed(start(self.team, sends, receives, in_background=in_background))
 
+    def _exchange_rectangles(self, sent: Ints, received: Ints, volume: int) -> Callable[[], None]:
+        """A `RectangleExchange` that charges its start and its wait to the exchange."""
+        timed = self.stopwatch.timing("exchange")
+        start = timed(exchange_rectangles)
+        return timed(start(self.mesh.exchanger, self.team, sent, received, volume, True))
+
     def scan(
         self, kernel: Any, values: Floats, *arguments: Any, threads: int | None = None
     ) -> None:
@@ -370,9 +383,16 @@ class LocalState:
         return digest
 
     def check_copies(self) -> None:
-        """When no copy of amplitudes is in use."""
-        if self.mesh.all_reduce(self.work.copies)[0]:
+        """Raise if a copy of amplitudes has changed. All ranks must call it, with none in use."""
+        work = self.work
+        totals = self.mesh.all_reduce(np.append(work.copies, work.projections))
+        if totals[0] or np.abs(totals[1:] * PROJECTION_UNIT).max() > MOST_TURNING_ERROR:
             raise CorruptionError("the state is damaged: a copy of it changed while it was used")
+        work.projections[:] = 0
+
+    def forget_copies(self) -> None:
+        """Start the check of copies anew, after passes on made-up amplitudes."""
+        self.work.copies[:] = self.work.projections[:] = 0
 
     def check_unchanged(self, before: Digest, while_it_was: str) -> None:
         """psi may have moved to another layout since."""

@@ -172,6 +172,7 @@ class Worker:
         """Enclose a stay at a pause point, which all ranks make at the same one."""
         with self._state.stopwatch.timing("exchange"):
             self._state.executor.settle()
+            self._state.work.loans.rounds.clear()  # A successor lacks them, so all lend them again.
             yield
             self._state.meet_new_ranks()
 

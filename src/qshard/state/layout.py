@@ -137,6 +137,11 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
         return layout
 
     @property
+    def lowest_before(self) -> tuple[int, ...]:
+        """The axes that the pass before it is planned to leave at the lowest bits."""
+        return self.lowest
+
+    @property
     def lowest_after(self) -> tuple[int, ...]:
         """The axes that the next pass is planned to find at the lowest bits."""
         return self.lowest
@@ -165,6 +170,11 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     def only_clears_lam(self) -> bool:
         """Whether an operator that adds to lam must leave this pass out."""
         return False
+
+    @property
+    def lent_stops(self) -> tuple[Any, ...]:
+        """The stops to which an operator's pass lends copies of psi, in rounds."""
+        return ()
 
     @property
     def turns_psi(self) -> bool:

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from qshard.placement.moves import Loan
 from qshard.state.layout import Layout, Shape
 from qshard.state.ownership import Ownership
 from qshard.state.sector_format import SectorFormat
@@ -16,6 +17,7 @@ class Binding(NamedTuple):
     """As planned. The placement may have other numbers of global bits, which `format` gives."""
     ownership: Ownership
     is_adjoint: bool = False
+    loan: Loan | None = None
 
     @property
     def shard_bits(self) -> int:

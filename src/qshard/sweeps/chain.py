@@ -25,5 +25,11 @@ class Chain:
             first = self._starts[index]
             self._sweeps[index].run(work, slice(max(start - first, 0), stop - first), part)
 
+    @property
+    def only(self) -> Sweep:
+        """Return the one sweep that it consists of."""
+        (sweep,) = self._sweeps
+        return sweep.only if isinstance(sweep, Chain) else sweep
+
     def refilled(self, integrals: SpinIntegrals) -> Sweep:
         return Chain(cast(Refillable, sweep).refilled(integrals) for sweep in self._sweeps)

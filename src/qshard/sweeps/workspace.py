@@ -9,8 +9,9 @@ import numpy as np
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arrays import Floats, Ints
 from qshard.kernels.state.digest import add_checksum
+from qshard.kernels.state.projection import PROJECTIONS
 from qshard.kernels.state.sums import TICKET_DOUBLES
-from qshard.kernels.team import Team
+from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import zero_sums
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.density_totals import DensityTotals
@@ -63,6 +64,40 @@ def _copy_own_buffer(
     return lambda: None
 
 
+class RectangleExchange(Protocol):
+    def __call__(self, sent: Ints, received: Ints, volume: int) -> Callable[[], None]:
+        """Send rectangles of memory to other ranks, and fill others, in the background.
+
+        Each is a row of its peer, address, height, width and stride, all in doubles. The peer
+        lists as many doubles, in the same order. `volume` is what the mean rank sends, alike on
+        all. Otherwise it is as a `BufferExchange`.
+        """
+
+
+@dataclass
+class OpenRound:
+    """A round of lent psi that has not been taken back."""
+
+    work: "Workspace"
+    """Its buffers, and what its blocks have summed."""
+    stages: int = 0
+    """So many have been started."""
+
+
+@dataclass
+class Loans:
+    """What a rank holds for lending psi. A successor needs none of it."""
+
+    rounds: dict[int, OpenRound] = field(default_factory=dict)
+    _buffers: Floats | None = None
+
+    def memory(self, doubles: int) -> Floats:
+        """Return the same buffers every time."""
+        if self._buffers is None:
+            self._buffers = allocate(doubles)
+        return self._buffers
+
+
 @dataclass
 class Workspace:
     """A rank's shards. Vectors are aligned to cache lines."""
@@ -97,6 +132,8 @@ class Workspace:
     rank: int = 0
     """Sweeps of a sector ask the ownership what this rank's vectors hold."""
     exchange_buffers: BufferExchange = _copy_own_buffer
+    exchange_rectangles: RectangleExchange | None = None
+    loans: Loans = field(default_factory=Loans)
     defer_rounds: Callable[..., None] | None = None
     """If given, a direct pass calls this in place of `borrow`. Its last round then ends later."""
     overlaps: bool = False
@@ -107,9 +144,11 @@ class Workspace:
     """This rank's share of psi's checksum, which gate passes keep up unless they are adjoint."""
     copies: Ints = field(default_factory=lambda: np.zeros(1, np.int64))
     """The checksums of the copies that operators have made, less those after their last use."""
+    projections: Ints = field(default_factory=lambda: np.zeros(PROJECTIONS, np.int64))
+    """Those of the copies of psi that were turned and turned back, less those of their sources."""
 
     def note_copy(self, values: Floats, sign: int) -> None:
-        """With the sign 1 for a copy or its source, and -1 after the copy's last use."""
+        """With the sign 1 for each copy of the values, and -1 after a copy's last use."""
         threads = 1 + len(values) // (2 * TICKET_DOUBLES)
         self.team.run(add_checksum, values, sign, self.copies, threads=threads)
 

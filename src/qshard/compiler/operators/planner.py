@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from qshard.arithmetic.lent import LentPass
 from qshard.arithmetic.operations import Flip
 from qshard.arithmetic.operator_passes import (
     ClearPass,
@@ -27,13 +28,19 @@ from qshard.compiler.operators.electron_tours import plan_electron_tour, tile_to
 from qshard.compiler.operators.encodings import to_jordan_wigner
 from qshard.compiler.operators.excitations import Excitations, find_excitations, usual_spins
 from qshard.compiler.operators.flip_tiles import FlipGroup, fill_layout, plan_groups
+from qshard.compiler.operators.lent_stops import Lending, choose_lending, plan_lent_pass
 from qshard.compiler.operators.parity_frames import ModePass, ParityAxes, in_parity_frames
-from qshard.compiler.operators.rotated_tours import choose_rotated_tour, is_large_enough
+from qshard.compiler.operators.rotated_tours import (
+    RotatedTour,
+    choose_rotated_tour,
+    is_large_enough,
+)
 from qshard.compiler.operators.rotated_visits import plan_visits
 from qshard.compiler.operators.tile_order import PlacedTile
 from qshard.compiler.recent import remembered
 from qshard.model.pauli import PauliSum
 from qshard.numerics.gf2 import units
+from qshard.placement.costs import PLANNED
 from qshard.placement.placement import smallest_turning_shard_bits
 from qshard.state.layout import Shape, mask_of, members_of
 
@@ -43,6 +50,8 @@ _MOST_PACKED_SHARD_BITS = 17
 _FEWEST_AXES = 13
 _DOUBLES_A_QUBIT = 6
 """With fewer axes or double excitations, as in S^2 or a lattice, Pauli passes are quicker."""
+_LEAST_HOME_GAIN = PLANNED.sent_nanoseconds / 4
+"""A smaller one is not worth a second search for stages."""
 
 Tour: TypeAlias = Literal["closed", "open"]
 """A closed tour ends in the layout that it is entered from, which suits an adjoint sweep. An open
@@ -53,7 +62,7 @@ _Applying: TypeAlias = FramePass | PauliPass | ModePass
 class HamiltonianPlan(Struct, frozen=True):
     """The passes of one operator, and the change of basis that they need first."""
 
-    passes: tuple[HamiltonianPass | VisitPass, ...]
+    passes: tuple[HamiltonianPass | VisitPass | LentPass, ...]
     basis_change: tuple[Flip, ...] = ()
     """The passes apply the operator to the state as it is after these operations."""
     cleanup: float = 0.0
@@ -91,10 +100,12 @@ def plan_hamiltonian(
     unit: float = 1.0,
     is_filled: bool = True,
     keeps_basis: bool = False,
+    spare_doubles: int = 0,
 ) -> HamiltonianPlan:
     """Return passes for all terms but the constant, which start with `entry_global_mask` global.
 
     Unless the state `is_filled`, they are of the kinds that skip its blocks of zeros.
+    psi may be lent to the stops if each rank has enough `spare_doubles` of memory.
     """
     terms = terms_of(operator, shape)
     basis_change, terms = ((), terms) if keeps_basis else to_jordan_wigner(terms, shape)
@@ -102,6 +113,8 @@ def plan_hamiltonian(
     if basis_change and is_tour:
         entry_global_mask = plan_stages(basis_change, shape)[-1].global_mask
     entry = flip_tiles.global_set((1 << shape.qubits) - 1, shape, entry_global_mask)
+    if spare_doubles and is_filled and (lent := _lent(terms, shape, entry, unit, spare_doubles)):
+        return HamiltonianPlan((lent[0],), basis_change, lent[1])
     passes: list[_Applying]
     if shares := list(_shares(terms, shape, entry, unit, is_filled)):
         passes = list(_molecular_passes(shares, shape))
@@ -122,22 +135,50 @@ class HomeGain(NamedTuple):
     """For one double of a closed tour."""
 
 
-def home_gain(operator: PauliSum, shape: Shape, home: int, unit: float) -> HomeGain:
+def home_gain(
+    operator: PauliSum, shape: Shape, home: int, unit: float, spare_doubles: int
+) -> HomeGain:
     """Compare `home` with one that has a whole spin local, and so can be a stop of the tour."""
     if not (shape.global_bits and is_large_enough(shape)):
         return HomeGain()
     basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
-    found = find_excitations(terms, shape, usual_spins(terms), unit)
-    if basis_change or len(found.parts) > 1 or len(found.doubles) <= _fewest_doubles(shape):
+    if basis_change or not (found := _real_molecule(terms, shape, unit)):
         return HomeGain()
     spins = found.spins
     if not all(home & spin for spin in spins) or spins[1].bit_count() < shape.global_bits:
         return HomeGain()
     aligned = sum(units(spins[1])[: shape.global_bits])
-    usual, better = (choose_rotated_tour(found, shape, own) for own in (home, aligned))
-    if not (usual and better and len(better.stops) < len(usual.stops)):
-        return HomeGain()
-    return HomeGain(tuple(spins), usual.nanoseconds - better.nanoseconds)
+    usual, better = (_quickest(found, shape, own, spare_doubles) for own in (home, aligned))
+    gain = usual.nanoseconds - better.nanoseconds if usual and better else 0.0
+    return HomeGain(tuple(spins), gain) if gain > _LEAST_HOME_GAIN else HomeGain()
+
+
+def _real_molecule(terms: Terms, shape: Shape, unit: float) -> Excitations | None:
+    """Return the excitations that keep each spin's count, if they are many and real."""
+    if len(terms) <= _fewest_doubles(shape):
+        return None
+    found = find_excitations(terms, shape, usual_spins(terms), unit)
+    return found if len(found.parts) == 1 and len(found.doubles) > _fewest_doubles(shape) else None
+
+
+def _quickest(
+    found: Excitations, shape: Shape, home: int, spare_doubles: int
+) -> RotatedTour | Lending | None:
+    """Choose between the ways through rotated bases, unless electron passes beat the tour."""
+    if not (tour := choose_rotated_tour(found, shape, home)):
+        return None
+    lending = choose_lending(found, shape, home, spare_doubles)
+    return lending if lending and lending.nanoseconds < tour.nanoseconds else tour
+
+
+def _lent(
+    terms: Terms, shape: Shape, home: int, unit: float, spare_doubles: int
+) -> tuple[LentPass, float] | None:
+    """Return the pass that lends psi, with its clean-up, if that is the quickest way."""
+    if not (is_large_enough(shape) and (found := _real_molecule(terms, shape, unit))):
+        return None
+    chosen = _quickest(found, shape, home, spare_doubles)
+    return plan_lent_pass(found, chosen, shape, home, unit) if isinstance(chosen, Lending) else None
 
 
 def _fewest_doubles(shape: Shape) -> int:

@@ -34,10 +34,10 @@ def column_trip_counts(trips: int) -> WorkOfADouble:
 def block_counts(blocks: Iterable[SpinBlock], vectors: int) -> WorkOfADouble:
     for block in blocks:
         yield "band trips", _TRIPS_FOR_A_BLOCK
-        yield from _chain_counts(block.bases, block.orbitals.bit_count(), 2 * vectors - 1)
+        yield from chain_counts(block.bases, block.orbitals.bit_count(), 2 * vectors - 1)
 
 
-def _chain_counts(bases: Iterable[RotatedBasis], orbitals: int, journeys: int) -> WorkOfADouble:
+def chain_counts(bases: Iterable[RotatedBasis], orbitals: int, journeys: int) -> WorkOfADouble:
     for basis in bases:
         yield "rotated layers", journeys * len(basis.layers)
         if basis.within is not None:
@@ -54,7 +54,7 @@ def _band_counts(band_pass: BandPass, vectors: int) -> WorkOfADouble:
 
 def _turn_counts(turn_pass: TurnPass, vectors: int) -> WorkOfADouble:
     yield from column_trip_counts(vectors)
-    yield from _chain_counts(turn_pass.bases, turn_pass.matrix.rows.bit_count(), vectors)
+    yield from chain_counts(turn_pass.bases, turn_pass.matrix.rows.bit_count(), vectors)
 
 
 def _band_work(band_pass: BandPass, site: Site) -> WorkCounts:

@@ -14,7 +14,7 @@ from qshard.arrays import Floats, Ints
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import eliminate
 from qshard.placement.costs import WorkCounts
-from qshard.placement.moves import PassRange
+from qshard.placement.moves import Loan, PassRange
 from qshard.placement.routes import Routes, Transmission
 from qshard.state.layout import Layout, Parities, Pass, Shape
 from qshard.state.ownership import Ownership
@@ -126,6 +126,7 @@ class Site(NamedTuple):
     layout: Layout
     """When it starts."""
     holdings: Holdings
+    loan: Loan | None = None
 
     @property
     def ownership(self) -> Ownership:
@@ -157,6 +158,8 @@ class Row(Generic[P]):
     """For all threads of the fullest rank, if the usual few MiB a thread may not be enough."""
     scratch_by_rank: Callable[[P, PassSetting], list[int]] | None = None
     """The same for each rank of a sector, if some need much less."""
+    held_doubles: Callable[[P, PassSetting], int] = lambda *_: 0
+    """What each rank holds for it beside that, and shares with no other pass."""
     coupled_bits: Callable[[P, Site], int]
     """Those that no slice may fix. With a global one among them the pass is not sliced at all."""
     kernels: tuple[str, ...]
@@ -183,13 +186,13 @@ def squeezed(doubles: Floats, non_zero: Floats) -> Floats:
 def single_passes(run: PassRange, phase: Phase) -> Iterator[PassRange]:
     layout = run.layout
     for index in range(run.start, run.stop):
-        yield PassRange(index, index + 1, layout, run.scope)
+        yield PassRange(index, index + 1, layout, run.scope, run.loan)
         layout = phase.passes[index].layout_after(layout)
 
 
 def sites_of(run: PassRange, phase: Phase, holdings: Holdings) -> Iterator[tuple[Pass, Site]]:
     for one in single_passes(run, phase):
-        yield phase.passes[one.start], Site(phase, one.layout, holdings)
+        yield phase.passes[one.start], Site(phase, one.layout, holdings, run.loan)
 
 
 def one_trip(each: Pass, site: Site) -> WorkCounts:

@@ -12,7 +12,16 @@ from msgspec.structs import replace
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs, Rates
 from qshard.placement.hops import HopChooser
-from qshard.placement.moves import Action, PassRange, Remap, Shuffle, SpinSwap
+from qshard.placement.lending.rounds import deal_of
+from qshard.placement.moves import (
+    Action,
+    LentRound,
+    PassRange,
+    Remap,
+    Shuffle,
+    SpinSwap,
+    stages_of,
+)
 from qshard.placement.passes.row import Site, single_passes
 from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
@@ -92,8 +101,12 @@ class PhaseScheduler:
 
     def _tasks(self, actions: Iterable[Action], phase: Phase) -> Iterator[Task[Action]]:
         for action in actions:
+            assert not isinstance(action, LentRound)
             if not isinstance(action, PassRange):
                 yield self._move(action, phase)
+                continue
+            if phase.lent_stops:
+                yield from self._lent_rounds(action, phase)
                 continue
             every = single_passes(action, phase)
             for run in (list(run) for _, run in groupby(every, lambda k: bool(_flips(k, phase)))):
@@ -103,7 +116,24 @@ class PhaseScheduler:
                 else:
                     yield from (self._pass(one, phase) for one in run)
 
-    def _task(self, action: Action, phase: Phase, touched: int, depth: int) -> Task[Action]:
+    def _lent_rounds(self, run: PassRange, phase: Phase) -> Iterator[Task[Action]]:
+        """Make a task of each stage. Rounds keep to their buffers, and are added in order."""
+        dealt, pairs = deal_of(run, phase, self._ownership), run.loan.pairs if run.loan else 1
+        for number, own in enumerate(dealt.rounds):
+            pair = Buffer(f"pair {dealt.pair_of(number, pairs)}")
+            share = max(int(own.lent.max()), int(own.borrowed.max())) / self._doubles
+            for stage in stages_of(own.travels):
+                action = LentRound(run, number, stage)
+                if stage in ("send", "return"):
+                    idle = share * self._costs.idle_nanoseconds
+                    yield Task(action, (pair,), link_nanoseconds=idle)
+                else:
+                    nanoseconds = self.workload.nanoseconds(action, phase)
+                    yield Task(action, (pair, Buffer(stage)), nanoseconds=nanoseconds)
+
+    def _task(
+        self, action: Remap | Shuffle | PassRange, phase: Phase, touched: int, depth: int
+    ) -> Task[Action]:
         """Make a task for the cores. Overflow shards are too small a part to be worth cutting."""
         vectors = phase.vectors if isinstance(action, PassRange) else action.vectors
         scopes = ("home", "overflow") if action.scope == "all" else (action.scope,)

@@ -1,13 +1,11 @@
 """The schedule inside a pass that borrows amplitudes from other ranks, a round at a time."""
 
 from functools import lru_cache
-from typing import Literal, TypeAlias
 
+from qshard.placement.moves import RoundStage
 from qshard.placement.schedule.queues import schedule
 from qshard.placement.schedule.tasks import Buffer, Task, WorkSchedule
 from qshard.placement.streaming import Results
-
-RoundStage: TypeAlias = Literal["lend", "send", "compute", "return", "take back"]
 
 
 @lru_cache(64)

@@ -1,0 +1,138 @@
+"""Chooses the stops to which psi is lent, if a rank has memory for their blocks.
+
+One stop that turns all rows is enough while its blocks are small beside a shard. Otherwise three
+stops leave disjoint sets of rows unturned, and a fourth takes the rows' own terms. A stop sends
+nothing if it fixes all of home's global qubits, and less if it fixes some.
+"""
+
+from collections.abc import Iterator
+from itertools import accumulate, cycle
+from math import comb
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from qshard.arithmetic.lent import CountedModes, LentPass, LentStop
+from qshard.arithmetic.rotated import RotatedTerms
+from qshard.compiler.operators import rotated_tours
+from qshard.compiler.operators.excitations import Excitations
+from qshard.compiler.operators.rotated_tours import RotatedTour, Visit
+from qshard.compiler.operators.rotated_visits import fit_tour
+from qshard.numerics.gf2 import units
+from qshard.placement.costs import PLANNED
+from qshard.placement.lending.blocks import largest_block
+from qshard.placement.passes.lent import MOVES_A_BLOCK
+from qshard.placement.planned_rates import PLANNED_RATES
+from qshard.state.layout import Shape, members_of
+
+_MOST_SHARE, _USUAL_SHARE = 0.36, 1 / 6
+"""Of a shard, in the largest block. Larger blocks could not be dealt evenly, in several rounds."""
+_BUFFERS = 4
+"""Spare memory must hold so many largest blocks. A run goes on with half as many."""
+_TAIL_SHARE = 1 / 3
+"""The lowest counts share their blocks, up to this part of the strings of the commonest count."""
+_FEWEST_MODES, _SPARE_BITS = 6, 6
+
+
+class Lending(NamedTuple):
+    """Stops without their terms, the visits that stand for them, and their time for one double."""
+
+    stops: list[LentStop]
+    tour: RotatedTour
+    nanoseconds: float
+
+
+def useful_spare_doubles(shape: Shape, doubles: int) -> int:
+    """Round spare memory down, so that similar machines share their plans."""
+    useful = min(doubles, int(_BUFFERS * _MOST_SHARE * (1 << shape.shard_bits)))
+    ignored = max(0, useful.bit_length() - _SPARE_BITS)
+    return useful >> ignored << ignored if rotated_tours.is_large_enough(shape) else 0
+
+
+def choose_lending(
+    found: Excitations, shape: Shape, home: int, spare_doubles: int
+) -> Lending | None:
+    """Return the quickest stops whose blocks fit, if the operator is nothing but a molecule."""
+    spins, shard = found.spins, 1 << shape.shard_bits
+    modes = sum(spins) // (sum(spins) & -sum(spins))
+    is_molecule = not (len(found.rest) or modes & modes + 1)
+    if not (is_molecule and shape.global_bits and spins[1].bit_count() >= _FEWEST_MODES):
+        return None
+    most = min(int(_MOST_SHARE * shard), spare_doubles // _BUFFERS)
+    options = [
+        _priced(stops, shape, home)
+        for rows, columns in (spins, spins[::-1])
+        for stops in _fitting_stops(rows, columns, home, most, int(_USUAL_SHARE * shard))
+    ]
+    return min(options, key=lambda option: option.nanoseconds, default=None)
+
+
+def _fitting_stops(
+    rows: int, columns: int, home: int, most: int, usual: int
+) -> Iterator[list[LentStop]]:
+    """Yield one stop, or else those that leave fewest rows unturned for blocks of a usual size."""
+    sizes = range(rows.bit_count() // 3 + 1)
+    for size in sizes:
+        stops = _stops(rows, columns, home, size)
+        largest = max(largest_block(stop.rows, stop.columns) for stop in stops)
+        if largest <= (min(most, usual) if 0 < size < sizes[-1] else most):
+            yield stops
+            return
+
+
+def _stops(rows: int, columns: int, home: int, size: int) -> list[LentStop]:
+    """Leave so many rows unturned at each stop. Home's global qubits go together."""
+    if not size:
+        return [_stop(rows, columns, 0)]
+    row_order, column_order = (units(spin & home) + units(spin & ~home) for spin in (rows, columns))
+    fixed_columns = sum(column_order[:size]) | columns & home
+    unturned = (sum(row_order[first : first + size]) for first in range(0, 3 * size, size))
+    return [_stop(columns, rows, fixed_columns), *(_stop(rows, columns, own) for own in unturned)]
+
+
+def _stop(rows: int, columns: int, fixed: int) -> LentStop:
+    return LentStop(rows=_counted(rows & ~fixed), columns=_counted(columns), row_spin=rows)
+
+
+def _counted(modes: int) -> CountedModes:
+    size = modes.bit_count()
+    totals = accumulate(comb(size, count) for count in range(size))
+    tail = max(1, sum(total <= _TAIL_SHARE * comb(size, size // 2) for total in totals))
+    return CountedModes(modes, tuple(sorted({0, *range(tail, size + 2 - tail), size + 1})))
+
+
+def _priced(stops: list[LentStop], shape: Shape, home: int) -> Lending:
+    rows, columns = stops[-1].row_spin, stops[-1].columns.modes
+    turned = [stop.rows.modes for stop in stops if stop.row_spin == rows]
+    bases = -(-comb(rows.bit_count(), 2) // (turned[0].bit_count() - 1) // len(turned))
+    visits = [Visit(number, own, columns, bases) for number, own in enumerate(turned)]
+    tour = RotatedTour([rows & ~own for own in turned], [], rows, columns, visits)
+    total = rotated_tours.rotated_nanoseconds(tour)
+    for stop in stops:
+        moving = stop.rows.modes | stop.columns.modes
+        blocks = (len(stop.rows.bounds) - 1) * (len(stop.columns.bounds) - 1)
+        total += PLANNED.remap_nanoseconds(2, (moving & home).bit_count())
+        total += PLANNED_RATES["moves"] * MOVES_A_BLOCK * blocks / (1 << moving.bit_count())
+    return Lending(stops, tour, total)
+
+
+def plan_lent_pass(
+    found: Excitations, lending: Lending, shape: Shape, home: int, unit: float
+) -> tuple[LentPass, float] | None:
+    """Return the pass and a bound on what its weights miss, or None if that is too much.
+
+    The first two stops run side by side, so the last ones take the columns' own terms.
+    """
+    tour, stops = lending.tour, lending.stops
+    if not (fitted := fit_tour(found, tour, shape, unit)):
+        return None
+    terms = [RotatedTerms(row_bases=fitted.chains[visit.stop]) for visit in tour.visits]
+    terms[-1] = replace(terms[-1], constant=fitted.constant, weight=fitted.weight)
+    hosts = cycle(range(len(terms))[:-3:-1])
+    for block, host in zip(fitted.blocks[tour.column_spin], hosts, strict=False):
+        terms[host] = replace(terms[host], column_blocks=(*terms[host].column_blocks, block))
+    if len(stops) > 1:
+        terms.insert(0, RotatedTerms(column_blocks=fitted.blocks[tour.row_spin]))
+    filled = tuple(replace(stop, terms=own) for stop, own in zip(stops, terms, strict=True))
+    run_axes = members_of(tour.column_spin & ~home)
+    return LentPass(tile=0, stops=filled, run_axes=run_axes), fitted.left.cleanup

@@ -1,0 +1,61 @@
+"""Copies pieces of blocks out of psi, and adds their results to lam.
+
+A piece is a rectangle in a buffer. In the vector, its entry (i, j) lies at a corner plus the
+offsets of row i and of column j. Pieces that share cache lines form a group, and a ticket takes a
+few rows or columns of all pieces of a group, so that each line comes from memory once.
+"""
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.team import finish, take
+from qshard.numerics.jit import entry
+
+CORNER, FIRST_ROW, HEIGHT, FIRST_COLUMN, WIDTH, START, STRIDE = range(7)
+"""The words of a piece. The last two place it in the buffers."""
+FIRST_TICKET, FIRST_PIECE, LINES_A_TICKET = range(3)
+"""The rows of the table of groups. A last column closes the first two."""
+
+
+@entry("void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[::1], b1, b1)")
+def move_pieces(
+    tickets: Ints,
+    thread: int,
+    vector: Floats,
+    buffers: Floats,
+    pieces: Ints,
+    groups: Ints,
+    rows: Ints,
+    columns: Ints,
+    by_rows: bool,
+    adds: bool,
+) -> None:
+    """If it `adds`, each piece lies at the same place in the other half of the buffers."""
+    shift, group = len(buffers) // 2 if adds else 0, 0
+    while True:
+        ticket = take(tickets)
+        if ticket >= groups[FIRST_TICKET, groups.shape[1] - 1]:
+            return
+        while groups[FIRST_TICKET, group + 1] <= ticket:
+            group += 1
+        first = (ticket - groups[FIRST_TICKET, group]) * groups[LINES_A_TICKET, group]
+        end = first + groups[LINES_A_TICKET, group]
+        for number in range(groups[FIRST_PIECE, group], groups[FIRST_PIECE, group + 1]):
+            piece = pieces[number]
+            top, bottom, left, right = 0, piece[HEIGHT], 0, piece[WIDTH]
+            if by_rows:
+                top, bottom = first, min(end, bottom)
+            else:
+                left, right = first, min(end, right)
+            offsets = columns[piece[FIRST_COLUMN] + left : piece[FIRST_COLUMN] + right]
+            start = (piece[START] + shift) % len(buffers) + left
+            for row in range(top, bottom):
+                scattered = vector[piece[CORNER] + rows[piece[FIRST_ROW] + row] :]
+                line = buffers[start + row * piece[STRIDE] :]
+                if adds:
+                    for column in range(len(offsets)):
+                        scattered[np.uint64(offsets[column])] += line[column]
+                else:
+                    for column in range(len(offsets)):
+                        line[column] = scattered[np.uint64(offsets[column])]
+        finish(tickets)

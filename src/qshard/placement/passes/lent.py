@@ -1,0 +1,139 @@
+"""The row of the pass that lends psi to its stops, and the costs of each of its rounds' stages."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+
+from qshard.arithmetic.lent import LentPass, LentStop
+from qshard.arithmetic.plan import Phase
+from qshard.arrays import Floats
+from qshard.placement.costs import WorkCounts
+from qshard.placement.lending.blocks import BlockList, string_counts
+from qshard.placement.lending.rounds import Deal, DealtRound, deal, deal_of, least_loan
+from qshard.placement.moves import LentRound, RoundStage
+from qshard.placement.passes.rotated_full import (
+    block_counts,
+    chain_counts,
+    column_trip_counts,
+    hop_counts,
+)
+from qshard.placement.passes.rotated_work import WorkOfADouble
+from qshard.placement.passes.row import Holdings, PassSetting, Row, Site, never_sliced
+from qshard.placement.rotated_scratch import stop_doubles
+from qshard.placement.routes import Routes, Transmission
+from qshard.state.ownership import Ownership
+
+_MOVES_TO_LEND, _MOVES_TO_ADD, _MOVES_TO_CHECK = 1.5, 2.0, 1.5
+"""For a double: to gather it, to add its result, and for its copy's checksum and projection."""
+MOVES_A_BLOCK = 250e3
+"""Starting the kernels on a block takes as long as moving so many doubles."""
+_PIECE_DOUBLES = 14
+"""Of tables, for a piece that a rank lends and one that it borrows."""
+
+
+def _stop_counts(stop: LentStop, vectors: int) -> WorkOfADouble:
+    """Count the work on a copy of one double. Only psi is turned on the way out."""
+    bases, journeys = stop.terms.row_bases, 1 + vectors
+    steps = sum(bool(basis.layers) for basis in bases)
+    yield "rotated ends", journeys
+    yield "moves", _MOVES_TO_CHECK
+    yield from column_trip_counts(bool(steps) + vectors * steps)
+    yield from chain_counts(bases, stop.rows.modes.bit_count(), journeys)
+    for _ in (basis for basis in bases if basis.between is not None):
+        yield "band trips", 1
+        yield from hop_counts("rotated products", stop.columns.modes.bit_count())
+    yield from block_counts(stop.terms.column_blocks, vectors)
+
+
+def _deal_at(stored: LentPass, site: Site) -> Deal:
+    return deal(stored.stops, site.layout, site.ownership, site.loan)
+
+
+def stage_work(action: LentRound, phase: Phase, holdings: Holdings) -> WorkCounts:
+    """Count the work of one stage of a round."""
+    own = deal_of(action.run, phase, holdings.ownership).rounds[action.number]
+    return _stage_work(phase.lent_stops, own, phase.vectors, action.stage)
+
+
+def _stage_work(
+    stops: Sequence[LentStop], own: DealtRound, vectors: int, stage: RoundStage
+) -> WorkCounts:
+    lent, borrowed = own.lent.astype(float), own.borrowed.astype(float)
+    if stage == "compute":
+        counts = _stop_counts(stops[own.stop], vectors)
+        yield from ((kind, count * borrowed) for kind, count in counts)
+        blocks = np.bincount(own.borrowers, minlength=len(borrowed))
+        yield "moves", MOVES_A_BLOCK * blocks.astype(float)
+    elif stage in ("lend", "take back"):
+        yield "moves", (_MOVES_TO_LEND if stage == "lend" else _MOVES_TO_ADD) * lent
+
+
+def _work(stored: LentPass, site: Site) -> WorkCounts:
+    yield "moves", (1 + _MOVES_TO_CHECK) * site.holdings.doubles
+    for own in _deal_at(stored, site).rounds:
+        for stage in "lend", "compute", "take back":
+            yield from _stage_work(stored.stops, own, site.phase.vectors, stage)
+
+
+def _leaving(
+    dealt: Deal, own: DealtRound, ownership: Ownership, routes: Routes
+) -> tuple[Floats, Floats]:
+    """Return each rank's volumes of a round that leave its machine: of psi, and of results."""
+    shards = routes.shards_beside[own.borrowers]
+    blocks = BlockList(*(array[:, None] for array in own.blocks))
+    staying = dealt.stops[own.stop].piece_sizes(blocks, shards) * (shards >= 0)
+    ranks, unit = ownership.ranks, ownership.most_doubles
+    kept = np.bincount(routes.owners[shards].ravel(), staying.ravel(), ranks)
+    near = np.bincount(own.borrowers, staying.sum(axis=1), ranks)
+    return (own.lent - kept) / unit, (own.borrowed - near) / unit
+
+
+def stage_sent(action: LentRound, phase: Phase, holdings: Holdings, routes: Routes) -> Transmission:
+    """Return what a round sends one way. A link takes as long as for the fuller direction."""
+    dealt = deal_of(action.run, phase, holdings.ownership)
+    own = dealt.rounds[action.number]
+    volumes = np.maximum(*_leaving(dealt, own, holdings.ownership, routes))
+    return Transmission(volumes, _peers(dealt, own, routes))
+
+
+def _peers(dealt: Deal, own: DealtRound, routes: Routes) -> int:
+    return routes.peers(int(np.count_nonzero(dealt.stops[own.stop].families == 0)) - 1)
+
+
+def _sent(stored: LentPass, site: Site, routes: Routes) -> Iterator[Transmission]:
+    dealt = _deal_at(stored, site)
+    for own in (own for own in dealt.rounds if own.travels):
+        for volumes in _leaving(dealt, own, site.ownership, routes)[: site.phase.vectors]:
+            yield Transmission(volumes, _peers(dealt, own, routes))
+
+
+def _scratch(stored: LentPass, setting: PassSetting) -> int:
+    sides = ((stop.rows, stop.columns) for stop in stored.stops)
+    largest = ([max(string_counts(side)) for side in both] for both in sides)
+    return max(stop_doubles(setting.threads, height, width) for height, width in largest)
+
+
+def _held(stored: LentPass, setting: PassSetting) -> int:
+    """Count the least buffers, and a rank's tables: of its pieces, and of the sides' strings."""
+    ownership, tables = setting.ownership, 0
+    for stop in stored.stops:
+        moving = (stop.rows.modes | stop.columns.modes).bit_count()
+        groups = (len(stop.rows.bounds) - 1) * (len(stop.columns.bounds) - 1)
+        shards = ownership.most_doubles >> ownership.shard_bits
+        tables += _PIECE_DOUBLES * groups * shards << setting.shape.axes - moving
+    return least_loan(stored.stops, ownership).bytes // 8 + tables
+
+
+ROWS: list[Row[Any]] = [
+    Row(
+        kind=LentPass,
+        sweep="qshard.sweeps.lending.sweep:LentSweep",
+        work=_work,
+        sent=_sent,
+        scratch_doubles=_scratch,
+        held_doubles=_held,
+        coupled_bits=never_sliced,
+        kernels=("qshard.kernels.rotated.trips:run_trips",),
+    )
+]

@@ -1,0 +1,1 @@
+"""Runs the pass that lends psi to the stops of a Hamiltonian."""

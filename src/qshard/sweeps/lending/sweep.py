@@ -1,0 +1,183 @@
+"""Runs a `LentPass`, one stage of one round at a time.
+
+Only taking a round back changes the rank's vectors and sums. So rounds that are under way can be
+dropped at any pause point, and a rank that finds one missing lends it again.
+
+All copies of psi together must end with its checksum and its projection, once for each stop.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+import numpy as np
+
+from qshard.arithmetic.lent import LentPass, LentStop
+from qshard.arrays import Floats, Ints
+from qshard.kernels.hamiltonian.pieces import move_pieces
+from qshard.kernels.state.digest import KEY_MULTIPLIER
+from qshard.kernels.state.projection import project_grid
+from qshard.kernels.state.sums import TICKET_DOUBLES, clear
+from qshard.numerics.bit_tables import deposit_bits, extract_bits
+from qshard.numerics.seals import sealed_cache
+from qshard.placement.lending.blocks import StopBlocks
+from qshard.placement.lending.rounds import deal, least_loan
+from qshard.placement.moves import RoundStage, stages_of
+from qshard.state.layout import Layout, members_of
+from qshard.state.slices import WHOLE, Slice
+from qshard.sweeps.binding import Binding
+from qshard.sweeps.lending.pieces import RoundTables, round_tables
+from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix, sign_masks
+from qshard.sweeps.workspace import ALL_PASSES, OpenRound, Workspace
+
+_SUMS = "energy_sum", "lam_sum", "copies", "projections"
+
+
+class _BoundStop:
+    """A stop's tables. The strings of its sides are listed by group, as logical indices."""
+
+    def __init__(self, stop: LentStop, blocks: StopBlocks, layout: Layout) -> None:
+        self._layout, sides = layout, (blocks.rows, blocks.columns)
+        self.offsets = [side.offsets() for side in sides]
+        self._rows, self._columns = (
+            [deposit_bits(side.indices(group, offsets), layout) for group in range(len(side.sizes))]
+            for side, offsets in zip(sides, self.offsets, strict=True)
+        )
+        self._modes = rows, columns = members_of(stop.row_spin), members_of(stop.columns.modes)
+        self._kernels = [
+            RotatedStop(stop.terms, len(rows), len(columns), extract_bits(strings, columns))
+            for strings in self._columns
+        ]
+        self._matrix = sealed_cache()(self._make_matrix)
+        self.scratch_doubles = max(kernel.scratch_doubles for kernel in self._kernels)
+
+    def compute(self, work: Workspace, start: int, block: tuple[int, int, int]) -> None:
+        """Apply the terms to one block of the copy in `work.psi`, and then project that."""
+        fixed, row_group, column_group = block
+        matrix, row_keys = self._matrix(start, fixed, row_group)
+        column_keys = self._columns[column_group] * KEY_MULTIPLIER
+        own = slice(start, start + len(row_keys) * len(column_keys))
+        if work.psi[start] or work.psi[own].any():
+            self._kernels[column_group].run(work, [matrix], overwrites=True)
+            starts = np.arange(own.start, own.stop, len(column_keys))
+            _project(work, starts, row_keys, column_keys, work.projections)
+        elif work.lam is not None:
+            work.lam[own] = 0.0
+
+    def _make_matrix(self, start: int, fixed: int, row_group: int) -> tuple[StringMatrix, Ints]:
+        indices = deposit_bits(np.array([fixed]), self._layout) | self._rows[row_group]
+        strings = extract_bits(indices, self._modes[0])
+        matrix = StringMatrix(start, strings, sign_masks(strings, *self._modes))
+        return matrix, indices * KEY_MULTIPLIER
+
+
+class LentSweep:
+    """A `LentPass`, bound to a layout and to the size of its buffers."""
+
+    length = 1
+
+    def __init__(self, stored: LentPass, binding: Binding) -> None:
+        self._layout, self._ownership = binding.layout, binding.ownership
+        self._loan = binding.loan or least_loan(stored.stops, binding.ownership)
+        self._deal = deal(stored.stops, binding.layout, binding.ownership, self._loan)
+        stops = zip(stored.stops, self._deal.stops, strict=True)
+        self._stops = [_BoundStop(stop, blocks, binding.layout) for stop, blocks in stops]
+        self._tables = sealed_cache()(self._make_tables)
+        self.scratch_doubles = max(stop.scratch_doubles for stop in self._stops)
+
+    def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        for number in range(len(self._deal.rounds)):
+            self.start(work, number, "take back")()
+
+    def start(self, work: Workspace, number: int, stage: RoundStage) -> Callable[[], None]:
+        """Start a stage, after any earlier ones that its round lacks. Return what finishes it."""
+        stages = stages_of(self._deal.rounds[number].travels)
+        if number not in work.loans.rounds:
+            work.loans.rounds[number] = OpenRound(self._borrowing(work, number))
+        begun = work.loans.rounds[number]
+        for missing in stages[begun.stages : stages.index(stage)]:
+            self._start(work, number, missing)()
+        begun.stages = stages.index(stage) + 1
+        return self._start(work, number, stage)
+
+    def _make_tables(self, rank: int, number: int) -> RoundTables:
+        dealt = self._deal.rounds[number]
+        stop = self._deal.stops[dealt.stop]
+        return round_tables(stop, dealt, self._ownership, rank, self._loan.doubles)
+
+    def _buffers(self, work: Workspace, number: int) -> Floats:
+        memory = work.loans.memory(self._loan.bytes // 8).reshape(self._loan.pairs, 2, -1)
+        pair: Floats = memory[self._deal.pair_of(number, self._loan.pairs)]
+        return pair
+
+    def _borrowing(self, work: Workspace, number: int) -> Workspace:
+        """Return a workspace with a round's buffers for vectors, and with sums of its own."""
+        copy, result = self._buffers(work, number)
+        sums = {name: np.zeros_like(getattr(work, name)) for name in _SUMS}
+        own = replace(work, psi=copy, lam=None if work.lam is None else result, overflow=None)
+        vars(own).update(sums, checksum=sums["copies"])
+        return own
+
+    def _start(self, work: Workspace, number: int, stage: RoundStage) -> Callable[[], None]:
+        tables, borrowing = self._tables(work.rank, number), work.loans.rounds[number].work
+        match stage:
+            case "lend":
+                self._move(work, number, work.psi, adds=False)
+            case "send":
+                return self._exchange(work, number, tables.lent, tables.borrowed)
+            case "compute":
+                stop = self._stops[self._deal.rounds[number].stop]
+                blocks = zip(*(array.tolist() for array in tables.blocks), strict=True)
+                for start, block in zip(tables.starts.tolist(), blocks, strict=False):
+                    stop.compute(borrowing, start, block)
+                borrowing.note_copy(borrowing.psi[: tables.starts[-1]], -1)
+            case "return" if work.lam is not None:
+                return self._exchange(work, number, tables.borrowed, tables.lent)
+            case "take back":
+                self._take_back(work, number)
+        return lambda: None
+
+    def _exchange(
+        self, work: Workspace, number: int, sent: Ints, received: Ints
+    ) -> Callable[[], None]:
+        """Start to send rectangles of a round's second buffer, and to receive into its first."""
+        assert work.exchange_rectangles
+        first, second = (
+            np.array([0, buffer.ctypes.data >> 3, 0, 0, 0])
+            for buffer in self._buffers(work, number)
+        )
+        volume = int(self._deal.rounds[number].lent.mean())
+        return work.exchange_rectangles(sent + second, received + first, volume)
+
+    def _take_back(self, work: Workspace, number: int) -> None:
+        if not number:
+            self._expect_copies(work)
+        if work.lam is not None:
+            if not number:
+                work.team.run(clear, work.lam)
+            self._move(work, number, work.lam, adds=True)
+        borrowing = work.loans.rounds.pop(number).work
+        for name in _SUMS:
+            getattr(work, name)[:] += getattr(borrowing, name)
+
+    def _expect_copies(self, work: Workspace) -> None:
+        """Enter psi's checksum and projection, which each stop's copies will take out again."""
+        work.note_copy(work.psi, len(self._stops))
+        own = np.zeros_like(work.projections)
+        for _, grid in self._ownership.grids_of(work.rank, self._layout):
+            starts, rows, columns = grid.relabelled(self._layout)
+            _project(work, starts, rows * KEY_MULTIPLIER, columns * KEY_MULTIPLIER, own)
+        work.projections -= len(self._stops) * own
+
+    def _move(self, work: Workspace, number: int, vector: Floats, adds: bool) -> None:
+        dealt, tables = self._deal.rounds[number], self._tables(work.rank, number)
+        buffers, by_rows = self._buffers(work, number), self._deal.stops[dealt.stop].is_cut_by_rows
+        arguments = tables.pieces, tables.groups, *self._stops[dealt.stop].offsets, by_rows, adds
+        threads = 1 + int(dealt.lent[work.rank]) // TICKET_DOUBLES
+        work.team.run(move_pieces, vector, buffers.reshape(-1), *arguments, threads=threads)
+
+
+def _project(work: Workspace, starts: Ints, rows: Ints, columns: Ints, total: Ints) -> None:
+    threads = 1 + len(rows) * len(columns) // (2 * TICKET_DOUBLES)
+    work.team.run(
+        project_grid, work.psi, starts, rows, columns + KEY_MULTIPLIER, total, threads=threads
+    )
