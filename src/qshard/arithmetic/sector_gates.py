@@ -49,6 +49,10 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
         """The qubits outside the tile that are still unflipped."""
         return self.unflipped & ~self.tile
 
+    def grouped(self) -> list[tuple[RealRotation, ...]]:
+        """List the rotations of each group of a pass of shears. Other passes have none."""
+        return []
+
     def runs_in_place(self, column_axes: int) -> bool:
         """Whether its blocks are whole rows, which are not copied. That changes no bit."""
         return bool(column_axes) and not column_axes & ~self.tile and not self.order_after
@@ -107,10 +111,9 @@ class SectorShearPass(SectorGatePass, frozen=True, kw_only=True, tag="SectorShea
     def runs_in_place(self, column_axes: int) -> bool:
         return False
 
-    def grouped(self) -> Iterator[tuple[RealRotation, ...]]:
-        """Yield the rotations of each group."""
+    def grouped(self) -> list[tuple[RealRotation, ...]]:
         bounds = pairwise(accumulate(self.groups, initial=0))
-        return (self.rotations[first:end] for first, end in bounds)
+        return [self.rotations[first:end] for first, end in bounds]
 
 
 class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):

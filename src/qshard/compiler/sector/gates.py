@@ -223,7 +223,6 @@ def _passes(
 
 
 def _sheared(whole: SectorSweepPass, shape: Shape, vectors: int) -> SectorSweepPass:
-    assert isinstance(whole, SectorGatePass)
     return in_windows(whole, _table_of(whole.rotations, shape), shape, vectors)
 
 

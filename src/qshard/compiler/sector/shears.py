@@ -12,8 +12,8 @@ from msgspec.structs import asdict, replace
 
 from qshard.arithmetic.gate_passes import RealRotation
 from qshard.arithmetic.sector_gates import (
-    SectorGatePass,
     SectorShearPass,
+    SectorSweepPass,
     has_complex_sine,
     is_givens,
 )
@@ -77,7 +77,7 @@ def with_shears(
         yield from parts if pays else [segment]
 
 
-def in_windows(whole: SectorGatePass, table: Ints, shape: Shape, vectors: int) -> SectorShearPass:
+def in_windows(whole: SectorSweepPass, table: Ints, shape: Shape, vectors: int) -> SectorShearPass:
     """Group the rotations of a pass, whose footprints are the rows of `table`."""
     assert shape.sector
     is_complex = any(has_complex_sine(turn, shape.imaginary_mask) for turn in whole.rotations)

@@ -79,7 +79,7 @@ def gate_work(
 
 
 def _work(each: SectorGatePass, site: Site) -> WorkCounts:
-    held, is_sheared = site.holdings, isinstance(each, SectorShearPass)
+    held, is_sheared = site.holdings, bool(each.grouped())
     reached = unskipped(each, site) * _idle_lanes(each, held)
     imaginary, vectors = held.stored.shape_in(site.layout).imaginary_mask, site.phase.vectors
     for kind, count in gate_work(each.rotations, imaginary, vectors, is_sheared, pair_shares(held)):
@@ -163,22 +163,20 @@ def _coupled_bits(each: SectorGatePass, site: Site) -> int:
     return bits_of(each.tile, site.layout) | adjacent
 
 
+_OF_BLOCKS: dict[str, Any] = {
+    "sweep": "qshard.sweeps.sector.gates.sweep:SectorGateSweep",
+    "shares_sweep": True,
+    "work": _work,
+    "sent": sends_nothing,
+    "scratch_doubles": _scratch_doubles,
+    "coupled_bits": _coupled_bits,
+    "kernels": ("qshard.kernels.sector.gates.passes:run_gate_passes",),
+    "lane_bits": 4,  # beside the adjacent columns
+    "lanes_share_labels": True,
+}
 ROWS: list[Row[Any]] = [
-    *(
-        Row(
-            kind=kind,
-            sweep="qshard.sweeps.sector.gates.sweep:SectorGateSweep",
-            shares_sweep=True,
-            work=_work,
-            sent=sends_nothing,
-            scratch_doubles=_scratch_doubles,
-            coupled_bits=_coupled_bits,
-            kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
-            lane_bits=4,  # beside the adjacent columns
-            lanes_share_labels=True,
-        )
-        for kind in (SectorGatePass, SectorShearPass)
-    ),
+    Row(kind=SectorGatePass, **_OF_BLOCKS),
+    Row(kind=SectorShearPass, **_OF_BLOCKS),
     Row(
         kind=SectorDirectPass,
         sweep="qshard.sweeps.sector.gates.direct:DirectSweep",

@@ -19,7 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import RealRotation
-from qshard.arithmetic.sector_gates import SectorGatePass, SectorShearPass
+from qshard.arithmetic.sector_gates import SectorGatePass
 from qshard.arrays import Ints
 from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.sector.gates.passes import run_gate_passes
@@ -125,7 +125,7 @@ class SectorGateSweep:
         sides = PatternSide(self._sector, rows, imaginary), PatternSide(self._sector, columns)
         flips = (rotation.x for rotation in each.rotations)
         assert not any(map(self._sector.label_of, flips)), "a rotation leaves the irrep"
-        if isinstance(each, SectorShearPass):
+        if each.grouped():
             row[t.FIRST_GROUP : t.IS_COMPLEX + 1] = self._windows.add(each, *sides)
         else:
             for rotation in list(_where_reached(each))[:: -1 if self._binding.is_adjoint else 1]:

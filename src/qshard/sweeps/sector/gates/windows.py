@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.arithmetic.sector_gates import SectorShearPass, has_complex_sine
+from qshard.arithmetic.sector_gates import SectorGatePass, has_complex_sine
 from qshard.arrays import Ints
 from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.strings.tables import Labels
@@ -32,13 +32,13 @@ class WindowTables:
     def tables(self) -> tuple[Ints, ...]:
         return self._groups.whole(), self._bounds.whole(), self._sets.whole(), self._members.whole()
 
-    def add(self, sheared: SectorShearPass, *sides: PatternSide) -> tuple[int, int, int, bool]:
+    def add(self, sheared: SectorGatePass, *sides: PatternSide) -> tuple[int, int, int, bool]:
         """Add a pass with its rotations, and return its columns from FIRST_GROUP on."""
         assert sheared.tile.bit_count() <= t.MOST_SHEARED_QUBITS
         assert not all(side.labels for side in sides), "a tile of shears has qubits of both sides"
         tile, nothing = PatternSide(self._sector, sheared.tile), PatternSide(self._sector, 0)
         first_group, first = self._groups.length, 0
-        for group in list(sheared.grouped())[:: self._step]:
+        for group in sheared.grouped()[:: self._step]:
             window = union(rotation.x for rotation in group) & ~self._imaginary
             assert len(group) <= t.MOST_IN_WINDOW or not window
             own = (PatternSide(self._sector, window), nothing) if window else sides
