@@ -24,6 +24,7 @@ from statistics import geometric_mean, median
 import psutil
 
 from benchmarks.recipe import Recipe
+from benchmarks.slow_pairs import slow_pairs
 from faultlab.rig.sandbox import Sandbox
 from tests.support.programs import require_programs
 
@@ -176,6 +177,8 @@ def main():
     parser.add_argument("--python", action="append", help="one with qshard installed; repeatable")
     parser.add_argument("--steps", type=int, default=2, help="timed in each run")
     parser.add_argument("--repeats", type=int, default=1, help="runs with each interpreter")
+    parser.add_argument("--slow-pairs", type=float, default=0, help="their share of all pairs")
+    parser.add_argument("--flow-mbit", type=float, default=28, help="of each flow of a slow pair")
     arguments = parser.parse_args()
     require_programs("ip", "nft")
     with tempfile.TemporaryDirectory() as folder, closing(Sandbox()) as sandbox:
@@ -184,7 +187,8 @@ def main():
             Cluster(network, python, Path(folder), port)
             for port, python in enumerate(arguments.python or [sys.executable], _FIRST_PORT)
         ]
-        compare(network, clusters, arguments)
+        with slow_pairs(sandbox, network.names, arguments.slow_pairs, arguments.flow_mbit):
+            compare(network, clusters, arguments)
 
 
 if __name__ == "__main__":

@@ -38,4 +38,4 @@ def _apply(
     is_first[support & ~offsets[-1]] = True
     blocks = np.flatnonzero(is_first)[:, None] | offsets
     vector[blocks] = amplitudes = vector[blocks] @ np.array(columns)
-    return blocks[amplitudes != 0]
+    return np.extract(amplitudes, blocks)

@@ -17,6 +17,7 @@ from qshard.exchange.monitor import WaitMonitor
 from qshard.exchange.primitive import Exchange, addresses_of
 from qshard.exchange.schedule import RemapSchedule
 from qshard.exchange.shared import SharedTransport
+from qshard.exchange.survey import LinkSurvey
 from qshard.exchange.table_cache import TableCache
 from qshard.exchange.tcp import TcpTransport
 from qshard.exchange.window import Window
@@ -30,6 +31,7 @@ _MAX_MESSAGE_BYTES = 1 << 30
 _MOST_SCHEDULE_BYTES = 24 << 20
 _OPENING_BYTES = 64 * OPENING_ROWS
 _MEASURED_ROWS = 1 << 18  # smaller exchanges are too short to time
+_SURVEYED_ROWS = 1 << 13  # and those below this tell nothing about a pair
 _LINKS_UNDER_A_LIMIT = 6  # more would overrun their small shares of it
 _CONSECUTIVE = (1 << 48) - 1  # the mask of a block that is just consecutive words
 
@@ -40,6 +42,7 @@ class JointChoices(NamedTuple):
     remaps: int
     core_share: float
     windows: dict[int, dict[str, Any]]
+    survey: dict[str, Any] | None = None
 
 
 class Exchanger:
@@ -64,6 +67,7 @@ class Exchanger:
         self.cube = Hypercube(monitor.rank, len(shared.slots), self._swap_messages)
         self.windows: dict[int, Window] = {}
         """By the number of peers."""
+        self.survey = LinkSurvey()
         self.schedules: TableCache[RemapSchedule] = TableCache(
             _MOST_SCHEDULE_BYTES, lambda schedule: schedule.nbytes
         )
@@ -71,13 +75,16 @@ class Exchanger:
     @property
     def choices(self) -> JointChoices:
         windows = {peers: vars(window) for peers, window in self.windows.items()}
-        return JointChoices(int(self.spec[chunks.REMAP]), self.core_share, windows)
+        return JointChoices(
+            int(self.spec[chunks.REMAP]), self.core_share, windows, vars(self.survey)
+        )
 
     @choices.setter
     def choices(self, choices: JointChoices) -> None:
         self.spec[chunks.REMAP], self.core_share = choices.remaps, choices.core_share
         for peers, fields in choices.windows.items():
             vars(self.windows.setdefault(peers, Window())).update(deepcopy(fields))
+        vars(self.survey).update(deepcopy(choices.survey or {}))
 
     @contextmanager
     def with_made_up_peers(self) -> Iterator[MadeUpPeers]:
@@ -97,10 +104,15 @@ class Exchanger:
 
         TCP may go on until the function that is returned has been called, and till then only
         other remaps may be started. Ranks time some remaps, to choose their `Window`, unless
-        the bytes in flight are limited.
+        the bytes in flight are limited. The first one of some steps begins with a `LinkSurvey`.
         """
         self.spec = self.spec.copy()  # Exchanges that are still under way keep theirs.
         self.spec[chunks.REMAP] += 1
+        if self.tcp:
+            if self.spec[chunks.REMAP] == 1 and self.survey.is_due_at(int(self.spec[chunks.STEP])):
+                self._take_survey(team, self.tcp)
+            self.survey.has_news |= bool(exchange.volume_rows >= _SURVEYED_ROWS)
+            exchange = exchange._replace(links_in_flight=self.survey.most_links)
         if self.tcp and self.tcp.in_flight_bytes:
             exchange = exchange._replace(links_in_flight=_LINKS_UNDER_A_LIMIT)
         elif self.tcp and exchange.volume_rows >= _MEASURED_ROWS:
@@ -115,15 +127,21 @@ class Exchanger:
         return self._start(exchange, team, may_block=may_block)
 
     def _run_timed(self, exchange: Exchange, team: Team, tcp: TcpTransport, window: Window) -> None:
-        tcp.drain()
-        self.cube.all_gather(b"")  # so that a late rank does not count as a slow network
+        self._take_survey(team, tcp)  # Ranks meet in it, so a late one is not timed.
+        self.survey.has_news = True
         before = self._counters(tcp)
         self.run(exchange._replace(links_in_flight=window.size), team)
         sent, nanoseconds, busy = self.cube.all_reduce(self._counters(tcp) - before).tolist()
         if sent:  # A remap inside the machines says nothing about the network.
-            window.record(sent / nanoseconds, busy / nanoseconds)
+            window.record(sent / nanoseconds, busy / nanoseconds, self.survey.most_links)
             tcp.adapt_to(1e9 * sent / nanoseconds)
             self.core_share = window.core_share
+
+    def _take_survey(self, team: Team, tcp: TcpTransport) -> None:
+        tcp.drain()
+        step = int(self.spec[chunks.STEP])
+        report = self.survey.report(team.size, tcp.new_traffic(), self.survey.steps_since(step))
+        self.survey.take(self.cube.all_gather(report), self.rank, step)
 
     def _counters(self, tcp: TcpTransport) -> Ints:
         busy_ns = int(time.process_time_ns() / self._cores)
@@ -141,7 +159,8 @@ class Exchanger:
                 assert team, "made-up peers take no part in collectives"
                 self._made_up.trade(far, self.spec, team)
             elif self.tcp and len(far.jobs):
-                futures = self.tcp.start(far, self.spec, may_block=may_block and not len(near.jobs))
+                slow, may_block = self.survey.slow_peers, may_block and not len(near.jobs)
+                futures = self.tcp.start(far, self.spec, slow, may_block=may_block)
         if len(near.jobs):
             self.monitor.guard(self.shared.run, near, self.spec, team)
 

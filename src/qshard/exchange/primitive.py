@@ -7,8 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.arrays import Ints
-from qshard.exchange.window import MOST_LINKS_IN_FLIGHT
 from qshard.kernels.movement.blocks import ALL_BUT_SIGN
+from qshard.placement.costs import USUAL_LINKS
 
 UNKNOWN = -1
 
@@ -35,7 +35,7 @@ class Exchange(NamedTuple):
     """XORed into the index within a source block."""
     significant: int = ALL_BUT_SIGN
     """A word with none of these bits may be sent as zero. By default that includes -0.0."""
-    links_in_flight: int = MOST_LINKS_IN_FLIGHT
+    links_in_flight: int = USUAL_LINKS
     """Over TCP. The same on every rank."""
     partners: Ints | None = None
     """If the vectors are in the arena: the blocks that peers on this machine give in return."""

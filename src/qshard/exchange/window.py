@@ -4,7 +4,7 @@ Too few leave a link idle, and too many make the network drop packets. The best 
 the network and on what all other ranks do, so ranks measure together and choose alike.
 """
 
-MOST_LINKS_IN_FLIGHT = 16
+from qshard.placement.costs import USUAL_LINKS
 
 _FIRST_GUESS = 8
 _REMAPS_BETWEEN_TRIALS = 50
@@ -35,7 +35,7 @@ class Window:
         """Note a remap that was not timed."""
         self._until_trial -= 1
 
-    def record(self, rate: float, core_share: float = 0.0) -> None:
+    def record(self, rate: float, core_share: float = 0.0, most: int = USUAL_LINKS) -> None:
         """Note the rate of a remap that used `size`, and choose the next."""
         self.core_share = max(core_share, self.core_share if self._rates else 0.0)
         self._rates.setdefault(self.size, []).append(rate)
@@ -47,7 +47,7 @@ class Window:
                 self.size = self.best
                 return
             self.best = leader
-        neighbours = min(2 * self.best, MOST_LINKS_IN_FLIGHT), max(self.best // 2, 1)
+        neighbours = min(2 * self.best, most), max(self.best // 2, 1)
         self.size = next((size for size in neighbours if size not in self._rates), self.best)
         if self.size == self.best:
             self._rates, self._until_trial = {}, _REMAPS_BETWEEN_TRIALS

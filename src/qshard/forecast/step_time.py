@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from qshard.arithmetic.plan import Plan
 from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
-from qshard.placement.costs import MOST_CORE_SHARE, NARROWED_SHARE, NETWORK_EFFICIENCY
+from qshard.placement.costs import MOST_CORE_SHARE, NARROWED_SHARE, NETWORK_EFFICIENCY, most_links
 from qshard.placement.moves import Action, Remap
 from qshard.placement.placement import Placement
 from qshard.placement.rates import NANOSECONDS
@@ -58,6 +58,9 @@ class _Wire:
     def __init__(self, ownership: Ownership, hardware: Hardware) -> None:
         self._together = together = min(hardware.ranks_per_machine, ownership.ranks)
         self.cores = hardware.cores_for_each(together) * hardware.core_speed
+        flows = most_links(hardware.cores_per_rank)
+        self._sending_cores = min(self.cores, flows * hardware.core_speed)
+        """A link has one thread, so no more cores can send."""
         self.nanosecond_s = 1e-9 * ownership.most_doubles / self.cores
         """The seconds that one of a schedule's nanoseconds stands for."""
         self._rank_bytes = 8 * ownership.most_doubles
@@ -84,5 +87,5 @@ class _Wire:
         overhead_s = max(latency_s, messages_s, stalls * hardware.link_s_per_message)
         link_s = for_link / self._bytes_per_s - for_cores * counted_s / self.cores
         busy_s = bytes_s + messages_s / self.cores * hardware.core_speed
-        idle_s = max(link_s, bytes_s) + overhead_s - busy_s
+        idle_s = max(link_s, bytes_s * self.cores / self._sending_cores) + overhead_s - busy_s
         return LinkTime(idle_s / self.nanosecond_s, busy_s / self.nanosecond_s)

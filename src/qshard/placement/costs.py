@@ -21,11 +21,22 @@ NARROWED_SHARE = 0.925
 MOST_CORE_SHARE = 0.75
 """If sending keeps more of the cores busy, remaps go whole. Passes beside them would find little
 idle time, and lose their cores to the links' threads (journal/busy-links.md)."""
+USUAL_LINKS = 16
+"""What any rank can serve at once."""
+_MOST_LINKS = 64
 
 WorkCounts: TypeAlias = Iterable[tuple[str, Floats]]
 """Kinds of work, each with the number of doubles that it is done for on each rank."""
 Rates: TypeAlias = Mapping[str, float]
 """The nanoseconds that each kind of work takes for one double."""
+
+
+def most_links(threads: int) -> int:
+    """Return how many links a rank may serve at once: a power of two, about two for each thread.
+
+    A link's thread reaches about 1 GB/s, and some clouds cap a flow at 5 Gbit/s.
+    """
+    return min(max(USUAL_LINKS, 1 << (2 * threads).bit_length() - 1), _MOST_LINKS)
 
 
 class Costs(Struct, frozen=True):
