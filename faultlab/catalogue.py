@@ -115,6 +115,9 @@ def _scripts() -> dict[str, Trial]:
         transport="tcp",
         workload="rotated",
     )
+    found["script/rotated-sector/even/tcp"] = partial(
+        tours.with_even_storage, faults=(*scripts.BETWEEN_FRAMES, *processes.IN_STREAMS)
+    )
     found["script/spin-swap/late-terms/tcp"] = partial(
         scripts.in_small_pieces, faults=sector_exchanges.IN_THE_ADJOINT, workload="late-terms"
     )

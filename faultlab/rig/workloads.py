@@ -17,8 +17,9 @@ from qshard.model.builder import CircuitBuilder
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 
-Storage: TypeAlias = Literal["full", "sector", "irrep", "half"]
-"""Only the workloads of UCCSD, `conserving` and `sector-electrons`, can use half storage."""
+Storage: TypeAlias = Literal["full", "sector", "irrep", "half", "even"]
+"""Only the workloads of UCCSD, `conserving` and `sector-electrons`, can use half storage, and
+only `last-singles` even storage."""
 
 ELECTRON_WORKLOADS = "sector-electrons", "dense-electrons"
 
@@ -77,6 +78,7 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     larger molecule. The first keeps its electron counts. `frames` is on the smallest molecule for
     which the full vector takes frame passes, and `rotated` on that for rotated bases.
     `late-terms` is LUCJ for a molecule, whose adjoint sweep on a sector completes H psi.
+    `last-singles` has doubles and then singles, on the molecule of `rotated`.
 
     For sector storage every circuit keeps the counts: its layers are of Givens rotations.
     For an irrep they also keep the labels of `_labels`. So do the larger molecules' Hamiltonians,
@@ -87,9 +89,11 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     if name == "parities":
         return Workload(name, *_spins_with_parities(16))
     layers = {"full": _layers, "irrep": _symmetric_layers}.get(storage, _conserving_layers)
-    if name == "rotated":
+    if name in ("rotated", "last-singles"):
         molecule = random_molecule(storage, 12, (6, 6))
         circuit = layers(molecule.qubits, ["ry", "ry"])
+        if name == "last-singles":
+            circuit = _excitations(_labels(storage, 12), has_singles=True)
         return Workload(name, circuit, jordan_wigner(molecule, "interleaved"), molecule)
     if name == "late-terms":
         molecule = random_molecule(storage, 9, (4, 4))
@@ -167,7 +171,7 @@ def random_molecule(
     return Molecule.from_integrals(0.0, one_body, two_body, electrons)
 
 
-def _excitations(labels: np.ndarray) -> Circuit:
+def _excitations(labels: np.ndarray, has_singles: bool = False) -> Circuit:
     """Doubles from the filled half to the empty one. Few flip the first or the last orbital."""
     qubits = 2 * len(labels)
     builder, rng, half = CircuitBuilder(qubits), np.random.default_rng(0), qubits // 2
@@ -182,6 +186,8 @@ def _excitations(labels: np.ndarray) -> Circuit:
                 break
             orbitals[(number // 12 + 1) % 4] = rng.integers(1, half // 2)
         builder.add("double_excitation", on.tolist(), [builder.parameter()])
+    for qubit in range(half) if has_singles else ():
+        builder.fermionic_single(builder.parameter(), qubit, qubit + half)
     return builder.build()
 
 

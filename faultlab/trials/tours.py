@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from faultlab.faults.scene import Fault, Scene
+from faultlab.record import Concluded, only
 from faultlab.rig.edits import edit_product
 from faultlab.rig.lab import Lab
 from faultlab.trials import scripts
@@ -33,3 +34,11 @@ def on_a_molecule(lab: Lab, faults: Sequence[Fault]) -> None:
     if lab.storage == "irrep":  # A quarter of the state would be borrowed in a single round.
         edit_product(lab, "placement/streaming.py", {"DOUBLES = 1 << 13": "DOUBLES = 1 << 11"})
     scripts.in_small_pieces(lab, faults, "dense-electrons")
+
+
+def with_even_storage(lab: Lab, faults: Sequence[Fault]) -> None:
+    """Its tour sends even halves, and measures the derivatives of the circuit's last singles."""
+    lab.storage = "even"
+    scripts.in_small_pieces(lab, faults, "last-singles")
+    status = only(Concluded, lab.recorder.entries)[-1].found.status
+    lab.observe(1, "the storage is even", status["manifest"]["state"]["shape"].get("even", False))

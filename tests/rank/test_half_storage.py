@@ -158,11 +158,11 @@ def test_the_last_point_s_tables_are_freed_before_the_next_are_made(tmp_path):
         worker = Worker(program, mesh, 1, tmp_path)
         worker.handle(request)
         state, are_freed = worker._state, []
-        tables = weakref.ref(state.sweeps["hamiltonian"])
+        tables, turned = weakref.ref(state.sweeps["hamiltonian"]), state.integrals
 
         def integrals():
             are_freed.append(tables() is None)
-            return state.integrals
+            return turned
 
         state.take_integrals(integrals)
         return are_freed

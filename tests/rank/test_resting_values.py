@@ -36,7 +36,7 @@ SEARCHES = {"lanczos": {"vectors": 2}, "conjugate": {"vectors": 4}, "davidson": 
 EARLIER_SEARCHES = {f"earlier {name}": wanted for name, wanted in SEARCHES.items()}
 MOVABLE = (
     *(*OPTIMIZERS, *SEARCHES, "orbitals", "half", "starts", "growth", "series", "analysis"),
-    *("first gradient", "stages"),
+    *("first gradient", "stages", "even"),
 )
 UNMOVABLE = "reading", "transition", "transition's matrices", "sector's transition"
 UNMOVED = "trial stage", "pool's densities"
@@ -72,8 +72,8 @@ def job(kind, ranks=1):
             _, problem, params = test_relaxation.relaxing(True, 0.25, 5, (2, 1))
             plan = make_plan(problem, ranks, storage="sector")
             return plan, test_relaxation.steps(problem, params)
-        case "half":
-            _, plan, params = test_take_over.planned("half")
+        case "half" | "even":
+            _, plan, params = test_take_over.planned(kind)
             return plan, steps(OPTIMIZERS["adam"], params)
         case "starts" | "growth":
             problem, plan, params = test_take_over.planned("several starts")

@@ -25,6 +25,7 @@ from qshard.rank.queries import Amplitudes, DensityMatrices
 from qshard.rank.requests import Evaluate, Grow, Operate, Outcome, Prepare, Step
 from qshard.rank.worker import Worker
 from tests.compiler.pinned import PROBLEMS, excitations
+from tests.rank import test_even_tour as even_tour
 from tests.rank import test_late_terms as late_terms
 from tests.rank import test_overlap as overlapping
 from tests.rank import test_rotated_sectors as rotated_sectors
@@ -82,6 +83,8 @@ def planned(name):
         return None, plan, rotated_sectors.PARAMS
     if name == "bridged":
         return None, *overlapping.planned("rotated rows")
+    if name == "even":
+        return None, even_tour.planned("closed", 2), even_tour.problem_of("closed")[1]
     if name == "late terms":
         return None, late_terms.planned("uccsd", True), late_terms.problem_of("uccsd")[1]
     make, ranks, storage = OWN_PROBLEMS.get(name) or PROBLEMS[name]
@@ -153,7 +156,7 @@ def operations(_, params):
         ("bridged", variances),
         ("direct", gradients),
         ("tapered", steps),
-        ("half", steps),
+        *itertools.product(["half", "even"], [steps]),
         ("grown sector", growth),
         *itertools.product(["several starts"], [steps, energies, growth]),
         ("sector densities", readings),

@@ -40,5 +40,19 @@ def with_narrow_gates(problem, row_bits, gate_bits, in_pieces=False):
     return replace(narrow, phases=narrow.phases | turning)
 
 
+def even_plan(problem, row_bits, gate_bits=None, in_pieces=False):
+    """Plan an even tour. Its gates may be planned for more global bits, as `with_narrow_gates`."""
+    with pytest.MonkeyPatch.context() as patch:
+        force_rotated_sectors(patch, in_pieces)
+        recent_results.cache_clear()
+        own = Planner(problem, storage="sector")
+        wide, narrow = (
+            own._make_plan(replace(split(own.shapes(1)[0], bits, 0), is_even=True))
+            for bits in (row_bits, gate_bits or row_bits)
+        )
+        recent_results.cache_clear()
+    return replace(narrow, phases=narrow.phases | {"hamiltonian": wide.phases["hamiltonian"]})
+
+
 def is_rotated(plan, phase="hamiltonian"):
     return any(stored.turns_psi for stored in plan.phases[phase].passes)

@@ -169,6 +169,7 @@ def analyze(
         fermions = order if over_orbitals else None
         problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
         problem = replace(problem, space=subject.space and replace(subject.space, vectors=1))
+        problem = replace(problem, has_variance=variance)
         if variance and _keeps_more_than_its_pool(subject):
             problem = replace(problem, adaptation=subject.adaptation)
         queries: tuple[Query, ...] = *questions.queries, Expectations(), *pairs.queries

@@ -9,13 +9,21 @@ basis to another, whose orbital p is (p + q) / sqrt(2), and whose orbital q is (
 
 Every table of weights spans all orbitals of its sides, and is symmetric in its last two indices.
 Only the entries [..., r, s] with r >= s are read.
+
+The passes of an *even tour* apply only the terms that keep the one parity in their `reached`. Each
+ends by zeroing the odd half of both vectors. With lam they also add to *tables* of exact sums,
+which have one sum for each pair of orbitals r >= s. A spin's own terms A add <A psi| r+ s |psi> to
+one table, and <psi| r+ s |A psi> to the next. A basis adds <n_i r+ s> to one for each orbital i.
 """
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
 from qshard.state.layout import Pass, mask_of
+
+ROWS_TABLE, COLUMNS_TABLE, FIRST_BASIS_TABLE = 0, 2, 4
+"""The first of an even tour's tables for each spin's own terms, and for its bases."""
 
 
 class RotatedBasis(Struct, frozen=True, kw_only=True):
@@ -79,10 +87,16 @@ class RotatedPass(Pass, frozen=True, kw_only=True, tag="RotatedPass"):
     terms: RotatedTerms = field(name="terms")
     overwrites: bool = field(name="overwrites", default=False)
     """Set on an operator's first pass, before which lam holds garbage."""
+    first_table: int | UnsetType = field(name="first_table", default=UNSET)
+    """In an even tour. The pass then has only blocks and `overwrites`, or only bases."""
 
     @property
     def turns_psi(self) -> bool:
         return True
+
+    @property
+    def measures(self) -> bool:
+        return self.first_table is not UNSET
 
 
 class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
@@ -93,10 +107,16 @@ class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
 
     blocks: tuple[SpinBlock, ...] = field(name="blocks")
     overwrites: bool = field(name="overwrites", default=False)
+    first_table: int | UnsetType = field(name="first_table", default=UNSET)
+    """In an even tour."""
 
     @property
     def on_rows(self) -> bool:
         return True
+
+    @property
+    def measures(self) -> bool:
+        return self.first_table is not UNSET
 
     def with_own_terms(self, _: object, blocks: tuple[SpinBlock, ...]) -> "RotatedRowsPass":
         """Take the blocks that were fitted to new integrals."""

@@ -3,6 +3,9 @@
 The number operators of all bases together must span the real one-electron operators. A basis that
 turns m orbitals adds at most m - 1 dimensions. The search takes one basis at a time: of many random
 ones, that which adds the most dimensions and the largest volume. Its seeds are fixed.
+
+If only the terms that keep a parity are wanted, the operators that keep the rows' part of it and
+those that change it are spanned separately. Each basis then serves both, so half as many do.
 """
 
 import math
@@ -16,6 +19,7 @@ from qshard.arrays import Floats, Ints
 from qshard.bases.algebra import inner, orthonormalised, product, pseudoinverse
 from qshard.bases.layers import (
     number_operators,
+    pair_classes,
     pair_lengths,
     pairs_within,
     random_rings,
@@ -31,16 +35,17 @@ _GOOD_AMPLIFICATION, _MOST_AMPLIFICATION = 30.0, 100.0
 
 @lru_cache(64)
 def spanning_chains(
-    size: int, stops: tuple[int, ...], nested: bool = False
+    size: int, stops: tuple[int, ...], nested: bool = False, parity: int = 0
 ) -> tuple[BasisChain, ...]:
     """Return a chain without weights for each stop, which is a mask of the orbitals it may turn.
 
     They span p+ q + q+ p for every two of the `size` orbitals that share a stop. If `nested`, so do
     the first few alone, for their own stops. The first chain begins with the plain basis.
+    With the mask of a `parity`, a number operator's even and odd parts count as two.
     """
     found = []
     for seed in range(_SEEDS):
-        search = _ChainSearch(size, stops, seed)
+        search = _ChainSearch(size, stops, parity, seed)
         for last in range(0 if nested else len(stops) - 1, len(stops)):
             search.span(range(last if nested else 0, last + 1))
         growth = search.amplification()
@@ -61,9 +66,11 @@ class _DrawnBasis(NamedTuple):
 
 
 class _ChainSearch:
-    def __init__(self, size: int, stops: tuple[int, ...], seed: int) -> None:
+    def __init__(self, size: int, stops: tuple[int, ...], parity: int, seed: int) -> None:
         self._size, self._stops, self._random = size, stops, np.random.PCG64(seed)
         self._lengths = pair_lengths(size)
+        classes = pair_classes(parity, size)
+        self._classes = classes[classes.any(axis=1)]
         self._missing = np.zeros((0, len(self._lengths)))
         """An orthonormal basis of the operators that are not spanned yet."""
         self._ends, self._orbitals = [np.eye(size)] * len(stops), [np.eye(size)]
@@ -87,21 +94,28 @@ class _ChainSearch:
 
     @property
     def has_wasted_a_basis(self) -> bool:
-        return self._unused_dimensions >= max(map(int.bit_count, self._stops)) - 1
+        return self._unused_dimensions >= max(map(self._most_added, self._stops))
 
     def amplification(self) -> float:
         """Return how many times as long as random integrals their weights are."""
-        inverse = pseudoinverse((number_operators(np.vstack(self._orbitals)) * self._lengths).T)
+        inverse = pseudoinverse((self._operators(np.vstack(self._orbitals)) * self._lengths).T)
         return math.sqrt(inner(inverse, inverse) / len(self._lengths))
+
+    def _operators(self, orbitals: Floats) -> Floats:
+        """Return each orbital's number operator, as one row for each class of pairs."""
+        return (number_operators(orbitals)[:, None] * self._classes).reshape(-1, len(self._lengths))
+
+    def _most_added(self, stop: int) -> int:
+        return len(self._classes) * (stop.bit_count() - 1)
 
     def _extend(self, neediest: Ints) -> None:
         """Add a basis to the first stop at which it adds all that it could, or else to the best."""
         options = []
         for stop in neediest.tolist():
-            turned = self._stops[stop].bit_count()
+            turned, most = self._stops[stop].bit_count(), self._most_added(self._stops[stop])
             for depth in (1, 2) if len(self._missing) <= turned // 2 else (2,):
                 options.append((self._best_of_many(stop, depth), stop))
-                if options[-1][0].dimensions >= max(1, min(turned - 1, len(self._missing))):
+                if options[-1][0].dimensions >= max(1, min(most, len(self._missing))):
                     return self._take(*options[-1])
         return self._take(*max(options, key=lambda option: option[0][:2]))
 
@@ -109,14 +123,14 @@ class _ChainSearch:
         self.chains[stop].append(step_along(chosen.ring, chosen.depth))
         self._ends[stop] = chosen.orbitals
         self._orbitals.append(chosen.orbitals)
-        self._unused_dimensions += self._stops[stop].bit_count() - 1 - chosen.dimensions
+        self._unused_dimensions += self._most_added(self._stops[stop]) - chosen.dimensions
         others = np.eye(len(self._missing)) - product(chosen.directions.T, chosen.directions)
         self._missing = product(orthonormalised(others)[0], self._missing)
 
     def _best_of_many(self, stop: int, depth: int) -> _DrawnBasis:
         """The last bases decide the amplification, and are the quickest to judge."""
         turned, size = self._stops[stop].bit_count(), self._size
-        draws = _LAST_DRAWS if len(self._missing) < turned else _DRAWS
+        draws = _DRAWS if len(self._missing) > self._most_added(self._stops[stop]) else _LAST_DRAWS
         rings = random_rings(self._stops[stop], draws, self._random)
         orbitals, draw = np.tile(self._ends[stop], (draws, 1, 1)), np.arange(draws)[:, None]
         for shift in range(depth):
@@ -124,8 +138,9 @@ class _ChainSearch:
             p, q = np.sort(order.reshape(draws, -1, 2)).transpose(2, 0, 1)
             lower, upper = orbitals[draw, p] * math.sqrt(0.5), orbitals[draw, q] * math.sqrt(0.5)
             orbitals[draw, p], orbitals[draw, q] = lower + upper, upper - lower
-        operators = number_operators(orbitals.reshape(-1, size))
-        added = product(operators, (self._missing * self._lengths).T).reshape(draws, size, -1)
+        operators = self._operators(orbitals.reshape(-1, size))
+        added = product(operators, (self._missing * self._lengths).T)
+        added = added.reshape(draws, -1, len(self._missing))
         judged = zip(rings, orbitals, map(orthonormalised, added), strict=True)
         candidates = (
             _DrawnBasis(len(directions), volume, depth, ring, turned, directions)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arithmetic.rotated import RotatedBasis
 from qshard.arrays import Floats, Ints
@@ -62,6 +63,13 @@ def pair_numbers(size: int) -> Ints:
     numbers = np.empty((size, size), np.int64)
     numbers[p, q] = numbers[q, p] = np.arange(len(p))
     return numbers
+
+
+def pair_classes(parity: int, size: int) -> NDArray[np.bool_]:
+    """Flag the pairs p >= q whose p+ q keeps the parity of a mask, and those that change it."""
+    p, q = np.tril_indices(size)
+    changes = (parity >> p ^ parity >> q) & 1 == 1
+    return np.stack([~changes, changes])
 
 
 def pairs_within(orbitals: int, size: int) -> Ints:

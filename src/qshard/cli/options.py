@@ -73,9 +73,10 @@ LayoutOption: TypeAlias = Annotated[
     _resource("The qubit at each index bit at the start, lowest first.", metavar="Q0,Q1,..."),
 ]
 StorageOption: TypeAlias = Annotated[
-    Literal["auto", "full", "sector", "irrep", "half"] | None,
+    Literal["auto", "full", "sector", "irrep", "half", "even"] | None,
     _resource(
-        "All amplitudes, a sector of conserved counts, one irrep, or half of either.",
+        "All amplitudes, a sector of conserved counts, one irrep, half of either, or a sector of "
+        "which only the even half is sent.",
         show_default="auto",
     ),
 ]

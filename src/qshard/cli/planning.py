@@ -197,7 +197,7 @@ def _print_forecast(
     spares = f", the most that the plan allows; the other {idle} are spares" * (idle > 0)
     failures, slow = found.hardware.failures_per_day, found.hardware.slow_machines_per_day
     losses = found.hardware.losses_per_hour
-    storage = "half" if found.half_storage else found.storage
+    storage = "half" if found.half_storage else "even" if found.even_storage else found.storage
     rows = [
         ("state", f"{counted(found.qubits, 'qubit')}, {vectors}, {storage} storage"),
         ("each machine", describe_machine(found.hardware)),

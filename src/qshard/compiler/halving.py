@@ -1,7 +1,8 @@
-"""Half storage: the state before a circuit's last singles, which has one parity more.
+"""Plans for the state before a circuit's last singles, which has one parity more.
 
 Double excitations keep the parity of the excitation level. If the singles that break it come last,
-they can turn the integrals instead, and the parity becomes a label. See journal/last-singles.md.
+they can turn the integrals instead. Half storage then makes the parity a label
+(journal/last-singles.md). An even tour stores the zeros, and sends none (journal/even-tour.md).
 """
 
 from functools import cached_property
@@ -10,23 +11,28 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.integrals import LastSingles, SpinIntegrals
-from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.operations import Condition, LoweredCircuit
+from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.arithmetic.sector_molecular import MolecularPass, SameSpinPass
 from qshard.arithmetic.terms import Terms, is_real, terms_of
+from qshard.bases.budget import is_within_budget
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.operators.excitations import find_excitations, noise_unit
 from qshard.compiler.operators.integrals import integrals_in, integrals_of
-from qshard.compiler.parities import flips_of
+from qshard.compiler.parities import circuit_parities, flips_of
 from qshard.compiler.sector.density import LOCAL_ORBITALS, step_density
 from qshard.compiler.sector.gates import plan_gates, sign_passes
 from qshard.compiler.sector.last_singles import split_last_singles
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
+from qshard.compiler.sector.molecular.even_tour import of_real_orbitals, plan_even_tour
+from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.molecular.turned import by_spin, mixed_orbitals, plan_turned
 from qshard.compiler.sector.paulis import can_stay
 from qshard.compiler.sector.planner import start_global_mask
-from qshard.compiler.sector.subgroups import MOST_PARITIES, padded_size, subgroups
+from qshard.compiler.sector.subgroups import MOST_PARITIES, padded_size, subgroups, sums_of
 from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
 from qshard.compiler.storage import (
     LEAST_GAIN_OF_A_PARITY,
@@ -38,6 +44,7 @@ from qshard.compiler.storage import (
 )
 from qshard.errors import InputError, RefusedError
 from qshard.model.problem import Problem
+from qshard.numerics.gf2 import dot
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
 
@@ -48,10 +55,11 @@ NO_VARIANCE = (
 
 
 class CannotHalveError(InputError):
-    """The problem does not allow half storage."""
+    """The problem does not allow half storage, or even storage."""
 
-    def __init__(self, reason: str) -> None:
-        super().__init__(f"this circuit cannot use half storage: {reason}. Use --storage auto")
+    def __init__(self, reason: str, storage: str = "half") -> None:
+        super().__init__(f"this circuit cannot use {storage} storage: {reason}. Use --storage auto")
+        self.reason = reason
 
 
 class Halving:
@@ -73,7 +81,8 @@ class Halving:
             raise CannotHalveError("it does not keep each spin's electrons in 3 or more orbitals")
         if sum(counted.counts[0]) < 2:
             raise CannotHalveError("it has fewer than two electrons")
-        self._full, self._operator, self._share = full, problem.hamiltonian, share
+        self._full, self._operator = full, problem.hamiltonian
+        self._unit = share * noise_unit(problem.hamiltonian)
         self._terms = terms_of(problem.hamiltonian, full)
         self._exchanged = exchanged_modes(self._terms, full)
         self._flips = {flip for operation in circuit.operations for flip in flips_of(operation)}
@@ -106,31 +115,61 @@ class Halving:
         shape = replace(self._full, sector=self.sector, is_half=True)
         return splits_of(shape, tiles, LOCAL_ORBITALS, ranks)
 
+    @cached_property
+    def parity(self) -> Condition:
+        """That of the body's parities which most hops change. It needs the fewest bases."""
+        sides = self.sector.row_axes, self.sector.column_axes
+
+        def odd_hops(mask: int) -> int:
+            return sum((side & mask).bit_count() * (side & ~mask).bit_count() for side in sides)
+
+        mask = max(sorted(sums_of(circuit_parities(self._body))), key=odd_hops)
+        return mask, dot(mask, self._body.initial)
+
+    def judge_even_tour(self, shape: Shape) -> bool:
+        """Tell whether an even tour is surely quicker on this split than the whole circuit's plan.
+
+        It is if that would take the same kinds of pass, since it then computes no more and sends
+        less. Raises `CannotHalveError` if that would not even take rotated bases.
+        """
+        terms = conjugated(self._terms, self._exchanged)
+        usual = plan_molecular(terms, shape, 0, self._flips, unit=self._unit)
+        if self.leaving or not any(stored.turns_psi for stored in usual.passes):
+            raise CannotHalveError("its Hamiltonian does not suit rotated bases")
+        return shape.global_bits > 0 and SameSpinPass not in map(type, usual.passes)
+
     def with_phases(self, plan: Plan, circuit: LoweredCircuit, gradient: bool) -> Plan:
         """Add a step's phases to a plan that has everything else."""
-        shape, integrals, vectors = plan.shape, self._integrals, 1 + gradient
-        gates = plan_gates(circuit, shape, start_global_mask(plan))
+        shape, integrals, cleanup = plan.shape, self._integrals, self._cleanup
+        gates, vectors = plan_gates(circuit, shape, start_global_mask(plan)), 1 + gradient
         home, orbitals = gates.last_global_mask, shape.qubits // 2
         signs = sign_passes(self._exchanged, shape, home)
-        passes = plan_turned(
-            integrals, mixed_orbitals(self.singles, orbitals), shape, home, vectors
-        )
+        passes: tuple[MolecularPass | ClearPass, ...]
+        if shape.is_even:
+            integrals, removed = of_real_orbitals(integrals, self.sector)
+            passes, missed = plan_even_tour(integrals, self.parity, shape, home)
+            if not is_within_budget(cleanup := cleanup + removed + missed, self._unit):
+                raise CannotHalveError("rotated bases cannot apply its Hamiltonian")
+        else:
+            mixed = mixed_orbitals(self.singles, orbitals)
+            passes = plan_turned(integrals, mixed, shape, home, vectors)
         operator = Phase("operator", passes, vectors, constant=self._operator.constant)
         phases = {
             "forward": Phase("gates", gates.forward, basis_state=circuit.initial),
             "basis": Phase("gates", signs),
             "hamiltonian": replace(operator, leaving=self.leaving),
         }
+        if gradient and shape.is_half:
+            phases["singles"] = step_density(orbitals, shape, home, only_pairs=True)
         if gradient:
             adjoint = *signs, *gates.adjoint
-            phases["singles"] = step_density(orbitals, shape, home, only_pairs=True)
             phases["backward"] = Phase("adjoint", adjoint, 2, basis_state=circuit.initial)
         return replace(
             plan,
             phases=phases,
             combinations=gates.combinations,
             start=gates.start,
-            cleanup=self._cleanup,
+            cleanup=cleanup,
             last_singles=LastSingles(np.array(self.singles), integrals),
         )
 
@@ -151,7 +190,7 @@ class Halving:
         unit = noise_unit(self._operator)
         terms = without_symmetry_noise(self._terms, self._full, self._flips, unit)
         terms = conjugated(terms, self._exchanged)
-        full, spin_up, unit = self._full, counted.row_axes, unit * self._share
+        full, spin_up, unit = self._full, counted.row_axes, self._unit
         over_axes = integrals_of(terms, full, spin_up, unit)
         if len(over_axes.rest):  # Coefficients that were rounded or cut off no longer cancel.
             self.leaving = leaving_terms(terms, counted) or None

@@ -10,11 +10,13 @@ from qshard.compiler.parities import circuit_parities
 from qshard.compiler.placed_plan import PlacedPlan
 from qshard.compiler.sector.density import plan_density
 from qshard.compiler.sector.last_singles import split_last_singles
+from qshard.compiler.sector.molecular.even_tour import allows_even_tour
 from qshard.placement.dealing import split
 from qshard.placement.passes.sector_operators import density_counts
 from qshard.placement.placement import most_ranks
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.placement.timing import Workload
+from qshard.state.layout import Shape
 
 _MOST_SHARE = 0.85
 """Of the other plan's time. A smaller gain is within the forecast's error."""
@@ -26,9 +28,22 @@ _TURNING_NS = 800
 """For each of orbitals^5 products that turn the integrals, while 15 of 16 cores wait."""
 _FEWEST_STATES = 1 << 21
 """With fewer, turning the integrals takes about as long as a step."""
+_FEWEST_EVEN_STATES, _FEWEST_SENT_EVEN_STATES = 1 << 27, 1 << 23
+"""With fewer, a step's weights and tables take longer than an even tour saves: on a few ranks, and
+on so many that links are likely to decide. journal/even-tour.md has the times."""
+_FEWEST_LINKED_RANKS = 8
 _MOST_STEP_NS, _MOST_GATE_NS = 2000, 5
 """What a double takes at most, in a step and for each gate. All ranks turn all integrals, so on
 many ranks that alone rules half storage out, and the other plan need not be placed."""
+
+
+def even_may_pay(shape: Shape, ranks: int) -> bool:
+    """Tell whether the split allows an even tour, and is large enough to repay its fits.
+
+    More ranks never need a larger sector, since they would then send the odd half again.
+    """
+    fewest = _FEWEST_EVEN_STATES if ranks < _FEWEST_LINKED_RANKS else _FEWEST_SENT_EVEN_STATES
+    return shape.stored_doubles >= fewest and allows_even_tour(shape)
 
 
 def half_may_pay(whole: PlacedPlan, circuit: LoweredCircuit) -> bool:

@@ -17,7 +17,7 @@ from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
 from qshard.compiler.halving import CannotHalveError, Halving
-from qshard.compiler.halving_costs import half_may_pay, half_pays
+from qshard.compiler.halving_costs import even_may_pay, half_may_pay, half_pays
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
@@ -31,6 +31,7 @@ from qshard.compiler.pool import (
     with_pool,
 )
 from qshard.compiler.screening import plan_pool
+from qshard.compiler.sector.molecular.even_tour import allows_even_tour
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.sector.subgroups import padded_size
 from qshard.compiler.splits import full_splits, promising_splits
@@ -88,8 +89,10 @@ class Planner:
         strict: bool = False,
     ) -> None:
         _check(problem, layout)
-        is_only_read = storage == "half" and problem.hamiltonian is None
-        self.storage: Storage = "auto" if is_only_read else storage
+        is_only_read = storage in ("half", "even") and problem.hamiltonian is None
+        storage = "auto" if is_only_read else storage
+        self.storage: Storage = "sector" if storage == "even" else storage
+        self._must_be_even = storage == "even" and not problem.is_analysed
         self._hasty = hasty
         self._rules = Rules(strict=strict)
         if hasty:
@@ -214,8 +217,11 @@ class Planner:
 
     def plan(self, ranks: int) -> Plan:
         """Return the plan whose step is quickest at `PLANNED` and `PLANNED_RATES`."""
-        splits = self._splits_to_plan(ranks)
-        best = _best_of([PlacedPlan(self._roomy_plan(shape), ranks) for shape in splits])
+        if self._must_be_even:
+            return self._even_plan(ranks)
+        splits = self._splits_to_plan(self.shapes(ranks), ranks)
+        plans = (plan for shape in splits for plan in self._plans_on(shape, ranks))
+        best = _best_of([PlacedPlan(plan, ranks) for plan in plans])
         is_analysed = self.problem.observables or self.problem.density_matrices
         if is_analysed or not (self.may_choose_half and half_may_pay(best, self._own)):
             return best.plan
@@ -234,10 +240,31 @@ class Planner:
         ranks = most_shards(split) if split.sector else 1 << split.global_bits
         return self._plan(min(self.shapes(ranks), key=distance))
 
-    def _splits_to_plan(self, ranks: int) -> list[Shape]:
+    def _plans_on(self, shape: Shape, ranks: int) -> list[Plan]:
+        """List a split's plans: that of the whole circuit, one with an even tour, or both."""
+        if self.may_choose_half and not self.problem.is_analysed and even_may_pay(shape, ranks):
+            with suppress(CannotHalveError):
+                is_surely_quicker = self.halving.judge_even_tour(shape)
+                even = self._plan(replace(shape, is_even=True))
+                return [even] if is_surely_quicker else [self._plan(shape), even]
+        return [self._roomy_plan(shape)]
+
+    def _even_plan(self, ranks: int) -> Plan:
+        """Plan even storage, whatever it costs."""
+        try:
+            if self.problem.relaxation:
+                raise CannotHalveError("its orbitals are optimised")
+            _ = self.halving
+            if not (shapes := list(filter(allows_even_tour, self.shapes(ranks)))):
+                raise CannotHalveError("its sector is too small for rotated bases on these ranks")
+            return self._plan(replace(self._splits_to_plan(shapes, ranks)[0], is_even=True))
+        except CannotHalveError as error:
+            raise CannotHalveError(error.reason, "even") from None
+
+    def _splits_to_plan(self, shapes: list[Shape], ranks: int) -> list[Shape]:
         swept = self.halving.body if self.storage == "half" else self.loaded
         flips = measured_flips(self.problem)
-        splits = promising_splits(self.shapes(ranks), ranks, swept, flips, self.vectors)
+        splits = promising_splits(shapes, ranks, swept, flips, self.vectors)
         return splits[:1] if self.storage == "half" else splits  # It is often the third to plan.
 
     def _roomy_plan(self, shape: Shape) -> Plan:
@@ -245,7 +272,7 @@ class Planner:
         return self._plan(shape, spare) if spare else self._plan(shape)
 
     def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
-        if shape.is_half:
+        if shape.lacks_singles:
             return self._half_plan(shape)
         own = self.loaded if shape.sector else self._own
         problem, circuit = self.problem, replace(own, conserved=self.circuit.conserved)
@@ -269,7 +296,8 @@ class Planner:
         half = plan_for(
             problem, halving.body, shape, layout, self._gradient, rules, halving=halving
         )
-        shape = replace(shape, real=self._real, sector=halving.whole_sector, is_half=False)
+        shape = replace(shape, real=self._real, sector=halving.whole_sector)
+        shape = replace(shape, is_half=False, is_even=False)
         reading, layout = replace(problem, hamiltonian=None), self._layout_for(self.loaded, shape)
         return replace(half, whole=plan_for(reading, self.loaded, shape, layout, False, rules))
 

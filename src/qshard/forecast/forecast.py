@@ -78,6 +78,8 @@ class Forecast(Struct, frozen=True):
     """Those for which a full vector leaves out a qubit each, such as "X0 X1 X2 = +1"."""
     half_storage: bool = False
     """Whether a step holds only the state before the circuit's last singles."""
+    even_storage: bool = False
+    """Whether it holds that state in the whole sector, and sends only the even half."""
     useful_share: float = 1.0
     """Of the time: what is left by lost machines and slow ones, with enough spares."""
     spare_machines: int = 0
@@ -134,6 +136,7 @@ def forecast(
         real=plan.shape.real,
         storage=plan.shape.storage,
         half_storage=plan.shape.is_half,
+        even_storage=plan.shape.is_even,
         group_order=shape.group_order,
         group_saving=saving_of(sector) if sector else float(1 << len(tapering)),
         parities=tuple(map(str, tapering)),

@@ -53,11 +53,18 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     space: Space | None = field(name="space", default=None)
     search: EigenSearch | None = field(name="search", default=None)
     """If the states are eigenvectors: their storage, and which of them are to be found."""
+    has_variance: bool = field(name="has_variance", default=False)
+    """Whether the Hamiltonian's variance is to be measured, which needs all of H psi."""
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
         """Return the problem with these generators of the pool after its circuit."""
         assert self.adaptation
         return replace(self, circuit=self.adaptation.grown(self.circuit, generators, layers))
+
+    @property
+    def is_analysed(self) -> bool:
+        """Whether more is measured than an energy and its gradient."""
+        return bool(self.observables or self.density_matrices or self.has_variance)
 
     @property
     def operators(self) -> list[PauliSum]:

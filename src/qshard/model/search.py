@@ -26,8 +26,8 @@ class Space(Struct, frozen=True, kw_only=True):
 
     def suits(self, storage: str) -> bool:
         """Tell whether it is what this value of `--storage` asks for."""
-        asked = {"full": not self.counts, "sector": self.counts, "irrep": self.labels, "half": ()}
-        return bool(asked.get(storage, True))
+        asked = {"full": not self.counts, "sector": self.counts, "irrep": self.labels}
+        return bool(asked.get(storage, storage == "auto"))
 
 
 class KnownState(Struct, frozen=True, eq=False):

@@ -1,9 +1,8 @@
 """The scratch memory of passes through rotated bases. Sweeps and the forecast both read it."""
 
-from collections.abc import Sequence
 from math import comb
 
-from qshard.arithmetic.rotated import SpinBlock
+from qshard.arithmetic.rotated import RotatedRowsPass
 from qshard.kernels.rotated.tables import OWN_DOUBLES
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.vector import LANES
@@ -18,9 +17,12 @@ def thread_doubles(strings: int) -> int:
     return OWN_DOUBLES + 2 * LANES * (strings + -strings % LANES)
 
 
-def borrower_doubles(blocks: Sequence[SpinBlock], orbitals: int, electrons: int) -> int:
-    """Return what one thread needs, beside the borrowed panels, for the blocks' largest part."""
-    sizes = [block.orbitals.bit_count() for block in blocks]
+def borrower_doubles(own: RotatedRowsPass, orbitals: int, electrons: int) -> int:
+    """Return what one thread needs, beside the borrowed panels, for the blocks' largest part.
+
+    An even tour measures whole panels.
+    """
+    sizes = [block.orbitals.bit_count() for block in own.blocks] + [orbitals] * own.measures
     parts = (
         comb(size, electrons - outside)
         for size in sizes

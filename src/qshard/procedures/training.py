@@ -78,7 +78,7 @@ class Training(Procedure):
         self._ranks_hold_optimizer = False
         if self.files_are_damaged and (saved := self.entry.saved):
             message = f"the state of step {saved.step} was computed and saved again"
-            name = WHOLE if self._stores_half else PSI
+            name = WHOLE if self._lacks_singles else PSI
             yield from self._store(saved.step, saved.params, saved.state.digest, message, name)
         while self.has_steps_left:
             yield from self._advance()
@@ -141,9 +141,9 @@ class Training(Procedure):
         return True
 
     @property
-    def _stores_half(self) -> bool:
+    def _lacks_singles(self) -> bool:
         """Whether the last step's digest is of the state before the circuit's last singles."""
-        return bool(self.entry.manifest and self.entry.manifest.state.shape.is_half)
+        return bool(self.entry.manifest and self.entry.manifest.state.shape.lacks_singles)
 
     @property
     def _plan_step(self) -> int:

@@ -24,7 +24,11 @@ from qshard.numerics.exact import (
 from qshard.optimizers.scale import energy_factor
 from qshard.placement.moves import PassRange
 from qshard.rank.health import Discrepancy, expect
-from qshard.rank.last_singles import add_singles_derivatives, turned_leaving_terms
+from qshard.rank.last_singles import (
+    add_singles_derivatives,
+    add_tour_derivatives,
+    turned_leaving_terms,
+)
 from qshard.rank.measuring import measuring
 from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import Images, square_outside
@@ -100,6 +104,7 @@ def evaluate_gradient(
     """
     plan, work = state.program.plan, state.work
     assert work.lam is not None
+    assert not (variance and plan.shape.is_even), "an even tour leaves out half of H psi"
     if variance and plan.last_singles and plan.phases["hamiltonian"].leaving:
         raise InputError(NO_VARIANCE)
     factor = _variance_factor(state) if variance else 1.0
@@ -112,13 +117,15 @@ def evaluate_gradient(
         outside, of_images = unstored_square(state, leaving, factor)
         seal.check()
     by_densities = None
-    if plan.last_singles and params is not None:
+    if plan.shape.is_half and params is not None:
         by_densities = add_singles_derivatives(state, norm)
     elif relax:
         by_densities = relax(norm)
     else:
         state.skip("singles")
     state.run("hamiltonian", part=plan.before_adjoint)
+    if plan.shape.is_even:
+        by_densities = add_tour_derivatives(state)
     spread, rest = None, slice(None)
     if variance and not plan.has_late_terms:
         spread = _variance(state, norm, outside, factor)

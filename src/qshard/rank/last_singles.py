@@ -1,23 +1,27 @@
-"""What a step of half storage measures for the singles that its sweeps leave out."""
+"""The derivatives of the last singles, which the sweeps leave out."""
 
-from functools import cache
+from collections.abc import Callable
+from functools import cache, partial
 
 import numpy as np
 
 from qshard.arithmetic.integrals import LastSingles, SpinIntegrals
 from qshard.arithmetic.terms import Terms, terms_of
 from qshard.arrays import Floats, Ints
+from qshard.bases.chains import spanning_chains
 from qshard.chemistry.mapping import integrals_as_paulis
 from qshard.compiler.sector.leaving import leaving_terms
-from qshard.numerics.exact import accumulate_all, zero_sums
+from qshard.numerics.exact import accumulate_all, carry, to_floats, zero_sums
 from qshard.numerics.known_answers import made_up, require_answer
 from qshard.numerics.seals import Seal, made_twice
 from qshard.optimizers.method import alone, weighted_sum
 from qshard.rank.orbital_rotation import SinglesRotation, energy_from, orbital_gradients
 from qshard.rank.sector_density import measure_densities
 from qshard.rank.state import LocalState
+from qshard.rank.tour_densities import TourTables
+from qshard.state.ownership import even_bounds
 
-_TEST_ANSWER = -0.6078509619426582
+_TEST_ANSWER = -2.276334964960114
 
 
 def add_singles_derivatives(state: LocalState, norm: float) -> float:
@@ -25,14 +29,40 @@ def add_singles_derivatives(state: LocalState, norm: float) -> float:
 
     Return the Hamiltonian's expectation by those matrices, which H psi must confirm.
     """
-    last, integrals, work = state.program.plan.last_singles, state.integrals, state.work
-    assert last and integrals and state.ownership.sector
+    integrals = state.integrals
+    assert integrals and state.ownership.sector
     electrons = sum(state.ownership.sector.counts[0])
     two = measure_densities(state, "singles").two
     measured = Seal("density matrices", [two])
+    _add_derivatives(state, lambda: orbital_gradients(integrals, traced(two, electrons), two))
+    expectation = energy_from(integrals, traced(two, electrons), two, norm)
+    measured.check()
+    return expectation
+
+
+def add_tour_derivatives(state: LocalState) -> float:
+    """Do the same after an even tour, from what that has measured."""
+    integrals, mesh, sums = state.integrals, state.mesh, state.work.density_sums
+    assert integrals
+    carry(sums)
+    own = mesh.reduce_scatter(sums, even_bounds(len(sums), mesh.ranks))
+    rounded, of_own = made_twice("density matrices", partial(to_floats, own))
+    values = np.frombuffer(b"".join(mesh.all_gather(rounded.tobytes())))
+    measured, tables = Seal("density matrices", [values]), TourTables.of(state.program.plan)
+    _add_derivatives(state, lambda: tables.slopes(values, integrals)[0])
+    _, expectation = tables.slopes(values, integrals)
+    for seal in of_own, measured:
+        seal.check()
+    return expectation
+
+
+def _add_derivatives(state: LocalState, find_gradients: Callable[[], Floats]) -> None:
+    """On rank 0, turn the `orbital_gradients` into the singles' derivatives, and add those."""
+    last, work = state.program.plan.last_singles, state.work
+    assert last
 
     def find_sums() -> Ints:
-        derivatives = _derivatives(last, work.angles, integrals, two, electrons)
+        derivatives = SinglesRotation(last, work.angles).derivatives(find_gradients())
         sums = zero_sums(len(work.angle_sums))
         for single, derivative in zip(last.singles, derivatives, strict=True):
             accumulate_all(sums[single.angle], np.array([derivative / 2]))  # As the adjoint does.
@@ -42,16 +72,6 @@ def add_singles_derivatives(state: LocalState, norm: float) -> float:
         require_answer("the last singles' derivatives", _test_answer(), _TEST_ANSWER)
         sums, _ = made_twice("last singles' derivatives", find_sums)
         work.angle_sums += sums
-    expectation = energy_from(integrals, traced(two, electrons), two, norm)
-    measured.check()
-    return expectation
-
-
-def _derivatives(
-    last: LastSingles, angles: Floats, turned: SpinIntegrals, two: Floats, electrons: int
-) -> Floats:
-    gradients = orbital_gradients(turned, traced(two, electrons), two)
-    return SinglesRotation(last, angles).derivatives(gradients)
 
 
 @cache
@@ -60,7 +80,10 @@ def _test_answer() -> float:
     two_body, two = made_up(2, 3, 4, 4, 4, 4)
     integrals = SpinIntegrals(np.zeros(1), made_up(2, 4, 4), two_body)
     last = LastSingles(np.array([[0, 2, 0, 0], [1, 3, 1, 1], [0, 3, 2, 2]]), integrals)
-    return weighted_sum(_derivatives(last, made_up(3), integrals, two, 4), 1.0, 0, alone)
+    tables = TourTables(list(spanning_chains(4, (15,), parity=3)), (3, 3), 4, (2, 2))
+    gradients = orbital_gradients(integrals, traced(two, 4), two)
+    gradients += tables.slopes(made_up(tables.sum_count), integrals)[0]
+    return weighted_sum(SinglesRotation(last, made_up(3)).derivatives(gradients), 1.0, 0, alone)
 
 
 def traced(two: Floats, electrons: int) -> Floats:

@@ -167,7 +167,7 @@ class ProgressEstimator:
         else:
             return ["hamiltonian"] if plan.search else []
         has_gradient = request.gradient if isinstance(request, Evaluate) else has_adjoint
-        singles = ["singles"] if (has_gradient and plan.last_singles) or relaxes else []
+        singles = ["singles"] if (has_gradient and plan.shape.is_half) or relaxes else []
         relaxing = []
         if relaxes and plan.starts:
             relaxing, singles = ["forward", "basis", "singles"] * plan.state_count, []

@@ -37,6 +37,7 @@ def rehearse(state: LocalState, params: Floats) -> int:
     vectors = state.vectors[: 1 + has_lam]
     state.drop_integrals()
     state.begin(params, has_lam)
+    state.finish_tables(lambda own: [own])
     sweeps, hashes = list(_sweeps(state)), []
     with state.replay.suspended(), state.mesh.exchanger.with_made_up_peers() as peers:
         state.reset()
@@ -57,7 +58,7 @@ def rehearse(state: LocalState, params: Floats) -> int:
         digests = state.digest_sums()
         for lam in vectors[1:]:  # No sweep clears its padding.
             state.scan(clear, lam)
-    sums = to_floats(np.vstack([work.energy_sum, work.angle_sums]))
+    sums = to_floats(np.vstack([work.energy_sum, work.angle_sums, work.density_sums]))
     if "backward" in plan.phases and not plan.search:
         sums = np.append(sums, chain_rule_terms(state, params, slice(None), alone))
     found = [np.array(hashes, np.uint64), work.psi, work.angles, sums, *start, peers.heard, digests]

@@ -39,8 +39,9 @@ from qshard.rank.executor import Executor
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
-from qshard.rank.refilling import refilled
+from qshard.rank.refilling import Refill
 from qshard.rank.stopwatch import Stopwatch
+from qshard.rank.tour_densities import TourTables
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
 from qshard.sweeps.workspace import Workspace
@@ -74,9 +75,8 @@ class LocalState:
         self.keep = self.custody.keep
         self._phase = np.zeros(1)
         self._seals: list[Seal] = []
-        self._integral_seals: list[Seal] = []
-        self.integrals: SpinIntegrals | None = None
-        """The Hamiltonian's at this point, if they depend on it."""
+        self._refill: Refill | None = None
+        self.sweeps = program.sweeps
         self._piece_hashes: dict[Program, tuple[bytes, ValueSeal]] = {}
         self.file_progress = 0
         self.stopwatch = Stopwatch()
@@ -89,7 +89,7 @@ class LocalState:
         self._set_up(program)
 
     def _set_up(self, program: Program) -> None:
-        mesh, self.program = self.mesh, program
+        mesh, plan, self.program = self.mesh, program.plan, program
         self.ownership = program.placement.ownership
         self.layout = program.placement.start_layout
         self.drop_integrals()
@@ -113,6 +113,7 @@ class LocalState:
             angles=np.zeros(0),
             angle_sums=zero_sums(program.combinations.angle_count),
             energy_sum=zero_sums(),
+            density_sums=zero_sums(TourTables.of(plan).sum_count if plan.shape.is_even else 0),
             stream=self._stream,
             exchange_buffers=self._exchange_buffers,
             exchange_rectangles=self._exchange_rectangles,
@@ -159,8 +160,13 @@ class LocalState:
         return self._vectors
 
     @property
+    def integrals(self) -> SpinIntegrals | None:
+        """The Hamiltonian's at this point, if they depend on it."""
+        return self._refill.integrals if self._refill else None
+
+    @property
     def seals(self) -> list[Seal]:
-        return [*self._seals, *self._integral_seals]
+        return [*self._seals, *(self._refill.seals if self._refill else ())]
 
     @property
     def sums(self) -> list[Any]:
@@ -197,15 +203,18 @@ class LocalState:
     def take_integrals(self, compute: Callable[[], SpinIntegrals]) -> None:
         """Refill the Hamiltonian's tables, which then stay until they are dropped."""
         assert not self.program.plan.has_late_terms
-        for seal in self._integral_seals:
-            seal.check()
-        self.sweeps, self._integral_seals = self.program.sweeps, []  # Free the last tables first.
-        self.integrals, sweep, self._integral_seals = refilled(self.program, compute)
-        self.sweeps = self.program.sweeps | {"hamiltonian": sweep}
+        self.check_seals()
+        self.drop_integrals()  # Free the last tables first.
+        self._refill = Refill(self.program, compute, self.mesh.rank, self.mesh.ranks)
+
+    def finish_tables(self, all_gather: Callable[[bytes], list[bytes]]) -> None:
+        """Complete the tables for the integrals that were taken, before their first use."""
+        if self._refill and self.sweeps is self.program.sweeps:
+            self.sweeps = self.sweeps | {"hamiltonian": self._refill.sweep(all_gather)}
 
     def drop_integrals(self) -> None:
         """Go back to the plan's own tables."""
-        self.sweeps, self._integral_seals, self.integrals = self.program.sweeps, [], None
+        self.sweeps, self._refill = self.program.sweeps, None
 
     def check_seals(self) -> None:
         """Check the point's angles and integrals, after their last use."""
@@ -217,7 +226,7 @@ class LocalState:
         self.point = self.program.combinations.after(angles), phase, with_lam
         work = self.work
         squares = work.dropped_squares, work.late_square
-        for sums in work.angle_sums, work.energy_sum, work.lam_sum, *squares:
+        for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.density_sums, *squares:
             sums[...] = 0
 
     @contextmanager
@@ -256,6 +265,8 @@ class LocalState:
         """Run a phase, or `part` of its actions, and charge the time to `label`."""
         fault_context(phase=label or phase)
         self.timeline.enter(phase)
+        if phase == "hamiltonian":
+            self.finish_tables(self.mesh.all_gather)
         in_pieces = True
         if self.mesh.exchanger.tcp:
             self.replay.result_of(None, self._compare_pieces_once)

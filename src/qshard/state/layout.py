@@ -49,7 +49,13 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     flipped: int = field(name="flipped", default=0)
     """The mask of the user's qubits on which a last X gate is not executed."""
     is_half: bool = field(name="half", default=False)
-    """Whether this is the state before the circuit's last singles."""
+    """Whether this is the state before the circuit's last singles, whose parity is a label."""
+    is_even: bool = field(name="even", default=False)
+    """Whether it is that state, stored with the zeros of its odd half."""
+
+    @property
+    def lacks_singles(self) -> bool:
+        return self.is_half or self.is_even
 
     @property
     def axes(self) -> int:
@@ -60,9 +66,9 @@ class Shape(Struct, frozen=True, omit_defaults=True):
         return "sector" if self.sector else "full"
 
     @property
-    def storage_option(self) -> Literal["full", "sector", "half"]:
+    def storage_option(self) -> Literal["full", "sector", "half", "even"]:
         """Its name for users."""
-        return "half" if self.is_half else self.storage
+        return "half" if self.is_half else "even" if self.is_even else self.storage
 
     @property
     def group_order(self) -> int:

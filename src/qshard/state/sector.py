@@ -12,9 +12,9 @@ from qshard.kernels.strings.tables import Labels, string_counts
 from qshard.numerics.gf2 import units
 from qshard.state.strings import label_of, order_of
 
-Storage = Literal["auto", "full", "sector", "irrep", "half"]
+Storage = Literal["auto", "full", "sector", "irrep", "half", "even"]
 """Whether a plan stores all amplitudes, those of a sector, one irrep of those, or only what the
-gates before the circuit's last singles reach."""
+gates before the circuit's last singles reach. "even" stores the sector, and sends only that."""
 
 Counts = tuple[tuple[int, int], ...]
 """Pairs of a number of ones among the row qubits and a number among the column qubits."""

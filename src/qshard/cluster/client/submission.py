@@ -163,7 +163,7 @@ def require_storage(entry: RunEntry | None, given: Options) -> None:
     """A run keeps the storage of its plan. "auto" accepts any, and "irrep" any with a symmetry."""
     if entry is None or given.storage in (None, "auto"):
         return
-    if given.storage == "half" and entry.spec.kind == "simulate":
+    if given.storage in ("half", "even") and entry.spec.kind == "simulate":
         return  # Without a Hamiltonian, the planner reads it as "auto".
     goal, manifest = records.goal_of(entry), entry.manifest
     planned = goal.options.storage if goal else given.storage

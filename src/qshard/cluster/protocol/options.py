@@ -52,6 +52,9 @@ class JobOptions(Struct, frozen=True):
     "half" halves the memory of a circuit that ends with its singles. A new run's "auto" seldom
     takes it, since UCCSD's steps get 5 to 60% slower. Ask for it when other programs hold the
     memory that the whole sector needs (journal/last-singles.md).
+
+    "even" sends a third less for such a circuit. "auto" takes it only for large sectors, since it
+    costs a step about a tenth of a second. Ask for it on slow links (journal/even-tour.md).
     """
     ranks_by_forecast: bool = field(name="ranks_by_forecast", default=False)
     """Without `ranks`, leave out the slots that would not shorten a step."""

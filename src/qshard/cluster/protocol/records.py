@@ -341,8 +341,8 @@ def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, obje
     # Files that the step had may be removed. A repair, or a save after the step, has other ones.
     state = msgspec.structs.replace(manifest.state, attempt=None, file_hashes=b"")
     with_files = saved.state if saved and saved.step == manifest.step else None
-    fields["half_storage"] = state.shape.is_half
-    if state.shape.is_half:
+    fields["half_storage"] = state.shape.lacks_singles
+    if state.shape.lacks_singles:
         fields["whole"] = with_files and _state_fields(with_files)
     else:
         state = with_files or state

@@ -37,7 +37,7 @@ def clear(panel: int, count: int) -> None:
 
 
 @inlined
-def _offset(entry: int, places: int, starts: int) -> int:
+def string_offset(entry: int, places: int, starts: int) -> int:
     """Find a string in a band or, if there are `places`, in the pieces of a borrowed panel."""
     if not places:
         return entry & -LINE
@@ -52,9 +52,9 @@ def gather(source: int, target: int, count: int, entries: int, places: int, star
     written = splat(0.0)
     for string in range(count):
         coming = entry_at(entries, min(string + _AHEAD, count - 1))
-        prefetch_at(source + _offset(coming, places, starts))
+        prefetch_at(source + string_offset(coming, places, starts))
         entry = entry_at(entries, string)
-        value = load_at(source + _offset(entry, places, starts))
+        value = load_at(source + string_offset(entry, places, starts))
         value = negate_lanes(-(entry // at.NEGATED & 1), value)
         store_at(target + LINE * string, value)
         written = add_bits(written, value)
@@ -73,9 +73,9 @@ def scatter(
     read, written = splat(0.0), splat(0.0)
     for string in range(count):
         coming = entry_at(entries, min(string + _AHEAD, count - 1))
-        prefetch_at(target + _offset(coming, places, starts))
+        prefetch_at(target + string_offset(coming, places, starts))
         entry = entry_at(entries, string)
-        place = target + _offset(entry, places, starts)
+        place = target + string_offset(entry, places, starts)
         signed = negate_lanes(-(entry // at.NEGATED & 1), splat(factor))
         before = load_at(place)
         after = fma(signed, load_at(source + LINE * string), before)

@@ -4,17 +4,21 @@ from qshard.arrays import Ints
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES
 from qshard.kernels.rotated import panels
 from qshard.kernels.rotated import tables as at
-from qshard.kernels.rotated.addresses import LINE, address_of, double_at
+from qshard.kernels.rotated.addresses import LINE, address_of, double_at, store_at, word_at
 from qshard.kernels.rotated.balance import bits_of_panel
+from qshard.kernels.rotated.densities import add_to_totals, measure_pairs
 from qshard.kernels.rotated.hops import hop, weigh_lanes
+from qshard.kernels.rotated.parity import keep_even
 from qshard.kernels.rotated.turns import turn
-from qshard.kernels.vector import splat
+from qshard.kernels.vector import LANES, splat
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import inlined
 
 SLOTS_AT = TOTALS_DOUBLES
 """A thread's scratch memory starts with its two exact sums. The slots' addresses follow."""
 _SPARE_AT = at.OWN_DOUBLES - at.SPARE_DOUBLES
+LOST_AT, MEASURED_AT = _SPARE_AT - 2, _SPARE_AT - 1
+"""The addresses of the thread's exact sum of psi's zeroed squares, and of measured sum 0."""
 
 
 @inlined
@@ -61,6 +65,16 @@ def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, li
     elif kind == at.SCATTER:
         factor = double_at(weights, 0)
         balance = panels.scatter(source, target, count, table, detail, piece_starts, factor)
+    elif kind == at.MEASURE:
+        measure_pairs(table, source, target, count, spare + LINE)
+        strings, totals = weights + 8 * first_lane if weights else 0, own[MEASURED_AT]
+        add_to_totals(own[_SPARE_AT:], count, strings, live, totals + 8 * LIMBS * detail)
+    elif kind == at.KEEP_EVEN:
+        odd = word_at(piece_starts, -1) if detail else word_at(weights, first_lane // LANES)
+        balance, squares = keep_even(target, count, table, odd, detail, piece_starts)
+        if step[at.TARGET] == at.PSI:
+            store_at(spare + LINE, squares)
+            add_to_totals(own[_SPARE_AT:], 1, 0, live, own[LOST_AT])
     elif kind == at.OVERLAP:
         overlap = panels.overlap(source, target, count)
         if detail:

@@ -34,12 +34,18 @@ PSI, LAM, X, Y = range(4)
     SORT_BANDS,
     SKIP_EMPTY_BAND,
     SKIP_EMPTY_COLUMNS,
-) = range(16)
+    MEASURE,
+    KEEP_EVEN,
+) = range(18)
 """The kinds of step. `trips.py` runs those that reach into a matrix, and `steps.py` the others.
 
 A skip passes over the next `COUNT` steps if it finds only zeros. In a band it reads the strings
 from number `TABLE` to `DETAIL`. It reads columns in the source and the target, as a load does.
 An overlap is added `DETAIL` times to the energy, and to lam's sum times the double at `WEIGHTS`.
+
+A measurement has a hop's cores and `COUNT` pairs, and adds to exact sums from number `DETAIL` on.
+`WEIGHTS` lists the lanes' strings, or is 0. A step that keeps the even half has a gather's entries,
+and in `WEIGHTS` a mask of each band's odd lanes. A borrowed panel's is the word before its starts.
 
 Moves and turns keep the overlap of psi and lam. So lam's sum gets that overlap where the vectors
 enter a program, and each change of it by a term, and loses it where they leave. The check of that
@@ -69,6 +75,8 @@ SIGN_BEFORE, SIGN_AFTER, TURN_ENTRY_BYTES = range(4, 7)
 """A turn's entry is a vector's offset in a panel, and then a byte for each sign."""
 NEGATED = 8
 """The byte of a minus sign. In the entries of a gather it is added to the offset."""
+ODD = 8
+"""It is added to the entries of the odd strings, in a step that keeps the even half."""
 
 MEMBERS, LOWER_MEMBERS, PAIR_BYTES, CHUNK_COUNT = range(4)
 CHUNKS, LOWER, UPPER, OPENED, CLOSED, SCHEDULE = range(4, 10)

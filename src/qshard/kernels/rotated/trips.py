@@ -5,12 +5,19 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.totals import close_totals
 from qshard.kernels.rotated import tables as at
-from qshard.kernels.rotated.addresses import word_at
+from qshard.kernels.rotated.addresses import address_of, word_at
 from qshard.kernels.rotated.columns import exchange_columns, load_columns, store_columns
 from qshard.kernels.rotated.panels import add_each_lane
 from qshard.kernels.rotated.rows import load_rows, store_rows
 from qshard.kernels.rotated.sorting import sort_bands
-from qshard.kernels.rotated.steps import SLOTS_AT, open_scratch, run_panel_step, spare_of
+from qshard.kernels.rotated.steps import (
+    LOST_AT,
+    MEASURED_AT,
+    SLOTS_AT,
+    open_scratch,
+    run_panel_step,
+    spare_of,
+)
 from qshard.kernels.rotated.zeros import are_columns_zero, are_strings_zero
 from qshard.kernels.team import fetch_add, finish, take, wait_until
 from qshard.kernels.vector import LANES, splat
@@ -24,7 +31,7 @@ _LOADED_AT = _CHECKSUM_AT + 1
 
 @entry(
     "void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1],"
-    " i8[::1], i8[::1], i8[::1], i8[::1])"
+    " i8[::1], i8[::1], i8[::1], i8[::1], i8[:, :, ::1], i8)"
 )
 def run_trips(
     tickets: Ints,
@@ -38,10 +45,18 @@ def run_trips(
     lam_sum: Ints,
     checksum: Ints,
     copies: Ints,
+    measured: Ints,
+    first_measured: int,
 ) -> None:
-    """Run the trips in order. Each item counts as finished by itself, to show progress."""
+    """Run the trips in order. Each item counts as finished by itself, to show progress.
+
+    Each thread has exact sums in `measured`: one for the squares that are taken out of psi, and
+    then those of the measurements from number `first_measured` on.
+    """
     own = scratches[thread].view(np.int64)
     open_scratch(own)
+    own[LOST_AT] = address_of(measured[thread])
+    own[MEASURED_AT] = own[LOST_AT] + 8 * LIMBS * (1 - first_measured)
     ticket, first_ticket, items_before, awaited, balance = take(tickets), 0, 0, 0, 0
     for trip in trips:
         bounds, end_ticket = trip[at.TICKET_BOUNDS], first_ticket + trip[at.TICKETS]

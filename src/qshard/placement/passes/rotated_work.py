@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from math import comb
 from typing import NamedTuple, TypeAlias
 
-from qshard.arithmetic.rotated import RotatedPass, SpinBlock
+from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass, SpinBlock
 from qshard.kernels.rotated.tables import MOST_UNROLLED
 
 WorkOfADouble: TypeAlias = Iterator[tuple[str, float]]
@@ -12,6 +12,8 @@ WorkOfADouble: TypeAlias = Iterator[tuple[str, float]]
 _MOST_HELD_MEMBERS = 10
 _SPILL_SHARE, _LOOP_FACTOR = 0.08, 4.0
 """A core's products take longer for each member beyond the registers, and far longer in a loop."""
+_MEASURING_SHARE = 0.85
+"""What measuring all pairs r >= s takes, in units of a hop."""
 
 
 class SpinFilling(NamedTuple):
@@ -20,7 +22,7 @@ class SpinFilling(NamedTuple):
     orbitals: int
     electrons: int
 
-    def hop_work(self, kind: str, moved: int, hops: int) -> WorkOfADouble:
+    def hop_work(self, kind: str, moved: int, hops: float) -> WorkOfADouble:
         """Count so many hops among so many of the orbitals, for a mean string."""
         n, k = self
         members = hops * k * moved / n
@@ -46,6 +48,21 @@ def stop_work(
     yield "rotated members", between * lane_weights / max(1, comb(*columns))
     yield from rows.hop_work("rotated own products", rows.orbitals, within)
     yield from blocks_work(stop.terms.column_blocks, columns, vectors)
+    if stop.measures:
+        yield "rotated layers", vectors  # Zeroing a half takes as long.
+        yield from _measuring_work(columns, between or 2)
+
+
+def rows_work(own: RotatedRowsPass, rows: SpinFilling, vectors: int) -> WorkOfADouble:
+    """Count the work on borrowed panels. An even tour copies them, and zeroes half of one."""
+    yield from blocks_work(own.blocks, rows, vectors)
+    if own.measures:
+        yield "rotated trips", vectors + 1
+        yield from _measuring_work(rows, 2)
+
+
+def _measuring_work(spin: SpinFilling, times: int) -> WorkOfADouble:
+    return spin.hop_work("rotated products", spin.orbitals, _MEASURING_SHARE * times)
 
 
 def blocks_work(blocks: Sequence[SpinBlock], spin: SpinFilling, vectors: int) -> WorkOfADouble:

@@ -9,10 +9,11 @@ import numpy as np
 from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass
 from qshard.arrays import Floats
 from qshard.kernels.vector import LANES
+from qshard.numerics.exact import LIMBS
 from qshard.placement.costs import WorkCounts
 from qshard.placement.lent_columns import columns_a_round, must_borrow
 from qshard.placement.passes.borrowing import panel_scratch, panels_sent, streamed_bits
-from qshard.placement.passes.rotated_work import SpinFilling, blocks_work, stop_work
+from qshard.placement.passes.rotated_work import SpinFilling, rows_work, stop_work
 from qshard.placement.passes.row import (
     ALL_BITS,
     Holdings,
@@ -82,16 +83,18 @@ def _stop_sent(stop: RotatedPass, site: Site, routes: Routes) -> Iterator[Transm
 def _stop_scratch(stop: RotatedPass, setting: PassSetting) -> int:
     ownership, held = setting.ownership, Holdings(setting.ownership)
     stored, (height, width) = held.stored, _largest_matrix(held.stored)
+    tables = stop.measures * stored.column_bits * len(stop.terms.row_bases)
+    sums = setting.threads * tables * comb(stored.column_bits + 1, 2) * LIMBS
     if stored.global_row_bits <= stop.global_axes.bit_count() or not stop.terms.row_bases:
         height = max(comb(stored.row_bits, ones) for ones in set(held.matrices.row_ones.tolist()))
         ranges = 1 << (SLICED_ROW_BITS - 1) if ownership.ranks > 1 else 1
-        return stop_doubles(setting.threads, height, width, ranges)
+        return stop_doubles(setting.threads, height, width, ranges) + sums
     height += LANES * ownership.shards
     columns = columns_a_round(height, width, ownership.ranks)
     buffers = Results.IN_PLACE.buffers(-(-width // (ownership.ranks * columns)), overlaps=True)
     spare_bands = 2 * LANES * width * int(np.diff(ownership.bounds).max())
     lent = round(2 * buffers * columns * height * ownership.fullest_share)
-    return stop_doubles(setting.threads, height, width) + spare_bands + lent
+    return stop_doubles(setting.threads, height, width) + spare_bands + lent + sums
 
 
 def _stop_bits(stop: RotatedPass, site: Site) -> int:
@@ -112,7 +115,7 @@ def _rows_work(own: RotatedRowsPass, site: Site) -> WorkCounts:
             yield "streamed panels", doubles
             doubles = site.holdings.evenly(sum(doubles.tolist()))
         yield "same spin trips", doubles
-        for kind, count in blocks_work(own.blocks, rows, site.phase.vectors):
+        for kind, count in rows_work(own, rows, site.phase.vectors):
             yield kind, count * doubles
 
 
@@ -120,7 +123,7 @@ def _rows_scratch(own: RotatedRowsPass, setting: PassSetting) -> int:
     sector = setting.shape.sector
     assert sector
     orbitals = sector.row_axes.bit_count()
-    copies = max(borrower_doubles(own.blocks, orbitals, ones) for ones, _ in sector.counts)
+    copies = max(borrower_doubles(own, orbitals, ones) for ones, _ in sector.counts)
     batches = 1, panel_batch(setting.threads)  # Another rank may have fewer threads.
     return max(panel_scratch(own, setting, batch) for batch in batches) + setting.threads * copies
 

@@ -17,6 +17,13 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.vector import LANES
 from qshard.sweeps.rotated.blocks import block_steps
+from qshard.sweeps.rotated.even import (
+    EvenHalf,
+    density_step,
+    keep_steps,
+    lane_masks,
+    transition_steps,
+)
 from qshard.sweeps.rotated.fetches import fetches_of
 from qshard.sweeps.rotated.orders import Entries, padded, sort_for_panel
 from qshard.sweeps.rotated.program import Trip
@@ -41,6 +48,8 @@ class _RowBasis(NamedTuple):
     layers: tuple[Ints, ...]
     between: Floats | None
     within: Floats | None
+    first_table: int
+    """Of those that it adds to, in an even tour."""
 
 
 class _MatrixRows(NamedTuple):
@@ -68,9 +77,15 @@ class Itinerary:
     """Lists the trips of a stop for any rows. It holds the tables that all matrices share."""
 
     def __init__(
-        self, terms: RotatedTerms, row_orbitals: int, column_orbitals: int, column_strings: Ints
+        self,
+        terms: RotatedTerms,
+        row_orbitals: int,
+        column_orbitals: int,
+        column_strings: Ints,
+        half: EvenHalf | None = None,
     ) -> None:
         panel, self._entries = sort_for_panel(column_strings)
+        self._half, self._panel = half, panel
         self._row_orbitals, self._column_orbitals = row_orbitals, column_orbitals
         self._width, self._groups = len(panel), groups_of(panel, column_orbitals)
         self._fetches = (
@@ -86,8 +101,9 @@ class Itinerary:
                 basis.layers,
                 None if basis.between is None else triangles(basis.between, range(column_orbitals)),
                 None if basis.within is None else weights_within(basis, range(row_orbitals), ()),
+                half.first_table + number * row_orbitals if half else 0,
             )
-            for basis in terms.row_bases
+            for number, basis in enumerate(terms.row_bases)
         ]
 
     def trips(
@@ -104,7 +120,8 @@ class Itinerary:
         for basis in reversed(self._bases):
             parts.append(Trip(self._between(rows, basis, has_lam)))
             parts.append(Trip(list(self._way_back(rows, basis, after)), by_columns=True))
-        parts.append(Trip([*self._own_terms(has_lam), *self._leave(after)]))
+        last = *self._own_terms(has_lam), *self._keep_even(rows, after), *self._leave(after)
+        parts.append(Trip(list(last)))
         trips: list[Trip] = []
         for part in parts:
             if trips and trips[-1].by_columns == part.by_columns:
@@ -130,6 +147,21 @@ class Itinerary:
             scaled = constant_steps(slots, np.sort(self._entries)[:width], self._constant)
             yield from scaled if has_lam else energy_steps(scaled, at.PSI, width)
         yield from self._blocks[has_lam]
+        if self._half and has_lam and self._blocks[has_lam]:
+            (hop,) = self._lane_hops((at.PSI, at.LAM))
+            yield from transition_steps(hop, self._column_orbitals, self._half.first_table)
+
+    def _keep_even(self, rows: _MatrixRows, vectors: list[int]) -> list[PanelStep]:
+        if not (half := self._half):
+            return []
+        odd_lanes = lane_masks(half.odd_rows(rows.placed))
+        return keep_steps(vectors, half.odd_columns(self._panel), odd_lanes)
+
+    def _lane_hops(self, slots: tuple[int, int]) -> list[PanelStep]:
+        return [
+            hop_step(slots, self._column_orbitals, group, None, fetches)
+            for group, fetches in zip(self._groups, self._fetches, strict=True)
+        ]
 
     def _leave(self, vectors: list[int]) -> Iterator[PanelStep]:
         if at.LAM in vectors:
@@ -152,13 +184,12 @@ class Itinerary:
             return []
         orbitals, pairs = basis.between.shape
         slots = at.PSI, at.LAM if has_lam else at.Y
-        hops = [
-            hop_step(slots, self._column_orbitals, group, None, fetches)
-            for group, fetches in zip(self._groups, self._fetches, strict=True)
-        ]
+        hops = self._lane_hops(slots)
+        measured = hops if self._half and has_lam else []
         return [
             PanelStep(at.WEIGH_LANES, *slots, pairs, rows.placed, basis.between, orbitals),
             *(noting_overlap(hops) if has_lam else energy_steps(hops, at.PSI, self._width)),
+            *(density_step(hop, orbitals, basis.first_table, rows.placed) for hop in measured),
         ]
 
     def _way_back(

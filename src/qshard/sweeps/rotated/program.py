@@ -9,7 +9,9 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.trips import run_trips
 from qshard.kernels.vector import LANES
+from qshard.numerics.exact import zero_sums
 from qshard.numerics.seals import Seal, TablesWithAddresses, sealed_cache
+from qshard.sweeps.rotated.even import measured_sums
 from qshard.sweeps.rotated.steps import PanelStep, Word
 from qshard.sweeps.workspace import Workspace
 
@@ -70,7 +72,9 @@ class TripProgram:
     def __init__(self, trips: Sequence[Trip]) -> None:
         self._tables = TablesWithAddresses()
         trips = [part for trip in trips for part in _pipelined(trip)]
-        rows = [list(map(self._word, step)) for trip in trips for step in trip.steps]
+        steps = [step for trip in trips for step in trip.steps]
+        self._sums = measured_sums(steps)
+        rows = [list(map(self._word, step)) for step in steps]
         self._tables[_STEPS] = np.array(rows, np.int64).reshape(-1, len(PanelStep._fields))
         self._trips = list(trips)
 
@@ -90,7 +94,13 @@ class TripProgram:
         seal = Seal("tables of a pass", [trips, matrix, items])
         tables = trips, self._tables[_STEPS], matrix, items
         sums = work.energy_sum, work.lam_sum, work.checksum, work.copies
-        work.team.run(run_trips, scratches, *tables, *sums, threads=threads)
+        measured = zero_sums(threads, 1 + len(self._sums))
+        work.team.run(
+            run_trips, scratches, *tables, *sums, measured, self._sums.start, threads=threads
+        )
+        totals = measured.sum(axis=0)
+        work.dropped_squares[0] += totals[0]
+        work.density_sums[self._sums.start : self._sums.stop] += totals[1:]
         seal.check()
 
     def _word(self, value: Word) -> int:

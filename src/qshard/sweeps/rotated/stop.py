@@ -12,6 +12,7 @@ from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.vector import LANES
 from qshard.numerics.seals import sealed_cache, unchanged
 from qshard.placement.rotated_scratch import thread_doubles
+from qshard.sweeps.rotated.even import EvenHalf
 from qshard.sweeps.rotated.itinerary import Itinerary
 from qshard.sweeps.rotated.orders import padded
 from qshard.sweeps.rotated.orders import sign_masks as sign_masks
@@ -35,9 +36,14 @@ class RotatedStop:
     """The terms of a stop, for columns in any order that hold all strings of some counts."""
 
     def __init__(
-        self, terms: RotatedTerms, row_orbitals: int, column_orbitals: int, column_strings: Ints
+        self,
+        terms: RotatedTerms,
+        row_orbitals: int,
+        column_orbitals: int,
+        column_strings: Ints,
+        half: EvenHalf | None = None,
     ) -> None:
-        self.itinerary = Itinerary(terms, row_orbitals, column_orbitals, column_strings)
+        self.itinerary = Itinerary(terms, row_orbitals, column_orbitals, column_strings, half)
         self.width, self._columns = len(column_strings), padded(column_strings)
         self._program = sealed_cache()(self._make_program)
         self.scratch_doubles = thread_doubles(self.width)

@@ -25,10 +25,9 @@ from qshard.compiler.operators.integrals import Integrals
 from qshard.compiler.recent import remembered
 from qshard.compiler.sector.molecular.costs import SectorCostModel
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
-from qshard.compiler.sector.molecular.rotated_stops import row_layouts, with_room
+from qshard.compiler.sector.molecular.rotated_stops import row_layouts, turned_orbitals, with_room
 from qshard.compiler.sector.molecular.stops import home_of
 from qshard.kernels.rotated.tables import MOST_ORBITALS
-from qshard.numerics.gf2 import restrict, units
 from qshard.placement.passes.rotated_work import SpinFilling, WorkOfADouble, blocks_work, stop_work
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, members_of
@@ -65,6 +64,11 @@ def can_rotate(shape: Shape) -> bool:
         and max(sizes) <= MOST_ORBITALS
         and strings <= max(_FEW_STRINGS, shard_doubles // _SHARD_DOUBLES_A_STRING)
     )
+
+
+def blocks_for(orbitals: int, strings: int) -> tuple[SpinBlock, ...]:
+    """Return the blocks, without weights, for the terms within a spin that has so many strings."""
+    return own_blocks(orbitals, in_pieces=strings > _MOST_UNCUT_STRINGS)
 
 
 class RotatedRowTour:
@@ -124,7 +128,7 @@ class RotatedRowTour:
     def fit(self, integrals: Integrals) -> tuple[list[MolecularPass], float]:
         """Return the passes, and a bound on the norm of the operator that they leave out."""
         columns, rows = (members_of(side.axes) for side in self._shape.sides)
-        turned = tuple(restrict(~stop, units(self._sector.row_axes)) for stop in self._stops)
+        turned = turned_orbitals(self._stops, self._shape.sides[1])
         between = integrals.two_body[0][np.ix_(rows, columns, rows, columns)]
         chains, residual = fit_between(spanning_chains(len(rows), turned), between)
         missed = [residual * max(up * down for up, down in self._sector.counts)]
@@ -174,7 +178,7 @@ class RotatedRowTour:
         """Return none if the spin's usual pass is quicker."""
         size = self._sizes[on_rows]
         strings = max(comb(size, counts[not on_rows]) for counts in self._sector.counts)
-        blocks = own_blocks(size, in_pieces=strings > _MOST_UNCUT_STRINGS)
+        blocks = blocks_for(size, strings)
         return blocks if self._saving(blocks, on_rows) > 0 else ()
 
     def _saving(self, blocks: tuple[SpinBlock, ...], on_rows: bool) -> float:

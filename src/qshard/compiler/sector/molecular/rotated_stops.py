@@ -6,7 +6,7 @@ from itertools import combinations
 import numpy as np
 
 from qshard.compiler.operators.tours import find_tour
-from qshard.numerics.gf2 import union, units
+from qshard.numerics.gf2 import restrict, union, units
 from qshard.state.layout import Side
 
 
@@ -38,6 +38,11 @@ def with_room(layouts: Sequence[int], rows: Side, idle: int = 0) -> list[int]:
         )
         stops += [layout | spare for spare in chosen]
     return stops
+
+
+def turned_orbitals(stops: Sequence[int], rows: Side) -> tuple[int, ...]:
+    """Return, for each stop, the mask of the row orbitals that it may turn."""
+    return tuple(restrict(~stop, units(rows.axes)) for stop in stops)
 
 
 def _pairs(rows: Side) -> list[int]:

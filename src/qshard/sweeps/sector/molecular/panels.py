@@ -43,6 +43,8 @@ class PanelSchedule(NamedTuple):
     transfers: list[Transfer]
     most_panels: int
     """In a round."""
+    first_lanes: Ints
+    """Of each of the `panels`, among the `lanes`."""
 
 
 class PanelDealer:
@@ -93,12 +95,14 @@ class PanelDealer:
         count = -(-len(panels) // (len(workers) * panels_a_round))
         step = len(workers) * -(-len(panels) // (len(workers) * max(1, count)))
         rounds, pieces, starts, transfers = [], list[tuple[int, ...]](), list[list[int]](), []
+        first_lanes = list[int]()
         turns = borrowers(ownership, step // len(workers)) if self.is_streamed else (rank,) * step
         for first in range(0, len(panels), step or 1):
             by_worker: dict[int, list[_Panel]] = {worker: [] for worker in workers}
             for worker, panel in zip(turns, panels[first : first + step], strict=False):
                 by_worker[worker].append(panel)
             before = len(pieces), len(starts)
+            first_lanes += (panel.first_lane for panel in by_worker[rank])
             transfers.append(self._lay_out(rank, matrices, by_worker, pieces, starts))
             rounds.append((before[0], len(pieces), before[1], len(starts)))
         return PanelSchedule(
@@ -108,6 +112,7 @@ class PanelDealer:
             lanes.table,
             transfers,
             max(Counter(turns).values(), default=0),
+            np.array(first_lanes, np.int64),
         )
 
     def _ones(self, matrix: Matrix) -> tuple[int, int]:

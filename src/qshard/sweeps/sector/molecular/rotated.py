@@ -14,6 +14,7 @@ from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.rotated.borrowed import ShardedMatrix
+from qshard.sweeps.rotated.even import EvenHalf
 from qshard.sweeps.rotated.scattered import ScatteredRows
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix, sign_masks
 from qshard.sweeps.sector.molecular.sides import bound_sides
@@ -31,11 +32,11 @@ class RotatedSweep:
         self._binding, self._overwrites = binding, stored.overwrites
         self._row_axes, self._column_axes = rows.local_axes + rows.global_axes, columns.local_axes
         orbitals = len(self._row_axes), len(self._column_axes)
+        half = EvenHalf.of(stored, binding.shape)
         self._stops = {
-            ones: RotatedStop(
-                stored.terms, *orbitals, _occupied(strings(orbitals[1], ones), self._column_axes)
-            )
+            ones: RotatedStop(stored.terms, *orbitals, column_strings, half)
             for ones in sorted({ones for _, ones in binding.format.counts})
+            for column_strings in [_occupied(strings(orbitals[1], ones), self._column_axes)]
         }
         self._matrices = sealed_cache()(self._list_matrices)
         self._borrows = must_borrow(stored.terms, binding.format, binding.layout)

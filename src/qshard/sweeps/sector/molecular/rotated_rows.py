@@ -4,17 +4,24 @@ import numpy as np
 
 from qshard.arithmetic.rotated import RotatedRowsPass
 from qshard.arithmetic.sector_molecular import SameSpinPass
+from qshard.arrays import Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
-from qshard.kernels.sector.molecular.same_tables import END_PANEL, FIRST_PANEL, PANEL_LIVE
+from qshard.kernels.sector.molecular.same_tables import END_PANEL, FIRST_PANEL, PANEL_LIVE, STRING
 from qshard.kernels.vector import LANES
+from qshard.numerics.bit_tables import deposit_bits
+from qshard.numerics.seals import unchanged
 from qshard.placement.rotated_scratch import borrower_doubles, panel_batch
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.rotated.blocks import steps_by_part
+from qshard.sweeps.rotated.even import EvenHalf, keep_steps, lane_masks, transition_steps
+from qshard.sweeps.rotated.fetches import fetches_of
+from qshard.sweeps.rotated.orders import padded, sort_for_panel
 from qshard.sweeps.rotated.program import Trip, TripProgram
+from qshard.sweeps.rotated.steps import PanelStep, groups_of, hop_step
 from qshard.sweeps.sector.borrowing import RoundMemory
 from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule
 from qshard.sweeps.sector.molecular.same_spin import PanelProduct, SameSpinSweep, side_tables
@@ -42,7 +49,9 @@ class _RotatedProduct(PanelProduct):
     """Lends and takes back panels as a product without weights does, and applies blocks to them."""
 
     def __init__(self, stored: RotatedRowsPass, binding: Binding, electrons: int) -> None:
-        side = bound_sides(binding)[True]
+        columns, side = bound_sides(binding)
+        self._half = half = EvenHalf.of(stored, binding.shape)
+        self._column_orbitals = np.argsort(np.argsort(columns.local_axes)).tolist()
         orbitals, places = len(side.labels), string_numbers(side, electrons).places
         zeros = np.zeros((1, orbitals, orbitals))
         nothing = SameSpinPass(tile=0, on_rows=True, constant=0.0, one_body=zeros, two_body=zeros)
@@ -52,7 +61,7 @@ class _RotatedProduct(PanelProduct):
             header, tables, *no_cores, PanelDealer(binding, True, electrons), electrons
         )
         self._planes = binding.format.planes
-        for_blocks = borrower_doubles(stored.blocks, orbitals, electrons)
+        for_blocks = borrower_doubles(stored, orbitals, electrons)
         self.scratch_doubles = max(self.scratch_doubles, for_blocks)
         panel, self._programs = strings(orbitals, electrons), []
         for has_lam in False, True:
@@ -61,6 +70,8 @@ class _RotatedProduct(PanelProduct):
                 parts = steps_by_part(block, panel, orbitals, has_lam, places)
                 largest_first = sorted(parts, key=lambda steps: -steps[0].length)
                 trips += [Trip(steps, waits=not k) for k, steps in enumerate(largest_first)]
+            if half and has_lam:
+                trips.append(Trip(_even_steps(half, panel, orbitals, places)))
             self._programs.append(TripProgram(trips))
 
     def run(self, work: Workspace, part: Slice) -> None:
@@ -76,15 +87,40 @@ class _RotatedProduct(PanelProduct):
     ) -> None:
         """Run the program on each vector of each panel that has lanes in use."""
         bounds = schedule.rounds[memory.number]
-        lanes, items = PANEL_ROW // self._planes, []
-        for panel in schedule.panels[bounds[FIRST_PANEL] : bounds[END_PANEL]]:
+        lanes, vectors, pieces = PANEL_ROW // self._planes, [], []
+        for number in range(bounds[FIRST_PANEL], bounds[END_PANEL]):
+            panel = schedule.panels[number]
             for vector in range(PANEL_ROW // LANES):
-                source = memory.buffer.ctypes.data + LINE * vector
-                if (live := min(LANES, panel[PANEL_LIVE] - LANES * vector % lanes)) > 0:
-                    items.append((source, source + 8 * memory.results, panel.ctypes.data, live))
-        if items:
-            program, no_matrix = (
-                self._programs[work.lam is not None],
-                np.zeros(at.WIDTH + 1, np.int64),
-            )
-            program.run(work, memory.scratches, no_matrix, np.array(items).T.copy(), memory.results)
+                source, lane = memory.buffer.ctypes.data + LINE * vector, LANES * vector % lanes
+                if (live := min(LANES, panel[PANEL_LIVE] - lane)) > 0:
+                    columns = schedule.lanes[schedule.first_lanes[number] + lane :][:live, STRING]
+                    vectors.append((source, source + 8 * memory.results, 0, live))
+                    pieces.append([self._odd_lanes(columns), *panel])
+        if not vectors:
+            return
+        program, no_matrix = self._programs[work.lam is not None], np.zeros(at.WIDTH + 1, np.int64)
+        with unchanged("tables of a pass", np.array(pieces)) as starts:
+            items = np.array(vectors).T.copy()
+            items[at.PIECE_STARTS] = [own[1:].ctypes.data for own in starts]
+            program.run(work, memory.scratches, no_matrix, items, memory.results)
+
+    def _odd_lanes(self, columns: Ints) -> int:
+        """Return the mask of the odd ones among these columns, in an even tour."""
+        if not self._half:
+            return 0
+        flags = self._half.odd_columns(deposit_bits(columns, self._column_orbitals))
+        return int(lane_masks(padded(flags))[0])
+
+
+def _even_steps(half: EvenHalf, panel: Ints, orbitals: int, places: Ints) -> list[PanelStep]:
+    """Measure between a borrowed panel and its finished result, and zero that one's odd half."""
+    width, groups = len(panel), groups_of(panel, orbitals)
+    (fetches,), entries = fetches_of(orbitals, groups, width), sort_for_panel(panel)[1]
+    hop = hop_step((at.X, at.Y), orbitals, groups[0], None, fetches)
+    return [
+        PanelStep(at.GATHER, at.PSI, at.X, width, entries, detail=places),
+        PanelStep(at.GATHER, at.LAM, at.Y, width, entries, detail=places),
+        *transition_steps(hop, orbitals, half.first_table),
+        *(PanelStep(at.DISCARD, slot, length=width) for slot in (at.X, at.Y)),
+        *keep_steps([at.LAM], half.odd_rows(panel), 0, places),
+    ]

@@ -1,0 +1,96 @@
+"""Plans H psi for a state that has a parity and lacks the circuit's last singles.
+
+The sector is stored whole, so its stops can turn it. Only the even half travels, and the stops
+measure what the singles' derivatives need. See journal/even-tour.md.
+"""
+
+import math
+from itertools import accumulate
+from math import comb
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arithmetic import rotated as at
+from qshard.arithmetic.integrals import SpinIntegrals
+from qshard.arithmetic.operations import Condition
+from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass, RotatedTerms
+from qshard.arithmetic.sector_molecular import MolecularPass
+from qshard.bases.algebra import norm_bound
+from qshard.bases.chains import spanning_chains
+from qshard.bases.tours import fit_own, parity_by_side, with_weights
+from qshard.compiler.recent import remembered
+from qshard.compiler.sector.molecular.rotated import blocks_for, can_rotate
+from qshard.compiler.sector.molecular.rotated_stops import row_layouts, turned_orbitals, with_room
+from qshard.compiler.sector.molecular.stops import home_of
+from qshard.state.layout import Shape
+from qshard.state.sector import Sector
+
+
+def allows_even_tour(shape: Shape) -> bool:
+    sector = shape.sector
+    return bool(sector and sector.has_two_spins and min(sector.counts[0]) > 1 and can_rotate(shape))
+
+
+def of_real_orbitals(integrals: SpinIntegrals, sector: Sector) -> tuple[SpinIntegrals, float]:
+    """Give the integrals between the spins the symmetry that no rotation of them then loses.
+
+    The number bounds the norm of the operator that this takes away.
+    """
+    given = integrals.two_body[1]
+    symmetric = (given + given.swapaxes(0, 1)) / 2
+    symmetric = (symmetric + symmetric.swapaxes(2, 3)) / 2
+    two_body = np.stack([integrals.two_body[0], symmetric, integrals.two_body[2]])
+    removed = (given - symmetric).swapaxes(1, 2).reshape(len(given) ** 2, -1)
+    return integrals._replace(two_body=two_body), norm_bound(removed) * math.prod(sector.counts[0])
+
+
+@remembered
+def plan_even_tour(
+    integrals: SpinIntegrals, parity: Condition, shape: Shape, entry_global_mask: int
+) -> tuple[tuple[MolecularPass, ...], float]:
+    """Return the passes with the weights of these integrals, and a bound on what those leave out.
+
+    The tour ends in the layout of the entry. The columns' own terms come first, so that lam holds
+    nothing else when they are measured.
+    """
+    sector, rows = shape.sector, shape.sides[1]
+    assert sector
+    size, (up, down) = rows.axes.bit_count(), sector.counts[0]
+    layouts = row_layouts(rows, home_of(shape, entry_global_mask), closed=True)
+    stops = with_room(layouts, rows) if shape.global_bits else layouts
+    tables = integrals.one_body, integrals.two_body[1], *map(integrals.between_pairs, (0, 1))
+    columns_own = RotatedPass(
+        tile=sector.column_axes,
+        reached=(parity,),
+        terms=RotatedTerms(
+            column_blocks=blocks_for(size, comb(size, down)),
+            weight=math.fsum(np.abs(np.concatenate(tables, axis=None)).tolist()),
+        ),
+        overwrites=True,
+        first_table=at.COLUMNS_TABLE,
+    )
+    of_rows, _ = parity_by_side(columns_own, sector)
+    chains = spanning_chains(size, turned_orbitals(stops, rows), parity=of_rows)
+    firsts = accumulate((size * len(chain) for chain in chains), initial=at.FIRST_BASIS_TABLE)
+    between = [
+        RotatedPass(
+            tile=sector.column_axes,
+            global_axes=stop,
+            reached=(parity,),
+            terms=RotatedTerms(row_bases=chain),
+            first_table=first,
+        )
+        for stop, chain, first in zip(stops, chains, firsts, strict=False)
+        if chain
+    ]
+    rows_own = RotatedRowsPass(
+        tile=0,
+        global_axes=stops[-1],
+        reached=(parity,),
+        blocks=blocks_for(size, comb(size, up)),
+        first_table=at.ROWS_TABLE,
+    )
+    passes = replace(columns_own, global_axes=stops[0]), *between, rows_own
+    own = [fit_own(passes, integrals, spin) for spin in (0, 1)]
+    return with_weights(passes, integrals, own, sector)
