@@ -118,7 +118,10 @@ def strike(kind, ranks, moves, folder, sample=slice(None)):
 
 
 @pytest.mark.parametrize("ranks", [1, pytest.param(2, marks=SLOW)])
-@pytest.mark.parametrize(("kind", "moves"), CASES)
+@pytest.mark.parametrize(
+    ("kind", "moves"),
+    [pytest.param(*case, marks=SLOW if case[0] == "even" else ()) for case in CASES],
+)
 def test_no_number_rests_in_a_rank_without_a_seal(kind, moves, ranks, tmp_path):
     assert strike(kind, ranks, moves, tmp_path) > 5
 

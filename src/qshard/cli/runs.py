@@ -234,8 +234,7 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         "failures": str(run.failures),
         "energy": run.energy is not None and repr(run.energy),
         "higher states": " ".join(map(repr, (run.energies or [])[1:])),
-        "storage": run.manifest
-        and ("half" if run.manifest["half_storage"] else run.manifest["storage"]),
+        "storage": run.manifest and _storage_of(run.manifest),
         "parameters": str(len(run.params)),
         "rounds": run.round,
         "pool gradient": run.pool_gradient is not None and _pool_gradient(run),
@@ -245,6 +244,12 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         "spares": run.spares is not None and str(run.spares),
     }
     return [(name, value) for name, value in rows.items() if value]
+
+
+def _storage_of(manifest: dict[str, Any]) -> object:
+    if manifest["state"]["shape"].get("even"):
+        return "even"
+    return "half" if manifest["half_storage"] else manifest["storage"]
 
 
 def _pool_gradient(run: "RunStatus") -> str:

@@ -71,4 +71,5 @@ def test_a_run_is_trained_saved_resumed_and_analysed_as_the_whole_circuit(tmp_pa
         analysis = qshard.analyze(variance=True, **options)
         found[storage] = [status.energy, analysis.energy, analysis.variance, *status.params]
     np.testing.assert_allclose(found["even"], found["sector"], rtol=0, atol=1e-10)
-    assert qshard.verify(tmp_path / "even").is_intact
+    verdict = qshard.verify(tmp_path / "even")
+    assert verdict.files and not verdict.problems
