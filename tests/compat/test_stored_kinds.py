@@ -20,7 +20,7 @@ ROOTS = Plan, Problem, RunEntry, SearchRecord, Trial
 NEVER_STORED = """
     Activity.coordinator Activity.ranks Correlators DensityPass Phase.spin_order Plan.analysis
     Problem.bra Problem.density_matrices Problem.is_transition Problem.observables
-    Problem.orbitals Process
+    Problem.has_variance Problem.orbitals Process
 """
 """Only requests that store nothing have these, or a running leader's status."""
 ALWAYS_AT_THEIR_DEFAULTS = """
@@ -39,6 +39,7 @@ SINCE_THE_LAST_RELEASE = """
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     SavedPosition.spare_bytes
     SectorShearPass
+    RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even
 """
 """Only a release stores runs, so the next one must store some with these."""
 

@@ -175,6 +175,7 @@ PROBLEMS = {
     "sector densities": (_densities, 2, "sector"),
     "full densities": (_densities, 2, "full"),
     "half storage": (lambda: coupled_cluster(8, 3), 3, "half"),
+    "even storage": (lambda: coupled_cluster(12, 6), 4, "even"),
     "late terms": (lambda: coupled_cluster(8, 4), (2, 0), "sector"),
     "grown sector": (_growing, 2, "sector"),
     "grown vector": (_growing, 2, "full"),

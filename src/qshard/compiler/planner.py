@@ -296,8 +296,8 @@ class Planner:
         half = plan_for(
             problem, halving.body, shape, layout, self._gradient, rules, halving=halving
         )
-        shape = replace(shape, real=self._real, sector=halving.whole_sector)
-        shape = replace(shape, is_half=False, is_even=False)
+        sector = halving.whole_sector if shape.is_half else shape.sector
+        shape = replace(shape, real=self._real, sector=sector, is_half=False, is_even=False)
         reading, layout = replace(problem, hamiltonian=None), self._layout_for(self.loaded, shape)
         return replace(half, whole=plan_for(reading, self.loaded, shape, layout, False, rules))
 
