@@ -71,6 +71,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [strip-profile.md](strip-profile.md) | Where a step with strips spends its time, and sizes near their thresholds |
 | | [parity-skipping.md](parity-skipping.md) | Skipping odd excitation levels in the sweeps |
 | | [last-singles.md](last-singles.md) | Half storage, in which the last singles turn the integrals |
+| | [even-tour.md](even-tour.md) | Even storage, which sends half and measures the singles' derivatives on H's tour |
 | | [idle-gates.md](idle-gates.md) | Leaving out gates that act on nothing |
 | | [phased-shears.md](phased-shears.md) | Two shears for LUCJ, timed and not adopted alone |
 | | [givens-windows.md](givens-windows.md) | Orbital rotations as shears, in windows that stay in L1 |

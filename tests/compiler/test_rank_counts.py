@@ -13,8 +13,14 @@ from tests.support.sectors import spin_qubits
 RECORDED = json.loads(rank_counts.RECORD.read_text())
 QUICK = {"uccsd-34": (256,), "lucj-38": (128, 512), "uccsd-44": (256,), "uccsd-44-d2h": (512,)}
 """Cliffs come on many ranks first. The other counts are planned only among the slow tests."""
-MOST_GROWTH = {("uccsd-34", 512): 1.75}
-"""Nine of 17 orbitals name only 511 shards, so this plan needs two more global bits, not one."""
+MOST_GROWTH = {
+    ("uccsd-34", 128): 1.4,
+    ("uccsd-34", 256): 1.4,
+    ("uccsd-34", 512): 1.75,
+    ("uccsd-44", 256): 1.4,
+}
+"""These even tours get one more stop, and are most of what their steps send. On 512 ranks, nine of
+17 orbitals name only 511 shards, so that plan needs two more global bits, not one."""
 
 
 @pytest.mark.parametrize(
