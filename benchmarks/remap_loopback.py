@@ -1,6 +1,6 @@
 """The rate and processor cost of a remap over loopback TCP, between two ranks.
 
-    python benchmarks/remap_loopback.py [--bit 10 25] [--density 0.05] [--no-encryption]
+    python -m benchmarks.remap_loopback [--bit 10 25] [--threads 16] [--flow-gbit 5]
 
 A gigabyte counts once for being both sent and received, and includes zeros that are not sent.
 """
@@ -12,6 +12,7 @@ import time
 
 import numpy as np
 
+from benchmarks.slow_pairs import cap_flow
 from qshard.exchange.fabric import Fabric
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.tcp import CHUNK_ROWS
@@ -30,6 +31,8 @@ def main() -> None:
     parser.add_argument("--no-encryption", action="store_true")
     parser.add_argument("--chunk-kib", type=int, default=CHUNK_ROWS // 16)
     parser.add_argument("--links", type=int, help="in flight; by default the mesh adapts")
+    parser.add_argument("--threads", type=int, default=1, help="of each rank")
+    parser.add_argument("--flow-gbit", type=float, help="the most that one flow may carry")
     options = parser.parse_args()
     load_entries()
     fabric, rank = Fabric(2), int(os.fork() == 0)
@@ -45,7 +48,7 @@ def main() -> None:
 
 def measure(mesh: Mesh, bit: int, options: argparse.Namespace) -> tuple[float, float]:
     """Medians of the gigabytes a second, and of this rank's core-seconds a gigabyte."""
-    ownership, team = Ownership(options.shard_bits, (0, 1, 2)), Team(1)
+    ownership, team = Ownership(options.shard_bits, (0, 1, 2)), Team(options.threads)
     patterns = np.random.default_rng(bit).random((2, 2, 1 << 16))
     patterns *= patterns < options.density
     vector = allocate(1 << options.shard_bits)
@@ -58,6 +61,8 @@ def measure(mesh: Mesh, bit: int, options: argparse.Namespace) -> tuple[float, f
         if options.links:
             mesh.exchanger.windows[1] = Window()
             mesh.exchanger.windows[1].best = options.links
+        for link in list(mesh.links._links.values()) if options.flow_gbit else ():
+            cap_flow(link.socket, 1000 * options.flow_gbit)
         began, used = time.perf_counter(), time.process_time()
         mesh.remap([vector], [(bit, options.shard_bits)], ownership, team)
         rates.append(gigabytes / (time.perf_counter() - began))

@@ -1,5 +1,6 @@
 """Measures a standing cluster's cores and network, and keeps the result for `plan`."""
 
+import logging
 import time
 from pathlib import Path
 from statistics import median
@@ -28,6 +29,10 @@ _BYTES_A_DOUBLE = 64
 """Of a machine's memory: two vectors, up to twice as long on some ranks, and as much to spare."""
 _FEWEST_QUBITS, _MOST_QUBITS = 12, 28
 _LONGEST_S = 3600
+_FIRST_QUICK_OPENSSL = 3, 1
+"""It encrypts with the vector instructions of newer processors."""
+
+log = logging.getLogger(__name__)
 
 
 class SiteProbe(Struct, frozen=True):
@@ -77,6 +82,7 @@ def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
         memory_bytes=memory_bytes,
         cores_per_machine=min(node.cores for node in nodes),
     )
+    _name_old_openssl(rows)
     speeds = [row.core_speed / hardware.cores_for_each(together) for row in rows]
     measured = Speeds.of(rows, min(speeds), max)
     hardware = measured.applied_to(hardware) if measured else hardware
@@ -84,6 +90,18 @@ def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
     found = SiteProbe(len(nodes), hardware, time.time(), median(speeds))
     probe_file(cluster).write_bytes(msgspec.json.format(msgspec.json.encode(found)) + b"\n")
     return found
+
+
+def _name_old_openssl(rows: list[RankProbe]) -> None:
+    releases = {row.machine: (row.openssl_major, row.openssl_minor) for row in rows}
+    if old := [each for each in releases.values() if (0, 0) < each < _FIRST_QUICK_OPENSSL]:
+        log.warning(
+            "%d of %d machines encrypt with OpenSSL %d.%d or older. On recent processors, a Python "
+            "with a newer one sends up to 1.8 times as much for each core",
+            len(old),
+            len(releases),
+            *max(old),
+        )
 
 
 def probe_file(cluster: FilePath) -> Path:

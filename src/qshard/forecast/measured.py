@@ -33,6 +33,8 @@ class RankProbe(NamedTuple):
     """Of the packets that it sent."""
     bytes_per_s_among_largest: float = 0
     """In a round of the ranks with the most threads alone, if others have fewer."""
+    openssl_major: float = 0
+    openssl_minor: float = 0
 
 
 class Speeds(Struct, frozen=True):

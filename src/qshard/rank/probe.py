@@ -1,6 +1,7 @@
 """Times a rank's arithmetic, and then the data path between machines. All ranks do so at once."""
 
 import math
+import ssl
 import time
 import timeit
 from collections import Counter, deque
@@ -75,6 +76,8 @@ def probe(state: LocalState, request: Probe) -> Floats:
         speed = _speed_at_own_passes(state, seconds)
     row = RankProbe(mesh.machines[mesh.rank], speed, state.team.size)
     if mesh.exchanger.tcp:
+        major, minor, *_ = ssl.OPENSSL_VERSION_INFO
+        row = row._replace(openssl_major=major, openssl_minor=minor)
         row = _with_network(row, state, request.seconds)
     return _gathered(mesh, row)
 
