@@ -1,6 +1,8 @@
 """`cluster probe` measures a standing cluster, and `plan --cluster` describes that cluster."""
 
 import qshard
+from qshard.api import probing
+from qshard.forecast.measured import RankProbe
 from tests.support.commands import SmallProblem, qshard_json
 
 
@@ -27,3 +29,12 @@ def test_one_machine_has_no_network_to_measure(standing):
     found = qshard.probe(cluster.path, seconds=1)
     assert found.hardware.network_bytes_per_s == qshard.Hardware().network_bytes_per_s
     assert found.machines == 1 and found.hardware.core_speed != 1
+
+
+def test_machines_with_an_old_openssl_are_counted(caplog):
+    releases = [(0, 3, 0), (0, 3, 0), (1, 3, 6), (2, 1, 1)]
+    rows = [RankProbe(at, 1, 1, openssl_major=a, openssl_minor=b) for at, a, b in releases]
+    probing._name_old_openssl(rows[2:3])
+    assert not caplog.records
+    probing._name_old_openssl(rows)
+    assert "2 of 3 machines encrypt with OpenSSL 3.0 or older" in caplog.text
