@@ -4,6 +4,9 @@ With its sign s, a pair (x, y) of psi becomes (cos x + there s y, cos y + back s
 (u, v) of lam. It adds u s y to the sum of x's lane, and v s x to another sum of y's lane.
 Only AVX-512 permutes and masks lanes cheaply. Other processors take the pairs of a partial window
 one by one, with the same operations.
+
+lam is loaded before psi is stored. Both vectors start on huge pages, so their addresses agree in
+all low bits, and the processor would hold up a later load as if it overlapped that store.
 """
 
 from typing import Any
@@ -51,16 +54,26 @@ def _members(words: Ints, pair: int, places: int) -> tuple[int, int, int]:
 
 
 @inlined
-def _rotate_vectors(
-    state: Floats, at: tuple[int, int, int], controls: Any, factors: _Factors, is_full: bool
-) -> Any:
-    """Return x and y, and then s y and s x in their partners' lanes."""
-    (first, second, sign), (left, right) = at, controls
+def _load_vectors(state: Floats, at: tuple[int, int, int], controls: Any, is_full: bool) -> Any:
     if WIDE and not is_full:
-        x, y = load_active(state, first, left), load_active(state, second, right)
+        return load_active(state, at[0], controls[0]), load_active(state, at[1], controls[1])
+    return load(state, at[0]), load(state, at[1])
+
+
+@inlined
+def _rotate_vectors(
+    state: Floats,
+    at: tuple[int, int, int],
+    values: Any,
+    controls: Any,
+    factors: _Factors,
+    is_full: bool,
+) -> Any:
+    """Store the rotated x and y, and return s y and s x in their partners' lanes."""
+    (first, second, sign), (x, y), (left, right) = at, values, controls
+    if WIDE and not is_full:
         from_y, from_x = partners(y, left), partners(x, right)
     else:
-        x, y = load(state, first), load(state, second)
         from_y, from_x, right = y, x, left
     from_y = with_signs(from_y, lane_signs(left), sign)
     from_x = with_signs(from_x, lane_signs(right), sign)
@@ -72,7 +85,7 @@ def _rotate_vectors(
     else:
         store_active(state, first, new_x, left)
         store_active(state, second, new_y, right)
-    return x, y, from_y, from_x
+    return from_y, from_x
 
 
 @inlined
@@ -94,10 +107,12 @@ def _rotate_windows(
         while pair < pairs[1]:
             at = _members(words, pair, places)
             cursor = prefetch_next(psi, lam, words, cursor, is_adjoint)
-            _, _, from_y, from_x = _rotate_vectors(psi, at, controls, factors, is_full)
+            of_psi = _load_vectors(psi, at, controls, is_full)
+            of_lam = _load_vectors(lam, at, controls, is_full) if is_adjoint else of_psi
+            from_y, from_x = _rotate_vectors(psi, at, of_psi, controls, factors, is_full)
             if is_adjoint:
-                u, v, _, _ = _rotate_vectors(lam, at, controls, factors, is_full)
-                gained, lost = fma(u, from_y, gained), fma(v, from_x, lost)
+                _rotate_vectors(lam, at, of_lam, controls, factors, is_full)
+                gained, lost = fma(of_lam[0], from_y, gained), fma(of_lam[1], from_x, lost)
             pair += t.ENTRY_WORDS
         cursor, window = moved_on(words, cursor), window + t.WINDOW_WORDS
     store(words, t.GAINED, gained)
@@ -119,12 +134,12 @@ def _rotate_one_by_one(
         while pair < pairs[1]:
             first, second, sign = _members(words, pair, entry)
             values = load_pair(psi, first, second)
+            of_lam = load_pair(lam, first, second) if is_adjoint else values
             others = crossed(values, sign, entry)
             store_pair(psi, first, second, rotated(values, others, cos, there, back))
             if is_adjoint:
-                values = load_pair(lam, first, second)
-                sums, others = add_products(values, others, sums), crossed(values, sign, entry)
-                store_pair(lam, first, second, rotated(values, others, cos, there, back))
+                sums, others = add_products(of_lam, others, sums), crossed(of_lam, sign, entry)
+                store_pair(lam, first, second, rotated(of_lam, others, cos, there, back))
             pair += t.ENTRY_WORDS
         if is_adjoint:
             store_pair(header, gained, lost, sums)
