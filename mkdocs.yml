@@ -81,6 +81,7 @@ nav:
       - internals/remapping.md
       - internals/sector-sweeps.md
       - internals/schedule.md
+      - internals/kept-states.md
       - internals/exchange.md
       - internals/protocol.md
       - internals/jobs.md

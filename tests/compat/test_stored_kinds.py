@@ -37,7 +37,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 SINCE_THE_LAST_RELEASE = """
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
-    SavedPosition.spare_bytes
+    CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes
     SectorShearPass
     RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even
 """

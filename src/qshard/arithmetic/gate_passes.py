@@ -1,6 +1,6 @@
 """The stored passes of a forward or adjoint sweep, and the steps that they run on each tile."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import ClassVar, Self, TypeAlias
 
 from msgspec import Struct, field
@@ -119,6 +119,14 @@ class TilePass(Pass, frozen=True, kw_only=True, tag="TilePass"):
         return [axis for axis in members_of(axes) if 1 << axis in tile]
 
     @property
+    def gates(self) -> tuple[object, ...]:
+        return (self.tile,)
+
+    def with_steps(self, change: Callable[[Sequence[TileStep], int], Sequence[TileStep]]) -> Self:
+        """Return the pass with no `order_after`, and its steps changed, given the tile's bits."""
+        return replace(self, steps=tuple(change(self.steps, self.tile_bits)), order_after=())
+
+    @property
     def start_state(self) -> int | None:
         return self.start
 
@@ -134,6 +142,13 @@ class StreamPass(Pass, frozen=True, kw_only=True, tag="StreamPass"):
     rotation: RealRotation = field(name="turn")
     live: ClassVar[tuple[Condition, ...]] = ()
 
+    @property
+    def gates(self) -> tuple[object, ...]:
+        return (self.tile,)
+
+    def with_steps(self, change: object) -> Self:
+        return self
+
     def reversed(self) -> Self:
         return self
 
@@ -146,6 +161,10 @@ class DropPass(Pass, frozen=True, kw_only=True, tag="DropPass"):
     """
 
     kept: tuple[Condition, ...] = field(name="kept")
+
+    @property
+    def only_drops(self) -> bool:
+        return True
 
 
 GatePass: TypeAlias = TilePass | StreamPass

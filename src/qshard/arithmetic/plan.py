@@ -13,6 +13,7 @@ from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.arithmetic.integrals import LastSingles
 from qshard.arithmetic.lent import LentPass, LentStop
+from qshard.arithmetic.marks import Mark
 from qshard.arithmetic.operations import Superposition
 from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
 from qshard.arithmetic.rotated_full import VisitPass
@@ -73,6 +74,8 @@ class Phase(Struct, frozen=True):
     """Passes with the same results, for a placement with more global rows than the plan has."""
     repeats: bool | UnsetType = field(name="repeats", default=UNSET)
     """Whether an operator adds to what lam holds, and ends in the layout that it starts from."""
+    marks: tuple[Mark, ...] | UnsetType = field(name="marks", default=UNSET)
+    """Where an adjoint sweep takes psi as the forward sweep had it, in the order of its passes."""
 
     def vectors_before(self, index: int) -> int:
         """How many vectors hold data. An operator's first pass that applies terms creates lam."""
@@ -87,6 +90,11 @@ class Phase(Struct, frozen=True):
     def lent_stops(self) -> tuple[LentStop, ...]:
         """Return the stops to which an operator lends psi, in what is then its only pass."""
         return self.passes[0].lent_stops if self.passes else ()
+
+    @property
+    def direct_marks(self) -> dict[int, int]:
+        """Map each direct pass that undoes lam alone to its place in the forward sweep."""
+        return {mark.index: mark.position for mark in self.marks or () if mark.is_direct}
 
     @property
     def streamed_vectors(self) -> int:
@@ -155,6 +163,9 @@ class Plan(Struct, frozen=True):
     search: EigenSearch | UnsetType = field(name="search", default=UNSET)
     """The problem's. A search's operators are the phases "hamiltonian", "penalty" and "spin"."""
 
+    spare_bytes: int | UnsetType = field(name="spare_bytes", default=UNSET)
+    """The spare memory of a rank for which its marks were chosen, and those of later rounds are."""
+
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:
         """The orders in which phases run. The others branch off the first, at `BRANCH_POINTS`."""
@@ -166,6 +177,10 @@ class Plan(Struct, frozen=True):
     @property
     def lends_psi(self) -> bool:
         return any(phase.lent_stops for phase in self.phases.values())
+
+    @property
+    def has_marks(self) -> bool:
+        return "backward" in self.phases and bool(self.phases["backward"].marks)
 
     @property
     def has_late_terms(self) -> bool:

@@ -45,6 +45,10 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
     """Column axes of the tile, which are written back to their bits in this order."""
 
     @property
+    def gates(self) -> tuple[object, ...]:
+        return self.rotations
+
+    @property
     def idle(self) -> int:
         """The qubits outside the tile that are still unflipped."""
         return self.unflipped & ~self.tile
@@ -136,8 +140,11 @@ class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
         return (self.rotation,)
 
     @property
+    def gates(self) -> tuple[object, ...]:
+        return self.rotations
+
+    @property
     def halves(self) -> tuple[Parities, ...]:
-        """The conditions for either member of a pair."""
         return tuple(
             tuple((axis, dot(axis, ones)) for axis in units(self.fixed))
             for ones in (self.ones, self.ones ^ self.rotation.x)

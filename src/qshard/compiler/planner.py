@@ -21,6 +21,7 @@ from qshard.compiler.halving_costs import even_may_pay, half_may_pay, half_pays
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
+from qshard.compiler.marking import with_marks
 from qshard.compiler.operators.lent_stops import useful_spare_doubles
 from qshard.compiler.placed_plan import PlacedPlan
 from qshard.compiler.pool import (
@@ -357,7 +358,11 @@ def grown_plan(
             "circuit cannot grow. Go on with qshard resume --replan"
         )
     longer = plan_for(problem, circuit, plan.shape, plan.start_layout, True, rules)
-    return _with_screening(longer, screening, plan.phases["pool"])
+    longer = _with_screening(longer, screening, plan.phases["pool"])
+    if plan.spare_bytes is UNSET:
+        return longer
+    placed = PlacedPlan(longer, 1 << plan.shape.global_bits)
+    return with_marks(longer, placed.placement, plan.spare_bytes)
 
 
 def _continues(plan: Plan, circuit: LoweredCircuit) -> bool:

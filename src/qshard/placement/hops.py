@@ -11,6 +11,7 @@ from functools import cache
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.placement.costs import PLANNED, Costs
 from qshard.placement.moves import Action, Remap
@@ -58,7 +59,7 @@ class HopChooser:
             reached = action.reached
             for hop in self._cheapest(bits, action.vectors).hops:
                 swaps = tuple(swap for swap in action.swaps if swap[1] in hop)
-                yield (remap := Remap(swaps, action.vectors, reached))
+                yield (remap := replace(action, swaps=swaps, reached=reached))
                 reached = conditions_at(reached, remap.layout_after(self._unmoved))
 
     def _find_cheapest(self, bits: tuple[int, ...], vectors: int) -> _Route:

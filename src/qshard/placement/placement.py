@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from qshard.arithmetic.marks import counterparts
 from qshard.arithmetic.plan import BRANCH_POINTS, Plan
 from qshard.placement.costs import PLANNED, Costs, Rates
 from qshard.placement.dealing import (
@@ -23,7 +24,8 @@ from qshard.placement.dealing import (
 from qshard.placement.detours import with_detours
 from qshard.placement.excursions import allows_excursions, with_excursions
 from qshard.placement.loads import in_turns
-from qshard.placement.moves import Remap, Scope, Shuffle
+from qshard.placement.moves import PassRange, Remap, Scope, Shuffle, phase_of
+from qshard.placement.passes.row import single_passes
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
 from qshard.placement.timing import Workload
@@ -268,7 +270,7 @@ def _estimate(
     on_excursions = 0.0
     for name, placed in phases.items():
         for action in placed.counted_actions:
-            volumes = traffic.sent(action, plan.phases[name])
+            volumes = traffic.sent(action, phase_of(action, plan, plan.phases[name]))
             busiest, mean = busiest + float(volumes.max()), mean + float(volumes.mean())
             if isinstance(action, Remap) and action.scope == "overflow":
                 on_excursions += float(volumes.max() + volumes.mean()) / 2
@@ -279,6 +281,27 @@ def _estimate(
     total -= min(hidden, _HIDING_SHARE_OF_WORK * computed)
     # Plans are chosen by these, so no last digit may break a tie.
     return float(f"{total:.6g}"), float(f"{mean * doubles:.6g}")
+
+
+def _allows_excursions(plan: Plan, name: str) -> bool:
+    """Sweeps with marks have none, since psi is kept and recalled in one layout for all shards."""
+    is_marked = plan.has_marks and name in ("forward", "backward")
+    return not is_marked and allows_excursions(plan.phases[name])
+
+
+def _guides(plan: Plan, phases: dict[str, PlacedPhase]) -> list[Layout | None]:
+    """List for each pass of the adjoint the layout in which the forward sweep applied its gates."""
+    forward, adjoint = plan.phases["forward"], plan.phases["backward"]
+    runs = (action for action in phases["forward"].actions if isinstance(action, PassRange))
+    layouts = [one.layout for run in runs for one in single_passes(run, forward)]
+    return [
+        None
+        if own is None or forward.passes[own].transposed != undoing.transposed
+        else layouts[own]
+        for own, undoing in zip(
+            counterparts(forward.passes, adjoint.passes), adjoint.passes, strict=True
+        )
+    ]
 
 
 def _place(
@@ -297,7 +320,7 @@ def _place(
         layout = phases[branch_point].layout_after if branch_point else start_layout
         passes = [each for name in chain for each in plan.phases[name].passes]
         walked = ownership
-        if leader == "home" and all(allows_excursions(plan.phases[name]) for name in chain):
+        if leader == "home" and all(_allows_excursions(plan, name) for name in chain):
             walked = ownership.of_home_groups
         walked_bits = inner_bits - (walked.shard_bits - ownership.shard_bits)
         walk = (
@@ -311,12 +334,12 @@ def _place(
             start_layout = walk.layout
         for name in chain:
             phase, before = plan.phases[name], walk.layout
-            phases[name] = walk.through(phase)
+            phases[name] = walk.through(phase, _guides(plan, phases) if phase.marks else ())
             if phase.lent_stops:  # Its pass takes the shards wherever they are.
                 continue
             if walked is not ownership:
                 phases[name] = with_excursions(phase, phases[name], plan.shape, ownership)
-            elif leader == "overflow" and allows_excursions(phase):
+            elif leader == "overflow" and _allows_excursions(plan, name):
                 phases[name] = with_detours(phase, phases[name], before, ownership)
     assert start_layout is not None
     moves = (each for placed in phases.values() for each in placed.actions)

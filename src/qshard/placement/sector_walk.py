@@ -9,7 +9,6 @@ from qshard.placement.moves import Remap, Shuffle, SpinSwap
 from qshard.placement.walk import LayoutWalk
 from qshard.state.layout import (
     Layout,
-    Parities,
     Pass,
     Shape,
     bring_lowest,
@@ -82,13 +81,19 @@ class SectorWalk(LayoutWalk):
                     wanted |= {first_holders.get(axis) for axis in unturned}
         return sorted(axes, key=lambda axis: axis in wanted)
 
-    def _swap_spins(self, vectors: int, reached: Parities) -> Iterator[Remap | Shuffle]:
+    def _swap_spins(self, each: Pass, vectors: int) -> Iterator[Remap | Shuffle]:
         """The highest columns become the global rows."""
         assert self._format.spin_swaps
+        reached, guide = each.reached, self._guide
         self._is_transposed = not self._is_transposed
         tops = self._tops_until_swap(None)
         columns = self._slicers_last(self.layout[: self._column_bits], tops)
         columns.sort(key=lambda axis: axis in tops[0])
+        if guide and not each.tile & mask_of(guide[self._shard_bits :]):
+            sources = dict(self._format.spin_swaps)
+            wanted = [guide[sources[bit]] for bit in range(self._column_bits)]
+            if set(wanted) == set(columns):
+                columns, self._is_following = wanted, True
         yield from self._shuffle((*columns, *self.layout[self._column_bits :]), vectors, reached)
         swap = SpinSwap(self._format.spin_swaps, vectors, conditions_at(reached, self.layout))
         self.layout = swap.layout_after(self.layout)
@@ -99,8 +104,10 @@ class SectorWalk(LayoutWalk):
 
     def _moves_before(self, each: Pass, vectors: int) -> Iterator[Remap | Shuffle]:
         if each.transposed != self._is_transposed:
-            yield from self._swap_spins(vectors, each.reached)
-        (top,) = self._targets[self._passes_done]
+            yield from self._swap_spins(each, vectors)
+        *detours, top = self._tops_before(each)
+        for detour in detours:
+            yield from self._moves_to(detour, Pass(tile=0, reached=each.reached), vectors)
         yield from self._moves_to(top, each, vectors)
 
     def _moves_back(self, layout: Layout, vectors: int) -> Iterator[Remap | Shuffle]:
@@ -111,8 +118,11 @@ class SectorWalk(LayoutWalk):
             yield from self._moves_to(detour, anywhere, vectors)
         yield from self._moves_to(top, Pass(tile=0, lowest=layout[: self._column_bits]), vectors)
 
+    def _may_swap(self, one: int, other: int) -> bool:
+        rows = self._shape.sides[1].axes
+        return rows >> one & 1 == rows >> other & 1
+
     def _detour(self, top: Top) -> Top:
-        """Find the next global axes on the way to these. An axis moves by way of a local bit."""
         local, now = self.layout[: self._shard_bits], self.layout[self._shard_bits :]
         spare, found = [axis for axis in reversed(local) if axis not in top], []
         for present, wanted in zip(now, top, strict=True):

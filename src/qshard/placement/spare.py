@@ -9,20 +9,24 @@ from typing import TypeAlias
 from qshard.arithmetic.plan import Plan
 from qshard.placement.lending.buffers import with_larger_loan
 from qshard.placement.placement import Placement
+from qshard.placement.recalls import with_recalls
 
 Use: TypeAlias = Callable[[Plan, Placement, int], Placement]
 """Spends up to so many bytes of each rank, and adds them to the placement's `spare_bytes`."""
 
-_USES: tuple[Use, ...] = (with_larger_loan,)
+_USES: tuple[Use, ...] = (with_larger_loan, with_recalls)
 """Each is offered what the earlier ones have left."""
 _AMPLE_BYTES = 1 << 62
 
 
 def with_spare(plan: Plan, placement: Placement, spare_bytes: int) -> Placement:
-    """Return the placement that takes up to `spare_bytes` more on each rank. It had none."""
+    """Return the placement that takes up to `spare_bytes` more on each rank. It had none.
+
+    A plan with marks needs this call even if there is no spare memory.
+    """
     assert not placement.spare_bytes
-    for use in _USES if spare_bytes > 0 else ():
-        placement = use(plan, placement, spare_bytes - placement.spare_bytes)
+    for use in _USES:
+        placement = use(plan, placement, max(0, spare_bytes - placement.spare_bytes))
     return placement
 
 

@@ -11,7 +11,19 @@ import numpy as np
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.arrays import Floats
 from qshard.placement.costs import Rates, WorkCounts
-from qshard.placement.moves import Action, LentRound, PassRange, Remap, Scope, SpinSwap
+from qshard.placement.moves import (
+    Action,
+    Keep,
+    Lay,
+    LentRound,
+    PassRange,
+    Regain,
+    Remap,
+    Scope,
+    SpinSwap,
+    Upkeep,
+    phase_of,
+)
 from qshard.placement.passes.lent import stage_work
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
@@ -30,7 +42,7 @@ class Workload:
     """The work that the actions of a plan give each rank, as counts of each kind."""
 
     def __init__(self, plan: Plan, ownership: Ownership, rates: Rates = NANOSECONDS) -> None:
-        self._plan, self._rates = plan, rates
+        self.plan, self._rates = plan, rates
         self._doubles = np.array(list(map(ownership.doubles_of, range(ownership.ranks))), float)
         self.holdings, self._sector = Holdings(ownership), ownership.sector
         home = np.full(ownership.ranks, float(ownership.home << ownership.shard_bits))
@@ -40,7 +52,9 @@ class Workload:
     def nanoseconds_of(self, phases: Mapping[str, PlacedPhase]) -> float:
         """For these phases, on one core for each rank."""
         return math.fsum(
-            self._longest(self.of_action(action, self._plan.phases[name]))
+            self._longest(
+                self.of_action(action, phase_of(action, self.plan, self.plan.phases[name]))
+            )
             for name, placed in phases.items()
             for action in placed.counted_actions
         )
@@ -51,13 +65,13 @@ class Workload:
 
     def of_step(self, phases: Mapping[str, PlacedPhase]) -> Iterator[tuple[str, WorkCounts]]:
         """For each action, with the part of a step to which ranks charge its time."""
-        vectors = self._plan.vectors
-        trips = _SEARCH_TRIPS * vectors if self._plan.space else _PLAIN_TRIPS[vectors]
+        vectors = self.plan.vectors
+        trips = _SEARCH_TRIPS * vectors if self.plan.space else _PLAIN_TRIPS[vectors]
         yield "other", [("plain trips", trips * self._doubles)]
-        for name in self._plan.chains[0]:
+        for name in self.plan.chains[0]:
             part = "hamiltonian" if name in ("basis", "singles") else name
             for action in phases[name].counted_actions:
-                work = self.of_action(action, self._plan.phases[name])
+                work = self.of_action(action, phase_of(action, self.plan, self.plan.phases[name]))
                 yield "exchange" if isinstance(action, Remap) else part, work
 
     def nanoseconds(self, action: Action, phase: Phase) -> float:
@@ -68,6 +82,13 @@ class Workload:
     def of_action(self, action: Action, phase: Phase) -> WorkCounts:
         if isinstance(action, LentRound):
             return list(stage_work(action, phase, self.holdings))
+        if isinstance(action, Keep):
+            return [("moves", self.doubles_in("all", action.reached))]
+        if isinstance(action, Upkeep):
+            is_idle = isinstance(action, Regain) or (
+                isinstance(action, Lay) and not action.restarts
+            )
+            return [("moves", self._doubles * (not is_idle))]
         if isinstance(action, SpinSwap):
             doubles = action.vectors * self._doubles
             return [("sector shuffles", doubles), ("sector remaps", doubles)]

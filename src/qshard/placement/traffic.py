@@ -37,7 +37,7 @@ class Traffic:
             yield Transmission(action.vectors * (volumes * shares), peers)
         elif isinstance(action, LentRound) and action.stage in ("send", "return"):
             yield stage_sent(action, phase, self._holdings, self._routes)
-        elif isinstance(action, PassRange):
+        elif isinstance(action, PassRange) and action.role != "replayed":
             for each, site in sites_of(action, phase, self._holdings):
                 for sent in row_of(each).sent(each, site, self._routes):
                     # A gate's row knows which half it sends, and so counts the zeros itself.

@@ -1,13 +1,25 @@
 """Following the layout through a plan's passes, and inserting the moves that they need."""
 
+import copy
 from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from qshard.arithmetic.marks import Mark
 from qshard.arithmetic.plan import Phase
 from qshard.placement.global_sets import Top, choose_global_sets
-from qshard.placement.moves import Action, PassRange, Remap, Shuffle, moves_between
+from qshard.placement.moves import (
+    Action,
+    PassRange,
+    Project,
+    Recall,
+    Remap,
+    Role,
+    Shuffle,
+    moves_between,
+    remaps_to,
+)
 from qshard.state.layout import (
     Layout,
     Parities,
@@ -29,20 +41,29 @@ class PlacedPhase(Struct, frozen=True):
     excursions: dict[int, tuple[Action, ...]] = {}
     """If there are any, home groups take the `actions` as whole shards. Overflow shards take only
     the remaps, and for the other actions from each of these indices on they have their own."""
+    expansions: dict[int, tuple[Action, ...]] = {}
+    """With marks, what runs in place of the actions at these indices. See `with_recalls`."""
 
     @property
     def counted_actions(self) -> tuple[Action, ...]:
         """List every move, and every pass once, for adding up work or bytes."""
         own = (action for excursion in self.excursions.values() for action in excursion)
-        return *self.actions, *(action for action in own if not isinstance(action, PassRange))
+        return *self._expanded(), *(action for action in own if not isinstance(action, PassRange))
 
     def in_order(self, part: slice = slice(None)) -> Iterator[Action]:
         """Yield `part` of the actions with their excursions, each with the scope that it has."""
+        if self.expansions:
+            yield from self._expanded(part)
+            return
         for index in range(len(self.actions))[part]:
             yield from (replace(own, scope="overflow") for own in self.excursions.get(index, ()))
             action = self.actions[index]
             is_at_home = self.excursions and isinstance(action, PassRange)
             yield replace(action, scope="home") if is_at_home else action
+
+    def _expanded(self, part: slice = slice(None)) -> Iterator[Action]:
+        for index in range(len(self.actions))[part]:
+            yield from self.expansions.get(index, self.actions[index : index + 1])
 
 
 class LayoutWalk:
@@ -56,24 +77,86 @@ class LayoutWalk:
         self._shard_bits = shard_bits
         self._targets = targets
         self._passes_done = 0
+        self._guide: Layout | None = None
+        """The layout in which the forward sweep applied the gates that are undone next."""
+        self._is_following = False
+        """Whether it takes the guide's global axes, as it must from the first mark on."""
 
-    def through(self, phase: Phase) -> PlacedPhase:
+    def through(self, phase: Phase, guides: Sequence[Layout | None] = ()) -> PlacedPhase:
+        """Place a phase. An adjoint sweep with marks needs `guides`, one for each pass."""
         actions: list[Action] = []
         stops, first_layout = set(phase.stops), self.layout
+        marks = {mark.index: mark for mark in phase.marks or ()}
+        role: Role = "own"
         for index, each in enumerate(phase.passes):
-            actions += self._early_shuffle(phase, index)
-            actions += self._moves_before(each, phase.vectors_before(index))
-            last = actions[-1] if actions and index not in stops else None
-            if isinstance(last, PassRange):
-                actions[-1] = PassRange(last.start, index + 1, last.layout)
+            self._guide = guides[index] if guides else None
+            if mark := marks.get(index):
+                actions += self._moves_to_mark(mark, each, has_psi=role == "own")
+                role = "journalled" if mark.is_direct else "own"
+            elif role == "own":
+                actions += self._early_shuffle(phase, index)
+                actions += self._moves_before(each, phase.vectors_before(index))
             else:
-                actions.append(PassRange(index, index + 1, self.layout))
+                role = "lam"
+            last = actions[-1] if actions and index not in stops else None
+            if isinstance(last, PassRange) and last.role == role:
+                actions[-1] = replace(last, stop=index + 1)
+            else:
+                actions.append(PassRange(index, index + 1, self.layout, role=role))
             self.layout = each.layout_after(self.layout)
             self._passes_done += 1
         if phase.repeats:
             actions += self._moves_back(first_layout, phase.vectors)
             self.layout = first_layout
         return PlacedPhase(tuple(actions), self.layout)
+
+    def _moves_to_mark(self, mark: Mark, each: Pass, has_psi: bool) -> Iterator[Action]:
+        """Take lam alone to the forward sweep's global axes, where psi joins it."""
+        assert self._guide
+        if has_psi:
+            yield Project(mark.position + mark.is_direct, self.layout, -1)
+        self._is_following, fits = True, not each.tile & mask_of(self._guide[self._shard_bits :])
+        anywhere = Pass(tile=0, transposed=each.transposed, reached=each.reached)
+        for move in self._moves_before(each if fits else anywhere, 1):
+            yield replace(move, first=1)
+        if not mark.is_direct:
+            yield Recall(mark.position, self.layout)
+        if not fits:
+            yield from self._moves_before(each, 2)
+
+    def _tops_before(self, each: Pass) -> list[Top]:
+        """List the global axes to go through. Begin to follow the guide where that is free."""
+        own, now = self._targets[self._passes_done], self.layout[self._shard_bits :]
+        wanted = self._guide[self._shard_bits :] if self._guide else now
+        if self._guide and own[-1] != now and not each.tile & mask_of(wanted):
+            self._is_following |= len(self._way_to(wanted)) <= 1
+        if not self._is_following:
+            return own
+        if each.tile & mask_of(wanted):  # Only with more global bits than were planned.
+            wanted = self._outside(each.tile, wanted, own[-1])
+        return self._way_to(wanted) or [now]
+
+    def _outside(self, tile: int, top: Top, others: Top) -> Top:
+        """Replace the axes of `top` that are in the tile by some of the `others`."""
+        found = list(top)
+        for bit in (bit for bit, axis in enumerate(top) if tile >> axis & 1):
+            free = (axis for axis in others if axis not in found)
+            found[bit] = next(axis for axis in free if self._may_swap(axis, top[bit]))
+        return tuple(found)
+
+    def _may_swap(self, one: int, other: int) -> bool:
+        return True
+
+    def _way_to(self, top: Top) -> list[Top]:
+        trial, tops = copy.copy(self), []
+        while trial.layout[self._shard_bits :] != top:
+            tops.append(trial._detour(top))
+            list(trial._remap(tops[-1], 1, ()))
+        return tops
+
+    def _detour(self, top: Top) -> Top:
+        """Find the next global axes on the way to these. An axis moves by way of a local bit."""
+        return next(remaps_to(self.layout, top)).layout_after(self.layout)[self._shard_bits :]
 
     def _moves_back(self, layout: Layout, vectors: int) -> Iterator[Remap | Shuffle]:
         for move in moves_between(self.layout, layout, self._shard_bits):
@@ -93,7 +176,7 @@ class LayoutWalk:
             yield from self._shuffle(early, phase.vectors_before(index))
 
     def _moves_before(self, each: Pass, vectors: int) -> Iterator[Remap | Shuffle]:
-        tops = self._targets[self._passes_done]
+        tops = self._tops_before(each)
         if self._is_shuffled_first(each, tops):
             yield from self._shuffle(bring_lowest(self.layout, each.lowest), vectors)
         for top in tops:

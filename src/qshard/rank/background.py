@@ -35,18 +35,22 @@ class BackgroundPasses:
         self._on_arrival: list[_Call] = []
         self._last_piece: Piece | None = None
 
-    def start(self, sweep: Sweep, work: Workspace, run: PassRange, piece: Piece) -> _Call:
-        """Queue one piece, and return the function that waits for it."""
-        self._team.limit, monitor = work.team.limit, self._mesh.exchanger.monitor
+    def start(
+        self, sweep: Sweep, work_for: Callable[[int], Workspace], run: PassRange, piece: Piece
+    ) -> _Call:
+        """Queue one piece, and return the function that waits for it. Each pass has a workspace."""
+        works = {number: work_for(number) for number in range(run.start, run.stop)}
+        self._team.limit = works[run.start].team.limit
+        monitor = self._mesh.exchanger.monitor
         exchange = partial(self._mesh.exchange_buffers, self._team)
         self._last_piece, ends = piece, [futures.Future[None]() for _ in piece.values]
         for value, end in zip(piece.values, ends, strict=True):
             part = Slice(piece.fixed, value)
             rounds = partial(self._send_rounds, part)
-            own = replace(work, team=self._team, exchange_buffers=exchange, defer_rounds=rounds)
+            own = partial(replace, team=self._team, exchange_buffers=exchange, defer_rounds=rounds)
             calls: list[_Call] = [
-                partial(sweep.run, own, slice(number, number + 1), part)
-                for number in range(run.start, run.stop)
+                partial(sweep.run, own(work), slice(number, number + 1), part)
+                for number, work in works.items()
             ]
             calls.append(partial(self._after, part, partial(end.set_result, None)))
             self._queue.submit(monitor.guard, self._add_slice, calls)

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import groupby
 from typing import TYPE_CHECKING, cast
 
@@ -10,12 +10,14 @@ from qshard.arrays import Floats
 from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import fault_context, memory_fault_point
-from qshard.placement.moves import Action, LentRound, PassRange, Remap, Scope, Shuffle
+from qshard.placement.moves import Action, LentRound, PassRange, Remap, Scope, Shuffle, Upkeep
 from qshard.placement.schedule.tasks import ComputeSlice, Instruction, SendPiece, Wait, WorkSchedule
+from qshard.placement.walk import PlacedPhase
 from qshard.rank.background import BackgroundPasses
 from qshard.state.slices import EVERYTHING, WHOLE, Piece, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.lending.sweep import LentSweep
+from qshard.sweeps.workspace import Workspace
 
 if TYPE_CHECKING:
     from qshard.rank.state import LocalState
@@ -35,8 +37,9 @@ class Executor:
     def run(self, schedule: WorkSchedule[Action], phase: str) -> None:
         """Run a schedule of the phase's actions. All ranks must do so alike."""
         state, actions, finished = self.state, schedule.actions, list[Action]()
-        for stretch in schedule.stretches:
-            state.replay.pause_point(phase)
+        for number, stretch in enumerate(schedule.stretches):
+            if number or schedule.may_pause_first:
+                state.replay.pause_point(phase)
             state.replay.result_of(None, self._carry_out, stretch, actions, phase, finished)
         for action in (action for action in actions if action.scope != "overflow"):
             match action:
@@ -44,8 +47,13 @@ class Executor:
                     state.layout = action.layout_after(state.layout)
                 case Shuffle():
                     state.layout = action.after
-                case PassRange():
+                case PassRange(role="own"):
                     state.layout = state.program.layouts_after[phase][action.stop - 1]
+
+    def interject(self, actions: Sequence[Action], phase: str) -> None:
+        """Run further actions between two instructions, once all sends have arrived."""
+        self.settle()
+        self.run(self.state.scheduler.schedule(phase, PlacedPhase(tuple(actions), ())), phase)
 
     def settle(self, last: int | None = None) -> None:
         """Wait until all sends have arrived, or those up to the number `last`.
@@ -93,7 +101,9 @@ class Executor:
         if isinstance(action, LentRound):
             return self._start_round(action, phase)
         if isinstance(action, PassRange):
-            return self._background.start(state.sweeps[phase], state.work, action, piece)
+            work_for = partial(state.keeper.workspace, action, phase)
+            sweep = state.sweeps["forward" if action.is_forward else phase]
+            return self._background.start(sweep, work_for, action, piece)
         assert isinstance(action, Remap)
         return self._start_remap(action, phase, piece, is_middle, may_block=False)
 
@@ -106,7 +116,7 @@ class Executor:
     ) -> Callable[[], None]:
         state, is_excursion = self.state, remap.scope == "overflow"
         return state.mesh.start_remap(
-            self._vectors(remap.scope)[: remap.vectors],
+            self._moved(remap),
             remap.swaps,
             state.ownership.of_overflow if is_excursion else state.ownership,
             state.team,
@@ -129,14 +139,16 @@ class Executor:
                     self._start_round(action, phase)()
             case LentRound():
                 self._start_round(action, phase)()
+            case Upkeep():
+                state.keeper.carry_out(action, part)
             case _ if action.scope == "overflow" and not state.work.overflow:
                 pass
-            case Shuffle(vectors=count) if ownership.sector:
-                vectors = self._vectors("all")[:count]
+            case Shuffle() if ownership.sector:
+                vectors = self._moved(action)
                 shuffle_columns(vectors, action, ownership, state.mesh.rank, state.team, part)
-            case Shuffle(before, after, count, scope=scope):
+            case Shuffle(before, after, scope=scope):
                 bits = (ownership.of_home_groups if scope == "home" else ownership).shard_bits
-                shuffle(self._vectors(scope)[:count], before, after, bits, state.team, part)
+                shuffle(self._moved(action), before, after, bits, state.team, part)
             case PassRange(start, stop) if state.program.plan.phases[phase].kind == "density":
                 count = len(state.program.plan.phases[phase].passes)
                 for first in range(start, stop, length := -(-count // _DENSITY_PARTS)):
@@ -144,12 +156,27 @@ class Executor:
                     state.timeline.mark(last / count)
             case PassRange(start, stop, scope=scope):
                 with state.timeline.computing(phase, action, part):
-                    self._run_passes(phase, start, stop, part, scope)
+                    own = "forward" if action.is_forward else phase
+                    for first, end, work in state.keeper.stretches(action, phase):
+                        self._run_passes(own, first, end, part, scope, work)
+
+    def _moved(self, move: Remap | Shuffle) -> list[Floats]:
+        return self._vectors(move.scope)[move.first :][: move.vectors]
 
     def _run_passes(
-        self, phase: str, start: int, stop: int, part: Slice, scope: Scope = "all"
+        self,
+        phase: str,
+        start: int,
+        stop: int,
+        part: Slice,
+        scope: Scope = "all",
+        work: Workspace | None = None,
     ) -> None:
-        program, whole, sweep = self.state.program, self.state.work, self.state.sweeps[phase]
+        program, whole, sweep = (
+            self.state.program,
+            work or self.state.work,
+            self.state.sweeps[phase],
+        )
         if not whole.overflow:
             sweep.run(whole, slice(start, stop), part)
         elif program.placement.phases[phase].excursions:
@@ -159,8 +186,8 @@ class Executor:
             passes = program.plan.phases[phase].passes[start:stop]
             for has_partner, group in groupby(each.partner > 0 for each in passes):
                 stop = start + len(list(group))
-                for work in [whole] if has_partner else whole.ranges():
-                    sweep.run(work, slice(start, stop), part)
+                for view in [whole] if has_partner else whole.ranges():
+                    sweep.run(view, slice(start, stop), part)
                 start = stop
 
     def _vectors(self, scope: Scope) -> list[Floats]:
@@ -178,7 +205,7 @@ class Executor:
 
     def _offer_to_faults(self, action: Action, phase: str) -> None:
         """Let a test damage the vectors, once passes are done and nothing is on the wire."""
-        if isinstance(action, PassRange) and action.scope != "overflow":
+        if isinstance(action, PassRange) and action.scope != "overflow" and action.role == "own":
             with_data = self.state.program.plan.phases[phase].vectors_before(action.stop)
             padding = self.state.ownership.format.padded(0)
             for name, vector in zip(("psi", "lam")[:with_data], self._vectors("all"), strict=False):

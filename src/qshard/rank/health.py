@@ -51,6 +51,11 @@ class _Checked(Protocol):
 Checked = TypeVar("Checked", bound=_Checked)
 
 
+def tolerance_of(plan: Plan) -> float:
+    """Return the least damage to psi that is sure to be told from rounding."""
+    return max(_LEAST_TOLERANCE, _TOLERANCE_PER_OPERATION * plan.operation_count)
+
+
 def expect(
     plan: Plan, what: str, found: float, wanted: float, scale: float = 1.0, rounding: float = 0.0
 ) -> tuple[Discrepancy, ...]:
@@ -58,7 +63,7 @@ def expect(
 
     Anything else raises `CorruptionError`.
     """
-    tolerance = scale * max(_LEAST_TOLERANCE, _TOLERANCE_PER_OPERATION * plan.operation_count)
+    tolerance = scale * tolerance_of(plan)
     difference, discrepancy = abs(found - wanted), Discrepancy(what, found, wanted)
     if not (math.isfinite(scale) and difference <= tolerance + rounding):
         discrepancy.report_damage()

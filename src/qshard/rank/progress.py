@@ -14,7 +14,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from qshard.optimizers.settings import needs_gradient
-from qshard.placement.moves import Action, Remap
+from qshard.placement.moves import Action, Remap, phase_of
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
 from qshard.progress import Progress
@@ -204,7 +204,10 @@ class ProgressEstimator:
             sent = (
                 8
                 * doubles
-                * sum(float(traffic.sent(e, phase)[rank]) for e in placed.counted_actions)
+                * sum(
+                    float(traffic.sent(e, phase_of(e, plan, phase))[rank])
+                    for e in placed.counted_actions
+                )
             )
             compute_s = 1e-9 * nanoseconds * doubles / self._threads
             usages[name] = Usage(compute_s, sent / _GUESSED_BYTES_PER_S, sent)

@@ -24,7 +24,7 @@ from qshard.kernels.state.digest import (
     checksum_of,
     digest_grid,
 )
-from qshard.kernels.state.projection import PROJECTION_UNIT
+from qshard.kernels.state.projection import PROJECTION_UNIT, PROJECTIONS
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
@@ -36,6 +36,7 @@ from qshard.placement.moves import Action, PassRange
 from qshard.placement.schedule.phases import PhaseScheduler, one_by_one
 from qshard.placement.schedule.tasks import WorkSchedule
 from qshard.rank.executor import Executor
+from qshard.rank.keeping import Keeper
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
@@ -94,7 +95,8 @@ class LocalState:
         self.layout = program.placement.start_layout
         self.drop_integrals()
         self.team.scratch(program.scratch_doubles)
-        self._scheduler = PhaseScheduler(
+        self.keeper = Keeper(self)
+        self.scheduler = PhaseScheduler(
             program.plan, self.ownership, mesh.machines, program.placement.costs
         )
         self.schedules: dict[tuple[str, int | None, int | None, bool], WorkSchedule[Action]] = {}
@@ -104,6 +106,7 @@ class LocalState:
         self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
         home, *overflow = self.ownership.ranges_of(mesh.rank)
         shard_bits = self.ownership.shard_bits
+        positions = program.plan.has_marks * (len(program.plan.phases["forward"].passes) + 1)
         self.work = Workspace(
             team=self.team,
             psi=self._vectors[0],
@@ -114,6 +117,7 @@ class LocalState:
             angle_sums=zero_sums(program.combinations.angle_count),
             energy_sum=zero_sums(),
             density_sums=zero_sums(TourTables.of(plan).sum_count if plan.shape.is_even else 0),
+            partings=np.zeros((positions, PROJECTIONS), np.int64),
             stream=self._stream,
             exchange_buffers=self._exchange_buffers,
             exchange_rectangles=self._exchange_rectangles,
@@ -225,7 +229,7 @@ class LocalState:
         """They need not be those of any point."""
         self.point = self.program.combinations.after(angles), phase, with_lam
         work = self.work
-        squares = work.dropped_squares, work.late_square
+        squares = work.dropped_squares, work.late_square, work.partings
         for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.density_sums, *squares:
             sums[...] = 0
 
@@ -293,7 +297,7 @@ class LocalState:
         """Return the schedule of a phase, or of `part` of its actions. It is made once."""
         if (key := (phase, part.start, part.stop, in_pieces)) not in self.schedules:
             placed, may_pause = self.program.placement.phases[phase], self.replay.at_pause_point
-            self.schedules[key] = self._scheduler.schedule(
+            self.schedules[key] = self.scheduler.schedule(
                 phase, placed, part, in_pieces=in_pieces, may_pause=bool(may_pause)
             )
         return self.schedules[key]
@@ -319,6 +323,10 @@ class LocalState:
         """Compare the pieces again after a pause, in which some ranks may have moved."""
         self._compare_pieces_once.cache_clear()
         self._compare_pieces_once()
+        if self.program.plan.has_marks:
+            self.keeper.is_lost = bool(
+                self.mesh.all_reduce(np.array([int(self.keeper.is_lost)]))[0]
+            )
 
     def _compare_pieces(self) -> None:
         """Pieces follow from fitted rates, and a chunk's label does not say which piece it is in.

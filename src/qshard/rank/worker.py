@@ -239,7 +239,7 @@ class Worker:
                 own[...] = given.reshape(own.shape)
             for vector in self.vectors[position.vectors :]:
                 state.scan(clear, vector)
-            self._mesh.exchanger.choices = position.choices
+            self._mesh.exchanger.choices, state.keeper.is_lost = position.choices, True
             self._sent_before -= position.bytes_sent
             state.stopwatch.continue_lap(position.seconds)
             now = self.timeline.now()

@@ -168,6 +168,21 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
         return 0
 
     @property
+    def halves(self) -> tuple[Parities, ...]:
+        """For a direct pass, the conditions for either member of the pairs that it rotates."""
+        return ()
+
+    @property
+    def gates(self) -> tuple[object, ...]:
+        """What tells a sweep's passes apart: a sector's rotations, or a full vector's tile."""
+        return ()
+
+    @property
+    def only_drops(self) -> bool:
+        """Whether an adjoint's pass just zeroes what the gates cannot have reached."""
+        return False
+
+    @property
     def uses_lam(self) -> bool:
         """Whether lam holds data after this pass of an operator."""
         return True

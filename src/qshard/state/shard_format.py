@@ -15,7 +15,7 @@ from qshard.numerics.bit_tables import deposit_bits
 from qshard.state.layout import Layout
 from qshard.state.slices import Piece
 
-_GRID_COLUMN_BITS = 12
+GRID_COLUMN_BITS = 12
 
 
 class Grid(NamedTuple):
@@ -102,7 +102,7 @@ class FullFormat(NamedTuple):
         return doubles
 
     def grids(self, shard: int, layout: Layout, most_rows: int | None = None) -> Iterator[Grid]:
-        width, doubles = 1 << min(self.shard_bits, _GRID_COLUMN_BITS), 1 << self.shard_bits
+        width, doubles = 1 << min(self.shard_bits, GRID_COLUMN_BITS), 1 << self.shard_bits
         length = most_rows * width if most_rows else doubles
         for first in range(0, doubles, length):
             starts = np.arange(first, min(first + length, doubles), width)

@@ -42,12 +42,14 @@ class DropSweep:
             if not len(rows):
                 continue
             runs = np.flatnonzero(np.diff(is_column, prepend=False, append=False)).reshape(-1, 2)
-            row_keys, column_keys = _keys(grid._replace(rows=grid.rows[rows]), self._kept)
+            row_keys, column_keys = condition_keys(grid._replace(rows=grid.rows[rows]), self._kept)
             rows_a_ticket = -(-TICKET_DOUBLES // len(grid.columns))
             for name, vector, total in zip(
                 ("psi", "lam"), (work.psi, work.lam), totals, strict=True
             ):
                 assert vector is not None
+                if name == "psi" and not work.has_psi:
+                    continue
                 if faults.is_enabled():
                     for row in np.flatnonzero(row_keys != column_keys[runs[0, 0]])[:1]:
                         dropped = vector[grid.starts[rows[row]] + runs[0, 0] :]
@@ -77,8 +79,8 @@ class DropSweep:
                 yield grid.shifted(offset)
 
 
-def _keys(grid: Grid, conditions: Sequence[Condition]) -> tuple[Ints, Ints]:
-    """For each row and each column. A double meets all conditions if its two keys are equal."""
+def condition_keys(grid: Grid, conditions: Sequence[Condition]) -> tuple[Ints, Ints]:
+    """Give each row and each column a key. A double meets all conditions if its two are equal."""
     fixed, ones, _ = fixed_by(conditions)
     rows, columns = (grid.rows ^ ones) & fixed, grid.columns & fixed
     others = (each for each in conditions if each[0].bit_count() > 1)
@@ -90,5 +92,5 @@ def _keys(grid: Grid, conditions: Sequence[Condition]) -> tuple[Ints, Ints]:
 
 def _meeting(grid: Grid, conditions: Sequence[Condition]) -> tuple[NDArray[np.bool_], ...]:
     """Flags for the rows and the columns in which some double meets all conditions."""
-    rows, columns = _keys(grid, conditions)
+    rows, columns = condition_keys(grid, conditions)
     return np.isin(rows, columns), np.isin(columns, rows)

@@ -4,7 +4,7 @@ Vector lanes must lie along directions that no gate flips. So the gates are cut 
 each leave three directions alone, and between segments the tile changes its coordinates in place.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 from typing import cast
 
@@ -48,6 +48,25 @@ def make_steps(
         steps += _steps([in_basis(gate, own) for gate in segment], len(tile), register_bits)
     assert first is not None and own is not None
     return steps, first, own
+
+
+def regrouped(steps: Sequence[TileStep], tile_bits: int, register_bits: int) -> list[TileStep]:
+    """Return steps with the same gates and coordinates, in groups for so many registers."""
+    found: list[TileStep] = []
+    for is_change, run in groupby(steps, lambda step: isinstance(step, stored.ChangeCoordinates)):
+        own = list(run)
+        found += own if is_change else _steps(list(_gates_in(own)), tile_bits, register_bits)
+    return found
+
+
+def _gates_in(steps: Iterable[TileStep]) -> Iterator[RealGate]:
+    for step in steps:
+        if isinstance(step, stored.SubtileGroups):
+            yield from _gates_in(step.groups)
+        elif isinstance(step, stored.RegisterGroup):
+            yield from step.rotations
+        else:
+            yield cast(RealGate, step)
 
 
 def in_basis(gate: RealGate, basis: Basis) -> RealGate:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property, reduce
+from functools import cached_property, partial, reduce
 from itertools import chain, groupby
 from operator import or_
 
@@ -15,11 +15,20 @@ from qshard.placement.hops import HopChooser
 from qshard.placement.lending.rounds import deal_of
 from qshard.placement.moves import (
     Action,
+    AnyUpkeep,
+    Keep,
+    Lay,
     LentRound,
     PassRange,
+    Project,
+    Recall,
+    Regain,
     Remap,
+    Scope,
     Shuffle,
     SpinSwap,
+    Upkeep,
+    phase_of,
     stages_of,
 )
 from qshard.placement.passes.row import Site, single_passes
@@ -27,11 +36,12 @@ from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.schedule.cuts import cuts_of
 from qshard.placement.schedule.queues import schedule
-from qshard.placement.schedule.tasks import Buffer, Task, WorkSchedule
+from qshard.placement.schedule.tasks import Buffer, Instruction, Task, Wait, WorkSchedule
 from qshard.placement.timing import Workload
 from qshard.placement.walk import PlacedPhase
 from qshard.state.layout import bits_of, mask_of
 from qshard.state.ownership import Ownership
+from qshard.state.shard_format import GRID_COLUMN_BITS
 
 LEAST_PIECE_BYTES = 16 << 20
 """Of a rank's vectors, at the planned rate. On a slower link it shrinks, down to a sixteenth."""
@@ -55,6 +65,8 @@ _MOST_SHARE_OF_A_HALF = 0.72  # two of three shards
 _LINKS = Buffer("links", is_sliced=False)
 """Ranks number their exchanges as they start them, so only one thread may start any. Remaps read
 this, and direct passes write it, since they start theirs on another thread."""
+_KEPT = Buffer("kept", is_sliced=False)
+"""The copies and journals of an adjoint sweep with marks. They are dropped in a handover."""
 
 
 class PhaseScheduler:
@@ -81,15 +93,18 @@ class PhaseScheduler:
         may_pause: bool = False,
     ) -> WorkSchedule[Action]:
         """Schedule a phase, or `part` of its actions. Unless `in_pieces`, exchanges go whole."""
-        phase, actions = self._plan.phases[name], placed.in_order(part)
+        actions, goes_on = placed.in_order(part), part.stop is not None
+        keeps = bool(placed.expansions and self._plan.phases[name].marks)
         has_links = len(set(self._machines)) > 1
         if not (has_links or (may_pause and self._doubles >= FEWEST_DOUBLES)):
-            return one_by_one(actions)
-        tasks = list(self._tasks(self._hops.split(actions) if has_links else actions, phase))
+            tasks = [Task(action, (), _kept_for(action)) for action in actions]
+            return _with_safe_pauses(schedule(tasks), goes_on) if keeps else schedule(tasks)
+        tasks = list(self._tasks(self._hops.split(actions) if has_links else actions, name))
         if not in_pieces:
             tasks = [replace(task, depth=0) for task in tasks]
         most = 1e9 * LEAST_CORE_S / self._doubles if may_pause else math.inf
-        return schedule(_joined(tasks, most))
+        found = schedule(_joined(tasks, most))
+        return _with_safe_pauses(found, goes_on) if keeps else found
 
     @cached_property
     def workload(self) -> Workload:
@@ -99,9 +114,13 @@ class PhaseScheduler:
     def _hops(self) -> HopChooser:
         return HopChooser(self._ownership, self._machines, self._costs)
 
-    def _tasks(self, actions: Iterable[Action], phase: Phase) -> Iterator[Task[Action]]:
+    def _tasks(self, actions: Iterable[Action], name: str) -> Iterator[Task[Action]]:
         for action in actions:
+            phase = phase_of(action, self._plan, self._plan.phases[name])
             assert not isinstance(action, LentRound)
+            if isinstance(action, Upkeep):
+                yield self._upkeep(action, phase)
+                continue
             if not isinstance(action, PassRange):
                 yield self._move(action, phase)
                 continue
@@ -109,9 +128,10 @@ class PhaseScheduler:
                 yield from self._lent_rounds(action, phase)
                 continue
             every = single_passes(action, phase)
-            for run in (list(run) for _, run in groupby(every, lambda k: bool(_flips(k, phase)))):
+            for run in (list(run) for _, run in groupby(every, partial(_is_direct, phase=phase))):
                 flips = [_flips(one, phase) for one in run]
-                if flips[0] and self._hops.leaves_a_machine(reduce(or_, flips)):
+                may_send = flips[0] and action.role != "replayed"
+                if may_send and self._hops.leaves_a_machine(reduce(or_, flips)):
                     yield self._direct_run(replace(run[0], stop=run[-1].stop), phase, flips)
                 else:
                     yield from (self._pass(one, phase) for one in run)
@@ -136,11 +156,23 @@ class PhaseScheduler:
     ) -> Task[Action]:
         """Make a task for the cores. Overflow shards are too small a part to be worth cutting."""
         vectors = phase.vectors if isinstance(action, PassRange) else action.vectors
-        scopes = ("home", "overflow") if action.scope == "all" else (action.scope,)
-        writes = (Buffer(f"{name}, {own}") for name in ("psi", "lam")[:vectors] for own in scopes)
+        first = (
+            action.role in ("journalled", "lam") if isinstance(action, PassRange) else action.first
+        )
+        writes = _buffers(("psi", "lam")[first : first + vectors], action.scope)
         nanoseconds = self.workload.nanoseconds(action, phase)
         depth = 0 if action.scope == "overflow" else min(depth, _MOST_DEPTH)
-        return Task(action, tuple(writes), nanoseconds=nanoseconds, free=~touched, depth=depth)
+        return Task(action, writes, _kept_for(action), nanoseconds, free=~touched, depth=depth)
+
+    def _upkeep(self, upkeep: AnyUpkeep, phase: Phase) -> Task[Action]:
+        """Make a task for the cores. One that only reads psi may be cut by rows of its grids."""
+        psi, nanoseconds = _buffers(["psi"]), self.workload.nanoseconds(upkeep, phase)
+        if isinstance(upkeep, Keep | Project):
+            sector = self._ownership.sector
+            rows = sector.row_mask if sector else -1 << GRID_COLUMN_BITS
+            return Task(upkeep, (), psi, nanoseconds, free=rows, depth=_MOST_DEPTH)
+        writes = (*psi, _KEPT) if isinstance(upkeep, Lay | Regain) else psi
+        return Task(upkeep, writes, _kept_for(upkeep), nanoseconds)
 
     def _pass(self, one: PassRange, phase: Phase) -> Task[Action]:
         stored, owned, holdings = phase.passes[one.start], self._ownership, self.workload.holdings
@@ -148,7 +180,11 @@ class PhaseScheduler:
         row = row_of(stored)
         bits = row.coupled_bits(stored, Site(phase, one.layout, holdings))
         if bits >> shard_bits:
-            return self._task(one, phase, bits, 0)
+            task = self._task(one, phase, bits, 0)
+            exchanges = stored.partner or (stored.exchanged_axes and one.role != "replayed")
+            # With marks, the other vector's exchanges may be under way.
+            is_alone = exchanges and self._plan.has_marks
+            return replace(task, writes=(*task.writes, _LINKS)) if is_alone else task
         depth = max(0, shard_bits - bits.bit_count() - row.bits_for_lanes(holdings))
         if row.splits_matrices:
             return self._task(one, phase, bits, depth + owned.global_bits)
@@ -231,9 +267,46 @@ def one_by_one(actions: Iterable[Action]) -> WorkSchedule[Action]:
     return schedule([Task(action, ()) for action in actions])
 
 
+def _buffers(vectors: Iterable[str], scope: Scope = "all") -> tuple[Buffer, ...]:
+    scopes = ("home", "overflow") if scope == "all" else (scope,)
+    return tuple(Buffer(f"{vector}, {own}") for vector in vectors for own in scopes)
+
+
+def _kept_for(action: Action) -> tuple[Buffer, ...]:
+    """Return the buffer of what is kept, if the action reads that."""
+    has_journals = isinstance(action, PassRange) and action.role in ("replayed", "journalled")
+    return (_KEPT,) if has_journals or isinstance(action, Recall) else ()
+
+
+def _with_safe_pauses(found: WorkSchedule[Action], goes_on: bool) -> WorkSchedule[Action]:
+    """Leave only the pause points after which a `Regain` comes before any use of what is kept.
+
+    If the phase `goes_on` in another schedule, that may begin with such a use.
+    """
+    stretches, is_needed, joins = list[list[Instruction]](), goes_on, False
+    for stretch in reversed(found.stretches):
+        for own in (own for own in reversed(stretch) if not isinstance(own, Wait)):
+            task = found.tasks[own.task]
+            is_needed = (is_needed or _KEPT in task.reads) and not isinstance(task.action, Regain)
+        stretches.append(stretch + stretches.pop() if joins else stretch)
+        joins = is_needed
+    return WorkSchedule(found.tasks, stretches[::-1], may_pause_first=not joins)
+
+
+def _is_direct(one: PassRange, phase: Phase) -> bool:
+    return bool(_flips(one, phase))
+
+
 def _flips(one: PassRange, phase: Phase) -> int:
     """Return the bits that a direct pass flips, or 0 for any other."""
     return bits_of(phase.passes[one.start].exchanged_axes, one.layout)
+
+
+def _follows(action: Action, last: Action) -> bool:
+    """Tell whether both are passes that can be one range."""
+    if not (isinstance(action, PassRange) and isinstance(last, PassRange)):
+        return False
+    return (action.start, action.scope, action.role) == (last.stop, last.scope, last.role)
 
 
 def _joined(tasks: list[Task[Action]], most_nanoseconds: float) -> list[Task[Action]]:
@@ -243,7 +316,12 @@ def _joined(tasks: list[Task[Action]], most_nanoseconds: float) -> list[Task[Act
         action, last = task.action, joined[-1] if joined else task
         joins = isinstance(action, PassRange) and action.scope != "home" and not task.is_exchange
         fixed = cut.fixed if joins else None
-        is_alike = fixed is not None and fixed == last_fixed and last.writes == task.writes
+        is_alike = (
+            fixed is not None
+            and fixed == last_fixed
+            and last.writes == task.writes
+            and _follows(action, last.action)
+        )
         if is_alike and last.nanoseconds < most_nanoseconds:
             assert isinstance(action, PassRange)
             joined[-1] = replace(

@@ -2,12 +2,16 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import Any, NamedTuple, TypeAlias
 
-from qshard.arithmetic.plan import Phase
-from qshard.placement.moves import Action, PassRange
+from qshard.arithmetic.plan import Phase, Plan
+from qshard.placement.costs import NARROWED_SHARE, Costs, Rates
+from qshard.placement.moves import Action, PassRange, phase_of
 from qshard.placement.passes.row import single_passes
+from qshard.placement.placement import Placement
 from qshard.placement.routes import Transmission
+from qshard.placement.schedule.phases import PhaseScheduler
 from qshard.placement.schedule.tasks import ComputeSlice, SendPiece, Wait, WorkSchedule
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
@@ -38,14 +42,38 @@ def exchange_nanoseconds(
     pieces = Counter(each.task for each in schedule.instructions if isinstance(each, SendPiece))
     busy, idle = 0.0, [0.0] * len(schedule.tasks)
     for at, task in enumerate(schedule.tasks):
-        for action, sent in _transmissions(task.action, phase, traffic):
+        own = phase_of(task.action, workload.plan, phase)
+        for action, sent in _transmissions(task.action, own, traffic):
             time = link(action, sent._replace(rounds=max(sent.rounds, pieces[at])))
             busy, idle[at] = busy + time.busy, idle[at] + time.idle
-            if pieces[at] <= 1 and sent.rounds > phase.vectors:
+            if pieces[at] <= 1 and sent.rounds > own.vectors:
                 # One round is computed while others travel, but for the first and the last.
-                beside = min(time.idle, workload.nanoseconds(action, phase))
-                idle[at] -= beside * (1 - phase.vectors / sent.rounds)
+                beside = min(time.idle, workload.nanoseconds(action, own))
+                idle[at] -= beside * (1 - own.vectors / sent.rounds)
     return busy + waiting_nanoseconds(schedule, idle)
+
+
+def step_nanoseconds(
+    plan: Plan, placement: Placement, ranks_per_machine: int, links: Sequence[Costs], rates: Rates
+) -> list[float]:
+    """Price a step with its overlap on each of these links, for one double of the fullest rank."""
+    plan, ownership = plan.on(placement.ownership), placement.ownership
+    machines = [rank // ranks_per_machine for rank in range(ownership.ranks)]
+    scheduler = PhaseScheduler(plan, ownership, machines, placement.costs, rates)
+    placed, traffic = placement.in_a_step(plan), Traffic(ownership, ranks_per_machine)
+    totals = [scheduler.workload.step_nanoseconds(placed) / ownership.most_doubles] * len(links)
+    for name in plan.chains[0]:
+        arguments = scheduler.schedule(name, placed[name]), plan.phases[name], scheduler.workload
+        for at, costs in enumerate(links):
+            link = partial(_link_time, costs, ownership.most_doubles)
+            totals[at] += exchange_nanoseconds(*arguments, traffic, link)
+    return [float(f"{total:.6g}") for total in totals]  # No last digit may choose a plan.
+
+
+def _link_time(costs: Costs, doubles: int, action: Action, sent: Transmission) -> LinkTime:
+    vectors, waits = float(sent.volumes.max()), sent.rounds * costs.hop_nanoseconds / doubles
+    busy = NARROWED_SHARE * costs.sent_nanoseconds - costs.idle_nanoseconds
+    return LinkTime(vectors * costs.idle_nanoseconds + waits, vectors * busy)
 
 
 def waiting_nanoseconds(schedule: WorkSchedule[Any], idle: Sequence[float]) -> float:

@@ -9,14 +9,11 @@ import numpy as np
 
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Ints
-from qshard.kernels.state.combining import cycle_rows
 from qshard.model.pauli import PauliSum
 from qshard.model.symmetry import kept_labels, label_of
-from qshard.numerics.bit_tables import deposit_bits, extract_bits
 from qshard.numerics.seals import CachedTables
+from qshard.rank.row_order import reorder_rows
 from qshard.rank.state import LocalState
-from qshard.state.layout import Layout
-from qshard.state.strings import strings
 
 T = TypeVar("T")
 
@@ -46,14 +43,8 @@ def rest(state: LocalState) -> None:
 def restore_row_order(state: LocalState) -> None:
     """Take psi and lam to the resting layout from one that differs in a sector's local rows."""
     now, resting = state.layout, state.program.placement.resting_layout
-
-    def reorder_rows() -> None:
-        for cycles in _cached(state, now, lambda: list(_row_cycles(state, now, resting))):
-            for vector in state.vectors[:2]:
-                state.team.run(cycle_rows, vector, *cycles)
-
     if now != resting:
-        state.replay.result_of(None, reorder_rows)
+        state.replay.result_of(None, reorder_rows, state, state.vectors[:2], now, resting)
         state.layout = resting
 
 
@@ -99,25 +90,3 @@ def _classifier(plan: Plan) -> Callable[[Ints, bool], Ints]:
         return classes
 
     return classify
-
-
-def _row_cycles(state: LocalState, now: Layout, wanted: Layout) -> Iterator[tuple[Ints, Ints, int]]:
-    """Yield the arguments of `cycle_rows` for each plane of each of the rank's matrices."""
-    stored = state.ownership.sector
-    assert stored
-    local = slice(stored.column_bits, stored.column_bits + stored.row_bits)
-    for matrix in state.ownership.matrices_of(state.mesh.rank):
-        rows = strings(stored.row_bits, matrix.row_ones)
-        sources = rows.searchsorted(extract_bits(deposit_bits(rows, wanted[local]), now[local]))
-        moving = {row: source for row, source in enumerate(sources.tolist()) if row != source}
-        members, bounds = [], [0]
-        while moving:
-            row, source = moving.popitem()
-            members.append(row)
-            while source != row:
-                members.append(source)
-                source = moving.pop(source)
-            bounds.append(len(members))
-        for plane in range(stored.planes):
-            starts = (np.array(members, np.int64) + plane * matrix.height) * matrix.width
-            yield matrix.offset + starts, np.array(bounds), matrix.width

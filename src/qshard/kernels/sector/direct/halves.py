@@ -80,7 +80,7 @@ def _rotate_line(
 
 @entry(
     "void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], f8[::1], u4[::1], f8[::1], f8[::1],"
-    " f8[:, ::1], f8[:, ::1], i8[:, ::1], i8[::1])"
+    " f8[:, ::1], f8[::1], f8[:, ::1], i8[:, ::1], i8[::1])"
 )
 def rotate_half(
     tickets: Ints,
@@ -93,6 +93,7 @@ def rotate_half(
     column_signs: Floats,
     factors: Floats,
     partners: Floats,
+    recalled: Floats,
     scratches: Floats,
     sums: Ints,
     checksum: Ints,
@@ -100,6 +101,8 @@ def rotate_half(
     """With two rows of `partners` lam is rotated too, and `sums[thread]` gets each term.
 
     `checksum` is then that of the copies. psi comes last, so that its copy is summed after its use.
+    If the partners in psi are `recalled` from before the gate, `partners` are lam's, psi is left
+    alone, and the terms are taken after lam is rotated.
     """
     (first, stop), terms, change = _next_rows(tickets, rows), scratches[thread], 0
     while first < stop:
@@ -110,7 +113,15 @@ def rotate_half(
                 own, signs = columns[start : min(end, start + BATCH_TERMS)], column_signs[start:]
                 at = packed + start - rows[row, FIRST_COLUMN]
                 cos, lines, theirs = factors[COS], _lines(psi, rows, row), partners[0, at:]
-                if len(partners) == 1:
+                if len(recalled):
+                    of_lam, copy = _lines(lam, rows, row), recalled[at:]
+                    change += _rotate_line(of_lam, own, signs, cos, sin, theirs, terms, True)
+                    for column in range(len(own)):
+                        product = of_lam[0][own[column]] * copy[column]
+                        terms[column] = weight * signs[column] * product
+                        change -= word_of(copy[column])
+                    accumulate_batch(sums[thread], terms, len(own))
+                elif len(partners) == 1:
                     change += _rotate_line(lines, own, signs, cos, sin, theirs, terms, False)
                 else:
                     of_lam, copy = _lines(lam, rows, row), partners[1, at:]

@@ -5,11 +5,14 @@ one matrix, either kind is a *half*: some rows times some columns. Two paired ha
 and list their partners in the same order. Their owners pack them, swap them, and each rotates its
 own. A pair of halves on one rank takes the same steps without the swap, and so gets the same bits.
 With labels, each row of a half has those of its columns that the row holds.
+A pass at a mark also writes or reads a journal, as `Workspace.journal` says.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import cache, lru_cache
+from itertools import chain
+from operator import xor
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +24,7 @@ from qshard.faults import fault_context
 from qshard.kernels.sector.direct.halves import (
     END_COLUMN,
     FIRST_COLUMN,
+    OFFSET,
     SCRATCH_DOUBLES,
     TICKET_DOUBLES,
     add_atomically,
@@ -30,16 +34,18 @@ from qshard.kernels.sector.direct.halves import (
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
-from qshard.numerics.seals import Seal
+from qshard.numerics.seals import Seal, sealed_cache
 from qshard.placement.passes.row import Holdings
 from qshard.placement.passes.sector_gates import direct_rounds, rounds_between_machines
-from qshard.state.layout import bits_of
+from qshard.state.layout import Parities, bits_of, conditions_at
 from qshard.state.sector_format import Labelling
+from qshard.state.shard_format import Grid
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of, labels_of, strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.factors import RotationFactors
 from qshard.sweeps.sector.borrowing import RoundMemory, Transfer, borrow
+from qshard.sweeps.sector.gates.journal import JournalPlaces
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 _holdings_of = lru_cache(2)(Holdings)
@@ -57,6 +63,10 @@ class _Half(NamedTuple):
     row_signs: Floats
     columns: NDArray[np.uint32]
     column_signs: Floats
+    key: tuple[int, int, int]
+    """Its matrix's offset, its plane and its member of the pairs, the same for all its slices."""
+    indices: tuple[Ints, Ints]
+    """Of its rows and of its columns, which together are physical indices."""
 
     @property
     def doubles(self) -> int:
@@ -85,6 +95,9 @@ class DirectSweep:
         self._far_rounds = rounds_between_machines(each, binding.layout, held, self._vectors)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        mode, journal, reached = work.journal or (None, None, ())
+        if journal and mode != "record" and not part.value:
+            journal.note_reading(work.copies)
         if (part.value ^ self._ones) & part.fixed & self._fixed:
             return
         halves, (factors,) = list(self._halves(work.rank, part)), self._factors.at(work.angles)
@@ -94,8 +107,10 @@ class DirectSweep:
             [own for half in halves if (own := half.in_round(number, count)).doubles]
             for number in range(count)
         ]
-        transfers = list(map(self._transfer, rounds))
         vectors = work.psi, work.psi if work.lam is None else work.lam
+        sent = vectors[1:] if journal and mode == "undo" else vectors[: self._vectors]
+        transfers = [_transfer(own, len(sent)) for own in rounds]
+        places = _journal_places(self, work.rank, reached) if journal else {}
         checksum = work.copies if self._binding.is_adjoint else work.checksum
         sums = zero_sums(work.team.size, 2).reshape(-1, 2 * LIMBS)  # a cache line apart
 
@@ -105,25 +120,54 @@ class DirectSweep:
             starts = {peer: own.start for peer, own in transfers[memory.number].lent.items()}
             for half in sorted(rounds[memory.number], key=order):
                 start = starts[half.peer]
-                starts[half.peer] += self._vectors * half.doubles
-                yield half, memory.buffer[start : starts[half.peer]].reshape(self._vectors, -1)
+                starts[half.peer] += len(sent) * half.doubles
+                yield half, memory.buffer[start : starts[half.peer]].reshape(len(sent), -1)
 
         def lend(memory: RoundMemory) -> None:
             for half, room in packed(memory, lambda half: half.name):
-                for vector, target in zip(vectors, room, strict=False):
+                for vector, target in zip(sent, room, strict=True):
                     arguments = vector, half.rows, half.columns, target
                     work.team.run(pack_half, *arguments, threads=half.threads)
+                if mode == "undo" and not journal:
+                    work.note_copy(room[0], 1)
+
+        def use_journal(half: _Half, values: Floats) -> Floats:
+            """Record the values of the half's partners, or else fill them in."""
+            assert journal
+            whole, records = places[half.key], mode == "record"
+            table, kept = (
+                whole.for_part(half.rows, half.columns),
+                journal.array(half.key, whole[-1]),
+            )
+            table.move(work.team, kept, values, not records, int(records), journal.checksum)
+            return values
+
+        def turn(half: _Half, partners: Floats, scratches: Floats) -> None:
+            recalled = np.zeros(0)
+            if mode == "record":
+                use_journal(half, partners[0])
+            elif mode == "undo":
+                recalled = use_journal(half, np.empty(half.doubles)) if journal else partners[0]
+                partners = partners[-1:]
+            arguments = *vectors, *half[3:7], factors, partners, recalled, scratches, sums
+            work.team.run(rotate_half, *arguments, checksum, threads=half.threads)
 
         def rotate(memory: RoundMemory) -> None:
             for half, partners in packed(memory, lambda half: half.partner):
-                arguments = *vectors, *half[3:], factors, partners, memory.scratches, sums
-                work.team.run(rotate_half, *arguments, checksum, threads=half.threads)
+                turn(half, partners, memory.scratches)
             carry(sums[:, :LIMBS])
             if memory.number == count - 1:
                 seal.check()
                 if self._binding.is_adjoint and self._angle >= 0:
                     add_atomically(work.angle_sums[self._angle], sums[:, :LIMBS].sum(axis=0))
 
+        if mode == "replay":
+            for half in chain.from_iterable(rounds):
+                partners = use_journal(half, np.empty(half.doubles))
+                turn(half, partners[None], work.team.scratch(SCRATCH_DOUBLES))
+                work.note_copy(partners, -1)
+            seal.check()
+            return
         fault_context(direct=1)
         if work.defer_rounds:
             work.defer_rounds(work, transfers, SCRATCH_DOUBLES, lend, rotate)
@@ -131,11 +175,16 @@ class DirectSweep:
             borrow(work, transfers, SCRATCH_DOUBLES, lend, rotate)
             fault_context(direct=0)
 
-    def _transfer(self, halves: Sequence[_Half]) -> Transfer:
-        doubles: Counter[int] = Counter()
-        for half in halves:
-            doubles[half.peer] += self._vectors * half.doubles
-        return Transfer.of(doubles, doubles)
+    def journal_places(self, rank: int, reached: Parities) -> dict[Hashable, JournalPlaces]:
+        """Find the places of each half, by its key, if psi was zero outside `reached`."""
+        layout, stored = self._binding.layout, self._binding.format
+        labels, zeros = stored.labelling(layout).columns, conditions_at(reached, layout)
+        flips = self._x & ~stored.column_mask, self._x & stored.column_mask
+        found: dict[Hashable, JournalPlaces] = {}
+        for half in self._halves(rank, WHOLE):
+            partners = Grid(half.rows[:, OFFSET], *map(xor, half.indices, flips))
+            found[half.key] = JournalPlaces.of(partners, half.columns, labels, layout, zeros)
+        return found
 
     def _halves(self, rank: int, part: Slice) -> Iterator[_Half]:
         """Those of this rank whose partners are stored."""
@@ -149,8 +198,8 @@ class DirectSweep:
         )
         rows_with, columns_with = cache(_rows_with), cache(_columns_with)
         for matrix in ownership.matrices_of(rank):
-            for plane, pattern in np.ndindex(stored.planes, 2):
-                pattern = part.value | self._ones ^ (self._x & self._fixed) * pattern
+            for plane, member in np.ndindex(stored.planes, 2):
+                pattern = part.value | self._ones ^ (self._x & self._fixed) * member
                 outer = matrix.prefix << shard_bits | plane * stored.imaginary_mask
                 if (outer ^ pattern) & self._fixed & ~local:
                     continue
@@ -166,7 +215,7 @@ class DirectSweep:
                 row_masks = ((each & stored.row_mask) >> column_bits for each in masks)
                 rows, row_signs, labels = rows_with(labelling, matrix.row_ones, *row_masks)
                 column_masks = (each & stored.column_mask for each in masks)
-                columns, column_signs, ends = columns_with(
+                columns, column_signs, ends, chosen = columns_with(
                     labelling, matrix.column_ones, *column_masks
                 )
                 wanted = labelling.local_label(matrix.prefix)
@@ -176,6 +225,7 @@ class DirectSweep:
                 if theirs in stored.counts and widths.any():
                     shard = int(stored.shard_of_prefix[(index ^ self._x) >> shard_bits])
                     offsets = matrix.width * (plane * matrix.height + rows)
+                    row_strings = strings(stored.row_bits, matrix.row_ones)[rows]
                     table = np.column_stack(
                         [matrix.offset + offsets, *ranges, widths.cumsum() - widths]
                     )
@@ -187,7 +237,19 @@ class DirectSweep:
                         (-row_signs if dot(self._z, outer) else row_signs)[widths > 0],
                         columns,
                         column_signs,
+                        (matrix.offset, plane, member),
+                        (outer | row_strings[widths > 0] << column_bits, chosen),
                     )
+
+
+_journal_places = sealed_cache(32)(DirectSweep.journal_places)
+
+
+def _transfer(halves: Sequence[_Half], vectors: int) -> Transfer:
+    doubles: Counter[int] = Counter()
+    for half in halves:
+        doubles[half.peer] += vectors * half.doubles
+    return Transfer.of(doubles, doubles)
 
 
 def _rows_with(
@@ -203,14 +265,14 @@ def _rows_with(
 
 def _columns_with(
     labelling: Labelling, ones: int, fixed: int, pattern: int, z: int
-) -> tuple[NDArray[np.uint32], Floats, Ints]:
-    """Likewise for columns, with the bounds of those whose other bits have each label."""
+) -> tuple[NDArray[np.uint32], Floats, Ints, Ints]:
+    """Likewise for columns, with the bounds of their other bits' labels, and their strings."""
     by_label, own = labelling.column_strings(ones), label_of(pattern, labelling.columns)
     lists = [by_label[label ^ own] for label in range(labelling.order)]
     places = [np.flatnonzero(every & fixed == pattern) for every in lists]
     chosen = np.concatenate([every[each] for every, each in zip(lists, places, strict=True)])
     ends = np.cumsum([0, *map(len, places)])
-    return np.concatenate(places).astype(np.uint32), _signs(chosen, z), ends
+    return np.concatenate(places).astype(np.uint32), _signs(chosen, z), ends, chosen
 
 
 def _signs(chosen: Ints, z: int) -> Floats:

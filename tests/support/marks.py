@@ -1,0 +1,70 @@
+"""Small plans with a mark wherever one can be, and their placements with any spare memory."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from qshard.compiler.marking import marked_at, with_mirrored_sweeps, worthwhile_choices
+from qshard.compiler.planner import make_plan
+from qshard.compiler.sector.stages import segments
+from qshard.model.builder import CircuitBuilder
+from qshard.model.problem import Problem
+from qshard.placement.costs import Costs
+from qshard.placement.placement import place
+from qshard.placement.spare import useful_spare_bytes, with_spare
+from tests.compiler.pinned import excitations
+from tests.rank import test_late_terms as late_terms
+from tests.rank import test_sector_sweeps as sector_sweeps
+from tests.support import random_problems as random
+
+RANKS = 4
+
+
+def with_all_marks(plan, ranks=RANKS):
+    mirrored = with_mirrored_sweeps(plan)
+    remaps, directs = worthwhile_choices(mirrored, place(mirrored, ranks), least=0.0)
+    return marked_at(mirrored, set().union(*remaps, *directs))
+
+
+def placed(plan, ranks, share, **options):
+    """Place the plan with this share of the spare memory that it can use."""
+    placement = place(plan, ranks, **options)
+    return with_spare(plan, placement, int(share * useful_spare_bytes(plan, placement)))
+
+
+@cache
+def case(kind):
+    """Return a problem, its parameters, its plan, and that plan with marks."""
+    rng = np.random.default_rng(len(kind))
+    if kind in ("lucj", "late terms"):
+        name = "uccsd" if kind == "late terms" else kind
+        (problem, params), plan = late_terms.problem_of(name), late_terms.planned(name, True)
+        return problem, params, plan, with_all_marks(plan)
+    if kind == "layers":
+        circuit = layers(14)
+        problem = Problem(circuit, random.random_pauli_sum(rng, 14, 40, max_weight=3))
+    elif kind == "full":
+        circuit = random.random_circuit(rng, 13, 90)
+        problem = Problem(circuit, random.random_pauli_sum(rng, 13, 40))
+    elif kind == "irrep":
+        problem = excitations(8, 4, 40, irreps=2)
+    else:
+        problem = sector_sweeps.problem_of(kind, rng)[0]
+    storage = {"layers": "full", "full": "full", "irrep": "irrep"}.get(kind, "sector")
+    with pytest.MonkeyPatch.context() as patch:  # So small states get the plans of large ones.
+        patch.setattr(segments, "PLANNED", Costs(450.0, 0.0, 0.0))
+        plan = make_plan(problem, RANKS, storage=storage)
+    params = rng.uniform(-1, 1, plan.parameter_count)
+    return problem, params, plan, with_all_marks(plan)
+
+
+def layers(qubits, depth=4):
+    builder = CircuitBuilder(qubits)
+    for layer in range(depth):
+        for qubit in range(qubits):
+            builder.add("rz" if layer == 2 else "ry", [qubit], [builder.parameter()])
+            builder.ry(builder.parameter(), qubit)
+        for qubit in range(qubits):
+            builder.cz(qubit, (qubit + 1 + 2 * layer) % qubits)
+    return builder.build()
