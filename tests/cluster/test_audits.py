@@ -1,7 +1,7 @@
 """Machines repeat each other's work, so one with a lasting defect finishes no run."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 
 import psutil
@@ -21,9 +21,11 @@ from tests.support.clusters import (
     assert_matches_reference_run,
     descendant,
     fingerprint,
+    logged,
     said,
     steps_in,
     train,
+    until_step,
 )
 from tests.support.etcd import eventually
 
@@ -75,10 +77,58 @@ def test_sound_machines_pass_in_silence_and_keep_the_bits(machines, arm):
     assert not client.verify("a").problems
 
 
-def test_a_run_on_one_machine_repeats_nothing(client, run, arm):
-    repeating = arm("rank.request", "damage", request="prepare")
-    list(train(client, run, 101))
-    assert not repeating.firings
+@pytest.mark.parametrize(("steps", "repetitions"), [(49, 0), (60, 1), (110, 2)])
+def test_a_lone_machine_repeats_at_most_one_step_in_fifty(steps, repetitions, client, run, arm):
+    repeating = arm("rank.request", "damage", times=9, request="prepare", rank=0)  # It only counts.
+    events = list(train(client, run, steps))
+    assert len(repeating.firings) == repetitions and len(said(events, "started")) == 1
+    assert_matches_reference_run(client, run, events)
+
+
+@pytest.mark.parametrize(
+    ("onset", "steps", "doubted"), [(30, 60, "1 to 60"), (120, 140, "1.. to 140")]
+)
+def test_a_defect_that_begins_on_a_lone_machine_stops_the_run(onset, steps, doubted, machines, arm):
+    client, breaking = machines(1).client, partial(arm, "defect.derivative", "damage", LASTING)
+    with (
+        at(arm("rank.request", "pause", step=onset), breaking) as defect,
+        pytest.raises(qshard.QshardError, match=rf"Steps {doubted} are in doubt\. n0 computes"),
+    ):
+        list(train(client, "a", steps, **on(1)))
+    defect.result().disarm()
+    if onset > 100:
+        events = list(client.resume("a", from_audit=True))
+        assert_matches_reference_run(client, "a", events, planned_ranks=1)
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_the_last_step_of_a_machine_that_a_tested_spare_replaces_is_repeated(
+    is_faulty, standing, arm, capfd
+):
+    """Its defect begins after the rehearsal by which the spare was tested."""
+    spot = Spot(standing)
+    spot.train(spares=1)
+    eventually(lambda: logged("is ready as a spare of a, and tested"))
+    client, lost = spot.client, spot.workers[0]
+    held = arm("rank.request", "pause", request="step", node=lost)
+
+    def set_the_end():
+        last = held.firings[0].where["step"] + 3
+        if is_faulty:
+            arm("defect.derivative", "damage", node=lost, step=last)
+        return last, arm("rank.request", "pause", node=lost, step=last + 1)
+
+    with at(held, set_the_end) as armed:
+        last, end = armed.result()
+    eventually(lambda: (end.firings and client.status("a").step == last) or audit_of(client).doubt)
+    spot.cluster.kill(int(lost[1]))
+    with pytest.raises(qshard.QshardError, match="in doubt") if is_faulty else nullcontext():
+        spot.seen += until_step(spot.events, step=last + 1)
+        client.stop("a")
+        events = [*spot.seen, *spot.events, *client.resume("a", client.status("a").step + 1)]
+    if not is_faulty:
+        assert_matches_reference_run(client, "a", events, planned_ranks=2)
+        assert not audit_of(client).deferred and not client.verify("a").problems
 
 
 def test_a_defect_from_the_start_stops_the_run_and_is_named(machines, arm):
@@ -251,6 +301,17 @@ def test_a_simulation_gives_no_result_of_a_defective_machine(machines, arm):
     arm("defect.angle", "damage", times=LASTING, node="n2")
     with pytest.raises(qshard.QshardError, match=r"state is in doubt\. n2 computes"):
         simulate(cluster, "a", ranks=3)
+
+
+@pytest.mark.parametrize("times", [1, LASTING])
+def test_a_simulation_s_audit_runs_a_pass_of_every_kind(times, machines, arm):
+    """Only the rehearsal shows this defect, as it would one of a kernel that other stages use."""
+    cluster = machines(3)
+    defect = arm("handover.rehearsed", "damage", times=times, node="n2")
+    failure = pytest.raises(qshard.QshardError, match=r"state is in doubt\. n2 computes")
+    with failure if times > 1 else nullcontext():
+        simulate(cluster, "a", ranks=3)
+    assert defect.firings
 
 
 def test_a_search_gives_no_result_of_a_defective_machine(machines, arm):

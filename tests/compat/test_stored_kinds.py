@@ -35,6 +35,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 SINCE_THE_LAST_RELEASE = """
+    Audit.deferred
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes

@@ -248,8 +248,11 @@ class Judge:
         run.seatings += [machines] if machines else []
         if audit.step > before.audit.step:
             self._world.counts["passed audit"] += 1
-            is_repeated = audit.step == step and len({*run.seatings}) > 1
+            is_alone = all(len(machines) == 1 for machines in run.seatings)
+            is_repeated = audit.step == step and (len({*run.seatings}) > 1 or is_alone)
             self._require(is_repeated, f"{run.name} passed an audit in the seats of its step")
+        is_open = entry.activity.state == "done" and audit.deferred
+        self._require(not is_open, f"{run.name} is done, and a leaver's step was not repeated")
         if entry.activity.state == "done" and run.seatings and len(run.seatings[0]) > 1:
             has_no_proof = entry.manifest.plan != entry.spec.plan or step <= run.replanned_at
             is_excused = has_no_proof or len(run.seatings[-1]) == 1

@@ -12,5 +12,7 @@ class Audit(Struct, frozen=True, omit_defaults=True):
     """The hash of a blob with a training as it stood then."""
     is_owed: bool = field(name="is_owed", default=False)
     """Whether several machines have computed something since."""
+    deferred: tuple[str, ...] = field(name="deferred", default=())
+    """Snapshots of later steps that are still to be repeated, since a machine left after each."""
     doubt: str = field(name="doubt", default="")
     """What an audit has found that failed. The run does not go on while this is set."""

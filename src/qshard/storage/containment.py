@@ -23,9 +23,10 @@ class RunCopy(RunView):
 
     @property
     def blob_names(self) -> list[str]:
-        """The hashes of the problem, the plans and the snapshot that it needs."""
+        """The hashes of the problem, the plans and the snapshots that it needs."""
         previous_plan = self.entry.growth.previous_plan if self.entry.growth else ""
-        names = self.spec.problem, self.spec.plan, previous_plan, self.entry.audit.snapshot
+        audit = self.entry.audit
+        names = self.spec.problem, self.spec.plan, previous_plan, audit.snapshot, *audit.deferred
         return [*filter(None, names)]
 
     def has_blob(self, content_hash: str) -> bool:

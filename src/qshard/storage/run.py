@@ -283,11 +283,30 @@ class Run(RunView):
         if earlier not in ("", audit.snapshot):
             self.log.discard(earlier)
 
+    def defer_audit(self, events: Sequence[StoredEvent] = ()) -> None:
+        """Keep the last commit for the next audit to repeat."""
+        self._require_epoch()
+        deferred = tuple(dict.fromkeys([*self.entry.audit.deferred, store_snapshot(self)]))
+        self._write("note", None, events, audit=replace(self.entry.audit, deferred=deferred))
+
+    def clear_deferred(self, events: Sequence[StoredEvent] = ()) -> None:
+        """Record that those commits have been reproduced."""
+        self._require_epoch()
+        audit = self.entry.audit
+        self._write("note", None, events, audit=replace(audit, deferred=()))
+        self._discard_all(audit.deferred)
+
     def return_to_audit(self, activity: Activity) -> None:
         """Give up the steps since the last audit, which are then computed again."""
         self._require_epoch()
         message = f"the run went back from step {self.step} to {self.entry.audit.step}, on request"
+        deferred = self.entry.audit.deferred
         self._write("note", activity, [StoredEvent(REWOUND, message)], (), **fields_at_audit(self))
+        self._discard_all(deferred)
+
+    def _discard_all(self, blobs: Sequence[str]) -> None:
+        for blob in blobs:
+            self.log.discard(blob)
 
     def retention_without_room(self) -> Retention:
         """After `begin_epoch` has found a folder's disk full. No write of this object is under way,

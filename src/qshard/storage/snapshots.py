@@ -11,7 +11,7 @@ from qshard.storage.envelope import put_blob, seal, unseal
 from qshard.storage.growth import Growth
 from qshard.storage.history import Series, StepRecord, page_name
 from qshard.storage.ledger import DamagedError
-from qshard.storage.manifest import Manifest
+from qshard.storage.manifest import Manifest, RunEntry
 from qshard.storage.view import RunView
 
 
@@ -38,6 +38,12 @@ def store_snapshot(run: RunView) -> str:
     return put_blob(run.log, codec.encode(snapshot))
 
 
+def entry_at(run: RunView, snapshot: str) -> RunEntry:
+    """Give the run's entry with the step of a snapshot, so that this can be repeated."""
+    kept = codec.decode(run.blob(snapshot), Snapshot)
+    return replace(run.entry, manifest=kept.manifest, steps=kept.steps, growth=kept.growth)
+
+
 def fields_at_audit(run: RunView) -> dict[str, object]:
     """List what changes when the run goes back, and store the objects that it then names.
 
@@ -50,7 +56,7 @@ def fields_at_audit(run: RunView) -> dict[str, object]:
         old, new = (page_name("steps", series, page) for series in (entry.steps, steps))
         with suppress(DamagedError):  # The gap stays, and `verify` names it.
             log.put(new, seal(new, unseal(log, old, log.get(old))), twice=True)
-    audit = replace(entry.audit, is_owed=False, doubt="")
+    audit = replace(entry.audit, is_owed=False, deferred=(), doubt="")
     back = Advance(
         position=kept.position, manifest=kept.manifest, growth=kept.growth, vectors={}, audit=audit
     )

@@ -209,8 +209,11 @@ class DurableJob(RunJob):
                         self.has_new_plan, self._detoured = True, set()
                         return Reason.NEW_PLAN
                     may_end = reason or (_may_end(group) and not self._begun)
-                    if is_audited and may_end and audits.begin(group):
-                        return reason or Reason.OTHER_SEATS
+                    if is_audited and may_end:
+                        if audits.begin(group):
+                            return reason or Reason.OTHER_SEATS
+                        if not reason and await audits.repeat_in_place(group):
+                            actions, reply = self.procedure.actions(group.placed.stops), None
                     if rehearses and group.is_idle and not self._begun:
                         await self._rehearse_for_spares(group)
                 case Read():
@@ -219,8 +222,7 @@ class DurableJob(RunJob):
                 case None:
                     await self._drain(group)
                     if not self._owes_a_last_save:
-                        is_audited = audits.begin(group, is_last=True)
-                        return Reason.OTHER_SEATS if is_audited else Reason.DONE
+                        return await audits.end(group)
                     self._save_again()
                     actions, reply = self.procedure.actions(group.placed.stops), None
 
@@ -292,6 +294,7 @@ class DurableJob(RunJob):
             raise
 
     async def _commit(self, group: RankGroup, reports: Reports, commit: Commit) -> None:
+        await self._audits.defer_for_leavers(commit, group)
         began_at, safety = clock.now(), await self._secure(commit.advance)
         now, record = clock.now(), None
         if commit.is_step:
@@ -421,6 +424,7 @@ class DurableJob(RunJob):
                 return
             rehearsal = await KnownRehearsal.made_by(group, plan_hash, proof.request.params)
         await self.reproduce(group, proof)
+        self._audits.note_repeated(group)
         if rehearsal and machines == list(group.counts):
             self._rehearsal = rehearsal
 
@@ -440,6 +444,7 @@ class DurableJob(RunJob):
                     raise RestartOnOtherRanks
                 worked_s = group.worked_s
                 await self.reproduce(group, ask)
+                self._audits.note_repeated(group)
                 group.worked_s = group.last_request_s = worked_s
                 if not untested <= group.counts.keys():  # One has left again.
                     raise RestartOnOtherRanks
