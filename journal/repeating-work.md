@@ -28,7 +28,7 @@ Three nodes with one rank each, on four cores of a shared host, with the default
 | 21 | 0.33 s | 0.55 s | 1.7% |
 
 So an audit is a step and 0.1 to 0.2 s. For the first two rows, audits are put off until they are back under 2% of the job's time, with half a second free. The free time was first 2 s, and 3,000 steps
-of the first row then spent 7% on audits. The last audit is never put off, so a run of n steps on several machines takes 1/n longer. A run on one machine does nothing more.
+of the first row then spent 7% on audits. The last audit is never put off, so a run of n steps on several machines takes 1/n longer.
 For steps of a minute the forecast is 1% and a launch of some seconds. That was not measured.
 
 ## What went wrong on the way
@@ -45,11 +45,21 @@ error may be in the repetition.
 **A machine could still escape in two ways**, which an independent tester (a model) found. One left just as ADAPT-VQE changed its plan, when no proof fits the ranks' tables. The others now take the detour to the earlier
 plan that new machines take. The other died after a resumed job's first proof, which it passes in its old seat, and before that job's first commit. The job then knew of no machine whose work was untested.
 
-**A ready spare is the exception.** It has repeated a rehearsal of the machine that it replaces, and a repeated step at each loss would undo what ready spares gain. So a defect that begins after that rehearsal, in a machine that is then lost, is a limit.
+**A ready spare was the exception.** It has repeated a rehearsal of the machine that it replaces, and a repeated step at each loss would undo what ready spares gain. So a defect that began after that rehearsal went unseen.
+Now the repetition only waits: the next commit first stores a snapshot of the leaver's last step, and the next audit repeats it. That also covers handovers. Its time counts towards the 2%, and puts later audits off.
+Eight snapshots are the most, since machines that leave more often than once in 50 steps could not be paid for.
 
 **Audits could be put off without end.** An hour in the queue between an audit's two groups of ranks counted as its cost, and so postponed the next by 50 hours. A disturbance every few seconds did the same for as long as it lasted. That wait now ends after 30 times `silence_s`.
 
 **New ranks made the leader forget slow machines.** One that is 1.5 times slower needs 30 samples of a second, and with steps under 0.3 s an audit came first each time. The evidence now moves with the machines to their new seats.
+
+## One machine, and other stages
+
+A lone machine that repeats its last step repeats its error. But if it repeats an *earlier* step, any defect that has begun since shows. So it repeats the step of its last audit, or the job's first, without new ranks.
+That is one step in a hundred, and one at the end if the job has made 50. A defect that is there from the first step still passes. So does any defect in ADAPT-VQE, whose earlier plans the ranks no longer have, and in `evaluate`, where a repetition would cost 100%.
+Known answers for every kernel could show some of those, but each kernel would have to be compiled for a second, tiny plan. That was not built.
+
+A lasting defect belongs to a kernel, and not to a stage's number. So a simulation's audit adds the rehearsal, which has a pass of every kind, in both seatings. An error that only the data of one pass bring out is a passing one.
 
 ## Going back
 

@@ -9,8 +9,8 @@ for wrong moves of the orbitals, and for damage in `FciSolver`'s small spaces.
 
 **Cause.** Only machines that joined a run were tested, and only against the first ones. No work of rank 0 alone, or of the calling process, was checked.
 
-**Fix.** [Machines repeat each other's work](../repeating-work.md), and the rest is tested against known answers or invariants. A single passing error, a run on one machine, and a defect that
-only another stage of a simulation shows remain limits.
+**Fix.** [Machines repeat each other's work](../repeating-work.md), and the rest is tested against known answers or invariants. A single passing error remains a limit,
+and so does a lone machine's defect that no earlier step can show. The steps of replaced machines, a lone machine's own, and every kernel of a simulation were added later.
 
 **An independent attempt** (by a model) killed ranks, machines and the leader during audits, lost replies to `--from-audit`, and ran each kind of training and a long search on sound machines. It saw no false alarm and no changed bit.
 It found that a defective machine escaped by leaving between two rounds of ADAPT-VQE, or by dying just after a `resume`, and that `export`, `analyze` and the like read a run in doubt without a word.
