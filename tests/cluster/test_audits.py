@@ -70,9 +70,9 @@ def test_sound_machines_pass_in_silence_and_keep_the_bits(machines, arm):
     client = machines(2).client
     repeating = arm("rank.request", "damage", times=9, request="prepare", rank=0)  # It only counts.
     events = list(train(client, "a", 130, **on(2)))
+    assert len({firing.where["node"] for firing in repeating.firings}) == 2
     assert_matches_reference_run(client, "a", events, planned_ranks=2)
     assert len(said(events, "started")) == 1 and not client.status("a").failures
-    assert len({firing.where["node"] for firing in repeating.firings}) == 2
     assert (audit_of(client).step, audit_of(client).is_owed) == (130, False)
     assert not client.verify("a").problems
 
