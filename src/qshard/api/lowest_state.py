@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,7 +26,7 @@ from qshard.api.wanted import Question
 from qshard.arrays import Floats
 from qshard.chemistry import Ansatz, Molecule, SpinOrder, jordan_wigner
 from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.fci import is_cheap
+from qshard.chemistry.fci import is_cheap, target_energy
 from qshard.chemistry.operators import spin_weight, state_penalty
 from qshard.chemistry.pools import build_pool
 from qshard.chemistry.states.configurations import StartVectors
@@ -200,11 +201,18 @@ class StateSearch:
         unit = state_penalty(level.molecule, axial_momentum(level.molecule), order)
         objective, ends = jordan_wigner(level.molecule, order) + shift * unit, []
 
+        @cache
+        def expectation(is_large: bool) -> Expectation:
+            """The variance asks more of a large circuit than full CI, which is then quicker."""
+            if is_large and expected.gaps is not None and is_cheap(level.molecule):
+                return Expectation(target_energy(level.molecule), None)
+            return expected
+
         def judged(molecule: Molecule, found: Ansatz) -> tuple[float, TrainedState]:
             state = self.analysed(molecule, found, shift * unit, unit)
             contamination, variance = state.analysis.observables[0], state.analysis.variance
             value = state.energy + shift * contamination
-            doubt = expected.doubt(
+            doubt = expectation(len(found.params) >= _MANY_ANGLES).doubt(
                 value, variance, contamination, self.tolerance, level.space.scale
             )
             log.debug("%d angles reach %.8f: %s", len(found.params), value, doubt or "converged")
@@ -345,8 +353,8 @@ class StateSearch:
 
 
 def _goals(levels: list[Level]) -> list[_Goal]:
-    """Where full CI takes minutes at most, it settles what would take far longer to train."""
-    if (exact := settled(levels, may_wait=True)) is None:
+    """Where full CI takes seconds, it settles what would otherwise take far longer to train."""
+    if (exact := settled(levels)) is None:
         return [_Goal(level, Expectation.of(level), level.least) for level in levels]
     lowest = [(level, exact[level.space]) for level in levels if level.space in exact]
     return [_Goal(level, Expectation(energy, None), energy) for level, energy in lowest]
