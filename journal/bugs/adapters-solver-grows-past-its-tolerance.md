@@ -11,5 +11,5 @@ Above 100,000 determinants the judge also went by the variance, which asks for m
 
 **Test.** `tests/adapters/test_growing_solver.py`
 
-**Measured.** That CASCI now converges after 550 steps, at 5,297 angles and 9.7e-6, in 13 minutes on a crowded host. Its rank computes all that time, about 1 s a step at the end, since L-BFGS gains little in each.
+**Measured.** That CASCI now converges after 550 steps, at 5,297 angles and 9.7e-6, in 14 minutes on a crowded host. Its rank computes all that time, about 1 s a step at the end, since L-BFGS gains little in each.
 Rounds of 700 angles were worse: 5e-4 at 2,459 angles, against 9e-5.
