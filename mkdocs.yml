@@ -40,6 +40,7 @@ nav:
       - guide/adapt.md
       - guide/excited-states.md
       - guide/exact.md
+      - guide/losses.md
       - guide/materials.md
       - guide/python.md
       - guide/adapters.md
@@ -78,6 +79,7 @@ nav:
       - internals/hamiltonian.md
       - internals/optimizers.md
       - internals/adapt.md
+      - internals/losses.md
       - internals/remapping.md
       - internals/sector-sweeps.md
       - internals/schedule.md

@@ -20,11 +20,16 @@ from .api.evaluation import evaluate as evaluate
 from .api.evaluation import simulate as simulate
 from .api.exact import ExactStates as ExactStates
 from .api.exact import exact as exact
+from .api.losses import Loss as Loss
+from .api.metric import metric as metric
+from .api.metric import metric_product as metric_product
 from .api.molecules import AnsatzSettings as AnsatzSettings
 from .api.molecules import solve as solve
 from .api.monitoring import metrics as metrics
 from .api.monitoring import serving_metrics as serving_metrics
 from .api.notes import Penalties as Penalties
+from .api.objective import Objective as Objective
+from .api.objective import open_run as open_run
 from .api.overlap import overlap as overlap
 from .api.parameter_sweep import SweepPoint as SweepPoint
 from .api.parameter_sweep import sweep as sweep

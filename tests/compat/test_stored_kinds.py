@@ -13,10 +13,13 @@ from qshard.model.problem import Problem
 from qshard.procedures.exact import SearchRecord
 from qshard.procedures.kinds import KINDS
 from qshard.procedures.simulation import Trial
+from qshard.rank.loss_terms import LossTerms
+from qshard.storage.history import StoredAnswer
 from qshard.storage.manifest import RunEntry
 from tests.compat import clusters, runs
 
-ROOTS = Plan, Problem, RunEntry, SearchRecord, Trial
+KINDS_SINCE_THE_LAST_RELEASE = {"client"}
+ROOTS = LossTerms, StoredAnswer, Plan, Problem, RunEntry, SearchRecord, Trial
 NEVER_STORED = """
     Activity.coordinator Activity.ranks Correlators DensityPass Phase.spin_order Plan.analysis
     Problem.bra Problem.density_matrices Problem.is_transition Problem.observables
@@ -36,6 +39,10 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 SINCE_THE_LAST_RELEASE = """
     Audit.deferred
+    LossForm LossTerms Manifest.optimizer_owner OptimizerSettings.metric_products
+    OptimizerSettings.metric_shift OptimizerSettings.metric_tolerance Plan.loss PlannedLoss
+    Problem.loss RunEntry.answers Series.page_rows StoredAnswer StoredSpan StoredVector
+    TargetState
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes
@@ -107,7 +114,8 @@ def records(tmp_path_factory):
 
 
 def test_every_kind_of_job_is_stored(records):
-    assert {entry.spec.kind for entry in records if isinstance(entry, RunEntry)} == set(KINDS)
+    stored = {entry.spec.kind for entry in records if isinstance(entry, RunEntry)}
+    assert stored == set(KINDS) - KINDS_SINCE_THE_LAST_RELEASE
 
 
 def test_every_record_is_stored_and_each_field_with_another_value_than_its_default(records):

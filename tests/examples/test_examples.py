@@ -20,6 +20,7 @@ RELEASED = tomllib.loads((ROOT / "tests/compat/manual.toml").read_text())
 # Ground-state energies by exact diagonalisation, and how close each ansatz must come.
 EXPECTED = {
     "spin_chain.py": (-12.381490, 0.02),
+    "deflation.py": (-1.412899, 1e-3),
     "dissociation.py": (0.0, 1.6e-3),
     "pennylane_vqe.py": (-2.175411, 1.6e-3),
     "qiskit_vqe.py": (-13.191405, 0.02),
@@ -71,6 +72,7 @@ def test_tutorial(name, code, tmp_path):
     "docs/guide/adapt.md",
     "docs/guide/exact.md",
     "docs/guide/excited-states.md",
+    "docs/guide/losses.md",
     "docs/guide/orbitals.md",
     "docs/guide/multireference.md",
     "docs/guide/adapters.md",

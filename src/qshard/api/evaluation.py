@@ -9,7 +9,6 @@ from msgspec import Struct
 from qshard.api.connection import Resources, announce, run_name, started
 from qshard.api.inputs import (
     CircuitLike,
-    OperatorLike,
     ParamsLike,
     load_circuit,
     load_circuit_for,
@@ -18,6 +17,7 @@ from qshard.api.inputs import (
     load_state,
     read_operator,
 )
+from qshard.api.losses import LossLike, operator_of, with_loss
 from qshard.api.questions import Questions
 from qshard.api.run_states import readout_label
 from qshard.api.starts import start_for
@@ -69,7 +69,7 @@ class Simulation(Cost, frozen=True, eq=False):
 
 def evaluate(
     circuit: CircuitLike,
-    hamiltonian: OperatorLike,
+    hamiltonian: LossLike,
     params: ParamsLike = None,
     *,
     gradient: bool = False,
@@ -77,7 +77,7 @@ def evaluate(
     spin_order: SpinOrder | None = None,
     **resources: Unpack[Resources],
 ) -> Evaluation:
-    """The energy, and if asked its adjoint gradient, which needs twice the memory.
+    """The energy or a `Loss`, and if asked its adjoint gradient, which needs twice the memory.
 
     `determinants` replace the circuit's reference, as in `start_from`. Without a `spin_order`,
     it is the one that the circuit or parameters carry. Otherwise spins are interleaved, and a
@@ -85,12 +85,13 @@ def evaluate(
     """
     began = time.perf_counter()
     with started(resources) as (connection, options):
-        content = read_operator(hamiltonian)
-        loaded, values = load_point(load_circuit_for(circuit, hamiltonian), params)
+        content = read_operator(operator := operator_of(hamiltonian))
+        loaded, values = load_point(load_circuit_for(circuit, operator), params)
         problem, values = load_state(
             start_for(content, determinants, loaded, spin_order), content, values, spin_order
         )
-        request = Evaluate(values, flag(gradient, "gradient"))
+        problem, terms = with_loss(connection, options, problem, hamiltonian)
+        request = Evaluate(values, flag(gradient, "gradient"), loss=terms)
         result = connection.session(problem, options).request(request)
         assert result.outcome.energy is not None
         return Evaluation(

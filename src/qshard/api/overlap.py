@@ -1,30 +1,23 @@
 """The overlap of two states, computed in the memory of one."""
 
-from os import PathLike
-from typing import TypeAlias, Unpack
+from typing import Unpack
 
 import numpy as np
 
 from qshard.api.ci_matrix import matrix_of
-from qshard.api.connection import Connection, Resources, RunLike, started
-from qshard.api.inputs import CircuitLike, ParamsLike, load_point
+from qshard.api.connection import Connection, Resources, started
+from qshard.api.named_states import StateLike, check_alike, load_states
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
-from qshard.api.run_states import RunState, StateSource, finer_shape, snapshots_of, state_of
-from qshard.api.sameness import same_orbitals
-from qshard.api.spin_order import order_of_state
+from qshard.api.run_states import StateSource, finer_shape
 from qshard.arrays import Numbers
 from qshard.chemistry.nonorthogonal import differ_comparably, overlap_and_dipole
-from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
-from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.rank.queries import Amplitudes, Expectations, States, Values
 from qshard.rank.requests import Prepare
 
-StateLike: TypeAlias = RunLike | RunState | Circuit | tuple[CircuitLike, ParamsLike]
-"""A run or one of its states, a circuit with its parameters, or a `Circuit` that has none."""
 _LOST_WEIGHT = 1e-10
 
 
@@ -97,52 +90,3 @@ def paired(bra: Circuit, ket: Circuit, *further: str) -> Problem:
     names = [f"bra_{name}" for name in bra.parameters] + [f"ket_{name}" for name in ket.parameters]
     empty = Circuit(ket.qubits, [*names, *further])
     return Problem(empty.compose(ket, prefix="ket_"), bra=empty.compose(bra, prefix="bra_"))
-
-
-def load_states(connection: Connection, options: Options, *states: StateLike) -> list[StateSource]:
-    """Find the sources of the states that a user has named, with each run at one step."""
-    named = [RunState(x) if isinstance(x, str | PathLike | RunRef) else x for x in states]
-    runs = iter(snapshots_of(connection, [x.run for x in named if isinstance(x, RunState)]))
-    return [
-        state_of(connection, options, next(runs), each.state)
-        if isinstance(each, RunState)
-        else _circuit_state(each)
-        for each in named
-    ]
-
-
-def _circuit_state(state: StateLike) -> StateSource:
-    if isinstance(state, Circuit) and not state.parameters:
-        state = state, None
-    if isinstance(state, tuple) and len(state) == 2:
-        circuit, values = load_point(*state)
-        return StateSource(Problem(circuit), values)
-    raise InputError(
-        f"a state is a run or a pair (circuit, parameters), and not a {type(state).__name__} alone"
-    )
-
-
-def check_alike(bra: Problem, ket: Problem) -> None:
-    """Refuse two states whose qubits are known to mean different things."""
-    if bra.circuit.qubits != ket.circuit.qubits:
-        raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
-    left, right = map(order_of_state, (bra, ket))
-    if left and right and left != right:
-        raise InputError(
-            f"one state has {left} spins and the other {right} ones, so their "
-            "qubits are different spin orbitals. Compare their ci_matrix instead"
-        )
-    if not same_orbitals(bra, ket):
-        advice = (
-            "Solve both from one mean field or FCIDUMP, or together with --states. For their "
-            "bare amplitudes, compare their ci_matrix"
-        )
-        if bra.orbitals or ket.orbitals:
-            advice = (
-                "A run with --optimize-orbitals has orbitals of its own. Compare their ci_matrix "
-                "and mo_coeff instead"
-            )
-        raise InputError(
-            "the two states are in different orbitals, so their qubits do not mean the same. "
-            + advice
-        )

@@ -6,19 +6,21 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
-from qshard.api.choices import Fields, completed
+from qshard.api.choices import Fields, OptimizerChoice, completed, optimizer_for
+from qshard.api.connection import connected
 from qshard.api.exact import checked_counts, load_searched
 from qshard.api.inputs import (
     CircuitLike,
-    OperatorLike,
     load_circuit_for,
     load_operator,
     read_operator,
 )
+from qshard.api.losses import LossLike, operator_of, with_loss
 from qshard.api.probing import read_probe
 from qshard.api.search_problem import Wanted, search_problem
 from qshard.api.starts import start_for
 from qshard.chemistry import SpinOrder
+from qshard.cluster.client.submission import as_planned
 from qshard.cluster.protocol.options import (
     DEFAULTS,
     MAX_RANKS,
@@ -36,6 +38,7 @@ from qshard.forecast.machine_counts import MachineSearch, forecast_within_memory
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.numbers import flag
 from qshard.model.problem import Problem
+from qshard.optimizers.settings import needs_gradient
 from qshard.paths import FilePath
 from qshard.state.sector import Storage
 
@@ -45,10 +48,11 @@ _BYTES_A_CORE = 4 << 30
 
 def plan(
     circuit: CircuitLike | Any,
-    hamiltonian: OperatorLike | None = None,
+    hamiltonian: LossLike | None = None,
     *,
     ranks: int | None = None,
     gradient: bool = True,
+    optimizer: OptimizerChoice = None,
     hardware: Hardware | Fields | None = None,
     cluster: FilePath | None = None,
     steps: int | None = None,
@@ -64,7 +68,8 @@ def plan(
 ) -> Forecast:
     """Predict memory, traffic and time on described machines, without making a state.
 
-    For one training step, or with no Hamiltonian for one forward pass.
+    For one training step, or with no Hamiltonian for one forward pass. It may be a `Loss`. For
+    the `optimizer` "natural", the step is the longest that it can take.
 
     Without `ranks` it counts the machines that hold the state, and those that reach `step_seconds`.
     The forecast is then for the latter, or else for all of the `cluster`, or else for the former.
@@ -99,11 +104,17 @@ def plan(
     elif states or vectors:
         raise InputError("--states and --vectors are for --exact")
     else:
+        loss, hamiltonian = hamiltonian, None if hamiltonian is None else operator_of(hamiltonian)
         content = None if hamiltonian is None else read_operator(hamiltonian)
         loaded = load_circuit_for(circuit, hamiltonian)
         order = loaded.spin_order_under(spin_order) or "interleaved"
         operator = None if content is None else load_operator(content, order)
         problem = Problem(start_for(content, determinants, loaded, order), operator)
+        with connected(cluster) as connection:  # It is used only to look up the runs of targets.
+            problem, _ = with_loss(connection, Options(), problem, loss)
+        settings = optimizer_for(optimizer, None)
+        problem = problem if operator is None else as_planned(problem, settings)
+        gradient &= needs_gradient(settings)
     gradient = flag(gradient, "gradient")
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)

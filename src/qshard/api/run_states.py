@@ -24,8 +24,9 @@ from qshard.model.problem import Problem
 from qshard.model.readout import changes_samples
 from qshard.model.search import basis_state_circuit
 from qshard.model.spin_order import SpinOrder, in_spin_order
+from qshard.rank.loss_terms import StoredVector
 from qshard.rank.queries import Query
-from qshard.rank.requests import Prepare, StoredVector
+from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
 from qshard.storage.manifest import RunEntry
 from qshard.units import counted

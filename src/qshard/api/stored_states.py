@@ -10,7 +10,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.cluster.protocol.records import goal_of
 from qshard.errors import InputError
 from qshard.procedures.exact import SearchRecord, stored_states
-from qshard.rank.requests import StoredVector
+from qshard.rank.loss_terms import StoredVector
 
 
 def stored_vector(

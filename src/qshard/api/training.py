@@ -19,7 +19,6 @@ from qshard.api.connection import (
 )
 from qshard.api.inputs import (
     CircuitLike,
-    OperatorLike,
     ParamsLike,
     load_circuit_for,
     load_params,
@@ -28,6 +27,7 @@ from qshard.api.inputs import (
     read_operator,
     show_reference,
 )
+from qshard.api.losses import LossLike, operator_of, settings_of, with_loss
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
 from qshard.api.run_states import readout_label
@@ -56,7 +56,7 @@ from qshard.storage.manifest import RunEntry
 
 def train(
     circuit: CircuitLike,
-    hamiltonian: OperatorLike,
+    hamiltonian: LossLike,
     params: ParamsLike = None,
     *,
     run: FilePath,
@@ -75,6 +75,7 @@ def train(
 ) -> RunStatus:
     """Train until the run has `steps` steps or converges. The same call again resumes it.
 
+    The `hamiltonian` may be a `Loss`.
     Whatever is not given stays as the run has stored it. A new run uses Adam, interleaved spins
     and no penalties. Parameters that the run `warm_start` also has, by name, start from its result,
     adapted to this molecule's orbitals if both circuits are qshard's ansatz circuits.
@@ -92,6 +93,7 @@ def train(
         ref, entry = connection.client.look_up(run_name(run))
         default: Method = "adam" if pool is None else "lbfgs"
         settings = optimizer_for(optimizer, entry.spec.optimizer if entry else None, default)
+        loss, hamiltonian = hamiltonian, operator_of(hamiltonian)
         content = read_operator(hamiltonian)
         earlier = intact_problem(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
@@ -146,11 +148,19 @@ def train(
             problem = with_pool(problem, pool, limits, settings, stored)
         elif limits is not None:
             raise InputError("limits are for a circuit that grows, so give a pool too")
-        if problem.circuit.spin_order and not problem.notes:
-            problem = _with_spin_order(problem, problem.circuit.spin_order, entry, stored_order)
+        problem = with_spin_order(problem, entry, stored_order)
+        problem, terms = with_loss(connection, options, problem, loss)
         labels |= order_label(problem) | readout
         events = connection.client.train(
-            ref, problem, start, settings, steps, save_state, options, labels=labels
+            ref,
+            problem,
+            start,
+            settings,
+            steps,
+            save_state,
+            options,
+            settings=settings_of(terms, entry),
+            labels=labels,
         )
         return detach_from(connection, events) if detach else follow(connection, events, on_step)
 
@@ -179,10 +189,10 @@ def resume(
         return detach_from(connection, events) if detach else follow(connection, events, on_step)
 
 
-def _with_spin_order(
-    problem: Problem, order: SpinOrder, entry: RunEntry | None, stored: SpinOrder | None
-) -> Problem:
-    """For an operator on qubits. A run that began without an order keeps its identity."""
+def with_spin_order(problem: Problem, entry: RunEntry | None, stored: SpinOrder | None) -> Problem:
+    """Note the circuit's order beside an operator on qubits, unless the run began without one."""
+    if not (order := problem.circuit.spin_order) or problem.notes:
+        return problem
     if stored not in (None, order):
         raise InputError(f"this run has {stored} spins, not {order}; choose another --run")
     noted = replace(problem, notes=ChemistryNotes(spin_order=order).stored())

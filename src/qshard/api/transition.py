@@ -11,9 +11,10 @@ from qshard import codec
 from qshard.api.analysis import shares_orbitals
 from qshard.api.connection import Resources, started
 from qshard.api.inputs import OperatorLike, load_operator, read_operator
+from qshard.api.named_states import StateLike, check_alike, load_states
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
-from qshard.api.overlap import StateLike, across_orbitals, check_alike, load_states, paired
+from qshard.api.overlap import across_orbitals, paired
 from qshard.api.run_states import finer_shape
 from qshard.api.sameness import hamiltonian_of
 from qshard.api.spin_order import molecular_terms, order_of_states

@@ -37,6 +37,8 @@ STEP_PHASES = ("forward", "basis", "singles", "hamiltonian", "backward")
 `singles` measures density matrices: for half storage's last singles, or for orbitals that relax."""
 BRANCH_POINTS = (None, "forward", "hamiltonian")
 """For each of a plan's `chains`, the phase that it follows."""
+_SWEEPS_A_PRODUCT = 5
+"""The forward sweeps of a product with the metric, at the natural gradient's usual tolerance."""
 
 
 class Phase(Struct, frozen=True):
@@ -118,6 +120,20 @@ class Screening(Struct, frozen=True, omit_defaults=True):
     """How many the circuit had when its storage was chosen. Up to them it is lowered as one."""
 
 
+class PlannedLoss(Struct, frozen=True):
+    """What a plan has for a loss that is more than the energy."""
+
+    circuits: tuple["Plan", ...] = field(name="circuits")
+    """The angles and starts of the targets' circuits. Their passes are the `target_phase`s."""
+    has_variance: bool = field(name="has_variance")
+    products: int = field(name="products")
+    """The most products with the metric that a step takes. Only forecasts read it."""
+
+
+def target_phase(number: int) -> str:
+    return f"target {number}"
+
+
 class Plan(Struct, frozen=True):
     """The phases of a problem, and the angles that their rotations read."""
 
@@ -162,6 +178,19 @@ class Plan(Struct, frozen=True):
     space: Space | UnsetType = field(name="space", default=UNSET)
     search: EigenSearch | UnsetType = field(name="search", default=UNSET)
     """The problem's. A search's operators are the phases "hamiltonian", "penalty" and "spin"."""
+    loss: PlannedLoss | UnsetType = field(name="loss", default=UNSET)
+    """If lam is not simply H psi. H then repeats, and vectors hold data during forward sweeps."""
+
+    @property
+    def rests(self) -> bool:
+        """Whether its operators repeat, and all phases after "basis" start from one layout."""
+        return "hamiltonian" in self.phases and bool(self.phases["hamiltonian"].repeats)
+
+    def start_of(self, phase: str) -> Superposition | None:
+        """Return the `start` of the circuit that a phase sweeps."""
+        circuits = self.loss.circuits if self.loss else ()
+        starts = {target_phase(number): each.start for number, each in enumerate(circuits)}
+        return starts.get(phase, self.start)
 
     spare_bytes: int | UnsetType = field(name="spare_bytes", default=UNSET)
     """The spare memory of a rank for which its marks were chosen, and those of later rounds are."""
@@ -170,9 +199,16 @@ class Plan(Struct, frozen=True):
     def chains(self) -> tuple[tuple[str, ...], ...]:
         """The orders in which phases run. The others branch off the first, at `BRANCH_POINTS`."""
         step = tuple(name for name in STEP_PHASES if name in self.phases)
-        if self.search:
+        if self.rests:
             return step, (), tuple(name for name in self.phases if name not in step)
         return step, self.analysis, *([self.screening.phases] if self.screening else [])
+
+    def runs_of(self, phase: str) -> int:
+        """Count how often one state's step runs a phase. With the metric, that is the most."""
+        if not (self.loss and "backward" in self.phases):
+            return 1
+        sweeps = {"hamiltonian": 0, "backward": 1}.get(phase, _SWEEPS_A_PRODUCT)
+        return 1 + (self.loss.has_variance and phase != "backward") + self.loss.products * sweeps
 
     @property
     def lends_psi(self) -> bool:

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Argument, Option
 
 import qshard
+from qshard.cli.losses import LossOptions
 from qshard.cli.options import (
     CircuitFile,
     DeterminantsFile,
@@ -31,12 +32,13 @@ def evaluate(
     gradient: Annotated[bool, Option("--gradient", help="Also every derivative.")] = False,
     spin_order: RunSpinOrder = None,
     json: Json = False,
+    loss: LossOptions,
     resources: ResourceOptions,
 ) -> None:
     """Compute the energy at one point."""
     found = qshard.evaluate(
         circuit,
-        hamiltonian,
+        loss.of(hamiltonian),
         params,
         gradient=gradient,
         determinants=determinants,

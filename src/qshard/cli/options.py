@@ -123,7 +123,7 @@ class ResourceOptions:
         return cast("Resources", asdict(self) | parsed)
 
 
-_DEFAULTS = OptimizerSettings()
+_DEFAULTS, _NATURAL = OptimizerSettings(), OptimizerSettings("natural")
 
 
 @dataclass
@@ -164,6 +164,15 @@ class TuningOptions:
         ),
     ] = None
     patience: Annotated[int | None, _tuning("See --energy-tolerance.", _DEFAULTS.patience)] = None
+    metric_shift: Annotated[
+        float | None, _tuning("natural adds this to the metric's diagonal.", _NATURAL.metric_shift)
+    ] = None
+    metric_tolerance: Annotated[
+        float | None, _tuning("The residual of its linear system.", _NATURAL.metric_tolerance)
+    ] = None
+    metric_products: Annotated[
+        int | None, _tuning("The most that it takes in a step.", _NATURAL.metric_products)
+    ] = None
 
     def fields(self, optimizer: Method | None) -> dict[str, Any]:
         return {"name": optimizer} | asdict(self)

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 from typer import Option
 
 import qshard
+from qshard.cli.losses import LossOptions
 from qshard.cli.options import (
     HAMILTONIAN,
     CircuitFile,
@@ -19,7 +20,7 @@ from qshard.cli.options import (
 )
 from qshard.cli.output import print_json, print_table
 from qshard.errors import RefusedError
-from qshard.optimizers.settings import Method, OptimizerSettings, needs_gradient
+from qshard.optimizers.settings import Method
 from qshard.units import counted, duration, figures, size
 
 if TYPE_CHECKING:
@@ -113,6 +114,9 @@ def plan(
     ] = None,
     steps: Annotated[int | None, Option(help="Also say how long this many steps take.")] = None,
     optimizer: Annotated[Method, Option(help="spsa needs no gradient.")] = "adam",
+    metric_products: Annotated[
+        int | None, Option(help="For natural, the most in a step.", show_default="100")
+    ] = None,
     exact: Annotated[
         bool,
         Option("--exact", help="For qshard exact. Its molecule or Hamiltonian replaces CIRCUIT."),
@@ -124,14 +128,15 @@ def plan(
     determinants: DeterminantsFile = None,
     spin_order: RunSpinOrder = None,
     json: Json = False,
+    loss: LossOptions,
     hardware: HardwareOptions,
 ) -> None:
     """Say whether a problem fits on described machines and how long it takes, without a state."""
     found = qshard.plan(
         circuit,
-        hamiltonian,
+        loss.of(hamiltonian),
         ranks=ranks,
-        gradient=needs_gradient(OptimizerSettings(optimizer)),
+        optimizer={"name": optimizer, "metric_products": metric_products},
         hardware=hardware.fields,
         cluster=cluster,
         step_seconds=step_seconds,

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Option
 
 import qshard
+from qshard.cli.losses import LossOptions
 from qshard.cli.options import (
     STEPS,
     CircuitFile,
@@ -50,6 +51,7 @@ def train(
     json: Json = False,
     optimizer: OptimizerOption = None,
     tuning: TuningOptions,
+    loss: LossOptions,
     penalties: PenaltyOptions,
     resources: ResourceOptions,
 ) -> None:
@@ -57,7 +59,7 @@ def train(
     with following(run, steps, resources.cluster, json) as display:
         outcome = qshard.train(
             circuit,
-            hamiltonian,
+            loss.of(hamiltonian),
             params,
             run=run,
             steps=steps,

@@ -332,7 +332,7 @@ def is_tiny(problem: Problem) -> bool:
     terms = sum(len(each.coefficients) for each in problem.operators)
     work = (len(problem.circuit.gates) + terms // _TERMS_A_GATE + 1) << problem.circuit.qubits
     return work <= _MOST_TINY_WORK and not (
-        problem.bra or problem.adaptation or problem.is_transition or problem.space
+        problem.bra or problem.adaptation or problem.is_transition or problem.space or problem.loss
     )
 
 

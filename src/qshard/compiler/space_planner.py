@@ -5,13 +5,11 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.arithmetic.operations import LoweredCircuit
-from qshard.arithmetic.operator_passes import ClearPass
-from qshard.arithmetic.plan import Phase, Plan
+from qshard.arithmetic.plan import Plan
 from qshard.compiler.gates.footprints import flipped_qubits
-from qshard.compiler.operators.excitations import noise_unit
-from qshard.compiler.operators.planner import plan_hamiltonian
+from qshard.compiler.loss_planner import LossPlanner
 from qshard.compiler.planner import Planner, plan_for
+from qshard.compiler.repeating import with_repeating_operators
 from qshard.compiler.splits import full_splits
 from qshard.compiler.storage import fewest_local_qubits, splits_of
 from qshard.errors import InputError
@@ -20,9 +18,6 @@ from qshard.model.problem import Problem
 from qshard.model.search import EigenSearch, Space
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector, Storage
-
-_ADDING = {"overwrites": False, "precedes_lam": False, "moves_lam": True}
-"""The fields by which a pass takes lam to be empty, with the values that make it keep lam."""
 
 
 def planner_for(
@@ -34,6 +29,8 @@ def planner_for(
     strict: bool = False,
 ) -> Planner:
     """Make the planner that suits a problem."""
+    if form := problem.loss:
+        return LossPlanner(problem, form, layout, gradient=gradient, storage=storage, strict=strict)
     if problem.space:
         if not problem.space.suits(storage):
             raise InputError(f"these eigenstates do not have {storage} storage. Use --storage auto")
@@ -82,46 +79,9 @@ class SpacePlanner(Planner):
             "penalty": search.penalty,
             "spin": search.spin_squared,
         }
-        phases, cleanup = {}, 0.0
-        for name, operator in operators.items():
-            if operator is not None:
-                phase, removed = self._plan_operator(operator, plan.shape)
-                is_measured = name == "hamiltonian" and search.measures_leaving and phase.leaving
-                phases[name] = replace(
-                    _repeating(phase), leaving=phase.leaving if is_measured else None
-                )
-                cleanup += removed
-        first = next(iter(phases["hamiltonian"].passes), ClearPass(tile=0))
-        resting = ClearPass(tile=first.tile, global_axes=first.global_axes)
-        if first.global_axes & plan.shape.imaginary_mask:  # Multiplying by i needs it local.
-            resting = ClearPass(tile=0)
-        phases = plan.phases | {"basis": Phase("operator", (resting,), 2)} | phases
-        search = replace(search, penalty=None, spin_squared=None)
-        return replace(plan, phases=phases, search=search, cleanup=cleanup)
-
-    def _plan_operator(self, operator: PauliSum, shape: Shape) -> tuple[Phase, float]:
-        """Plan an operator as training does, but in the qubits' own basis. Add its clean-up."""
-        if shape.sector:
-            problem = replace(self.problem, hamiltonian=operator)
-            step = plan_for(problem, self._without_gates(), shape, None, True, self._rules)
-            return step.phases["hamiltonian"], step.cleanup
-        planned = plan_hamiltonian(operator, shape, unit=noise_unit(operator), keeps_basis=True)
-        return Phase("operator", planned.passes, 2, constant=operator.constant), planned.cleanup
-
-    def _without_gates(self) -> LoweredCircuit:
-        space, qubits = self._space, self.circuit.qubits
-        axes = tuple(range(qubits))
-        return LoweredCircuit(qubits, space.reference, (), (), space.real, axes)
-
-
-def _repeating(phase: Phase) -> Phase:
-    """Make an operator add to lam, and end in the layout that it starts from."""
-    passes = (
-        replace(stored, **{name: value for name, value in _ADDING.items() if hasattr(stored, name)})
-        for stored in phase.passes
-        if not stored.only_clears_lam
-    )
-    return replace(phase, passes=tuple(passes), repeats=True)
+        given = {name: operator for name, operator in operators.items() if operator is not None}
+        plan = with_repeating_operators(plan, self.problem, given, self._rules)
+        return replace(plan, search=replace(search, penalty=None, spin_squared=None))
 
 
 def _real_part(operator: PauliSum) -> PauliSum:

@@ -23,7 +23,7 @@ _Switched = Iterator[tuple[Operation, Angle]]
 def either(ket: LoweredCircuit, bra: LoweredCircuit, switch: Angle) -> LoweredCircuit:
     """Return a circuit for the ket's state where `switch` is 0, and for the bra's where it is 1."""
     parts = [
-        *((step, angle * switch) for step, angle in _from_to(ket.initial, bra.initial)),
+        *((step, angle * switch) for step, angle in from_to(ket.initial, bra.initial)),
         *((step, angle * switch) for step, angle in _as_rotations(bra)),
         *((step, angle * (1 - switch)) for step, angle in _as_rotations(ket)),
     ]
@@ -53,7 +53,7 @@ def with_room_for_a_bra(plan: Plan) -> Plan:
     return replace(plan, phases=phases, analysis=("bra", *plan.analysis))
 
 
-def _from_to(old: int, new: int) -> _Switched:
+def from_to(old: int, new: int) -> _Switched:
     """Turn one basis state into another, by a rotation that keeps the counts that they share."""
     if flips := old ^ new:
         first, *others = units(flips)

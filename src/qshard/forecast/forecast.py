@@ -5,7 +5,7 @@ from typing import Literal
 import numpy as np
 from msgspec import Struct
 
-from qshard.arithmetic.plan import STEP_PHASES, Plan
+from qshard.arithmetic.plan import Plan
 from qshard.compiler.sector.subgroups import saving_of
 from qshard.forecast.churn import forecast_churn
 from qshard.forecast.early_zeros import early_shares
@@ -105,7 +105,7 @@ def forecast(
     layouts, early = set(), list(early_shares(plan)) if ownership.ranks > 1 else []
     sent = np.zeros(ownership.ranks)
     unevenness = ownership.fullest_share
-    for name in (name for name in STEP_PHASES if name in plan.phases):
+    for name in plan.chains[0]:
         phase = plan.phases[name]
         label = "forward" if name == "forward" else "hamiltonian"
         for action in placement.in_a_step(plan)[name].counted_actions:
@@ -115,7 +115,7 @@ def forecast(
                 passes[label] += action.stop - action.start
                 if name == "hamiltonian":
                     layouts.add(frozenset(action.layout[ownership.shard_bits :]))
-            volumes = between_ranks.sent(action, phase)
+            volumes = plan.runs_of(name) * between_ranks.sent(action, phase)
             if name == "forward" and passes[label] < len(early):
                 volumes = volumes * early[passes[label]]
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())

@@ -41,7 +41,8 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
         times = [wire(own, sent) for own in remaps for sent in traffic.transmissions(own, phase)]
         is_busy = sum(time.busy for time in times) > MOST_CORE_SHARE * sum(map(sum, times))
         schedule = scheduler.schedule(name, placed[name], in_pieces=not is_busy, may_pause=True)
-        exchange += exchange_nanoseconds(schedule, phase, scheduler.workload, traffic, wire)
+        once = exchange_nanoseconds(schedule, phase, scheduler.workload, traffic, wire)
+        exchange += plan.runs_of(name) * once
     rounds = _COLLECTIVES * machines[-1].bit_length()
     return StepTime(
         plan.state_count * 1e-9 * scheduler.workload.step_nanoseconds(placed) / wire.cores,

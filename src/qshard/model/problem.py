@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from qshard.errors import InputError
 from qshard.model.adaptation import Adaptation, Layers
 from qshard.model.circuit import Circuit
+from qshard.model.loss import LossForm
 from qshard.model.pauli import PauliSum
 from qshard.model.relaxation import OrbitalSpace, Relaxation, RelaxedOrbitals
 from qshard.model.search import EigenSearch, Space
@@ -55,6 +56,8 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     """If the states are eigenvectors: their storage, and which of them are to be found."""
     has_variance: bool = field(name="has_variance", default=False)
     """Whether the Hamiltonian's variance is to be measured, which needs all of H psi."""
+    loss: LossForm | None = field(name="loss", default=None)
+    """If lam is not simply H psi: for fidelities, the variance, or products with the metric."""
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
         """Return the problem with these generators of the pool after its circuit."""
@@ -65,6 +68,11 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     def is_analysed(self) -> bool:
         """Whether more is measured than an energy and its gradient."""
         return bool(self.observables or self.density_matrices or self.has_variance)
+
+    @property
+    def repeats_operators(self) -> bool:
+        """Whether they meet other vectors than the circuit's state, and add to what lam holds."""
+        return bool(self.search or self.loss)
 
     @property
     def operators(self) -> list[PauliSum]:

@@ -32,8 +32,15 @@ def start_sgd(_: OptimizerSettings, params: Floats) -> OptimizerState:
 
 
 def move_sgd(settings: OptimizerSettings, state: OptimizerState, seen: Observation) -> Move:
+    return descend(settings, state, seen, seen.gradient)
+
+
+def descend(
+    settings: OptimizerSettings, state: OptimizerState, seen: Observation, direction: Floats
+) -> Move:
+    """Move against a direction, with momentum."""
     assert settings.momentum is not None
-    velocity = settings.momentum * state.vectors + seen.gradient
+    velocity = settings.momentum * state.vectors + direction
     point = state.point - learning_rate(settings, seen.step) * velocity[0]
     return Move(OptimizerState(point, velocity, ()), converged=_is_flat(settings, seen))
 

@@ -55,6 +55,15 @@ def weighted_sum(block: Floats, length: float, first_parameter: int, total: Tota
     return length * dots([(block / (length or 1.0), weights)], total)[0]
 
 
+class Metric(NamedTuple):
+    """The real part of the metric at the evaluated point. All ranks use it together."""
+
+    times: Callable[[Floats, float], Floats]
+    """Takes a block of a direction and the relative error that will do, and gives the product's."""
+    keep: Callable[[object], object] = lambda _: None
+    """Guards numbers against damage in memory, while they rest during later products."""
+
+
 class Observation(NamedTuple):
     """The result of evaluating `OptimizerState.point`, as one rank sees it."""
 
@@ -67,6 +76,7 @@ class Observation(NamedTuple):
     """The sizes of the Hamiltonian's terms together."""
     least_energy: float = 0.0
     """An energy nearer to zero is made of terms that cancel, and is rounded as one of this size."""
+    metric: Metric | None = None
 
     def dots(self, pairs: Sequence[tuple[Floats, Floats]]) -> list[float]:
         return dots(pairs, self.total)

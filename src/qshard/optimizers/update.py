@@ -7,7 +7,8 @@ from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
 from qshard.optimizers.lbfgs import move_lbfgs, retreat_lbfgs, start_lbfgs
-from qshard.optimizers.method import Move, Observation, Total, length_of
+from qshard.optimizers.method import Metric, Move, Observation, Total, length_of
+from qshard.optimizers.natural import move_natural
 from qshard.optimizers.noise import without_noise
 from qshard.optimizers.reduced_bfgs import (
     move_reduced,
@@ -21,8 +22,20 @@ from qshard.optimizers.spsa import is_at_last_probe, move_spsa, start_spsa, with
 from qshard.optimizers.state import OptimizerState, StartVerdict
 from qshard.optimizers.stationary import has_level_probes, is_stationary, nudge
 
-_START = {"adam": start_adam, "sgd": start_sgd, "lbfgs": start_lbfgs, "spsa": start_spsa}
-_MOVE = {"adam": move_adam, "sgd": move_sgd, "lbfgs": move_lbfgs, "spsa": move_spsa}
+_START = {
+    "adam": start_adam,
+    "sgd": start_sgd,
+    "lbfgs": start_lbfgs,
+    "spsa": start_spsa,
+    "natural": start_sgd,
+}
+_MOVE = {
+    "adam": move_adam,
+    "sgd": move_sgd,
+    "lbfgs": move_lbfgs,
+    "spsa": move_spsa,
+    "natural": move_natural,
+}
 _STEEPEST = 5e9
 """Products of derivatives, and of their differences, must fit an exact sum."""
 _LONGEST_FIRST_MOVE = 1.5
@@ -53,6 +66,7 @@ def update(
     total: Total,
     weight: float = 1.0,
     slopes: Floats | float = 1.0,
+    metric: Metric | None = None,
 ) -> Move:
     """The state after step `step` (from 1) found `energy` and `gradient` at `state.point`.
 
@@ -84,7 +98,7 @@ def update(
     energy, weight = float(energy), factor * weight
     least = _LEAST_ENERGY * weight if state.energy_factor else 0.0
     seen = Observation(
-        step, factor * energy, factor * gradient, first_parameter, total, weight, least
+        step, factor * energy, factor * gradient, first_parameter, total, weight, least, metric
     )
     scaled = replace(settings, gradient_tolerance=factor * settings.gradient_tolerance)
     move = move_reduced if has_reduced_hessian(settings) else _MOVE[settings.name]

@@ -264,7 +264,7 @@ def _estimate(
     """
     plan = plan.on(placement.ownership)
     traffic, busiest, mean = Traffic(placement.ownership, ranks_per_machine), 0.0, 0.0
-    seldom = plan.screening.phases if plan.screening else ()
+    seldom = plan.chains[-1] if plan.screening or plan.loss else ()
     every = placement.in_a_step(plan)
     phases = {name: placed for name, placed in every.items() if name not in seldom}
     on_excursions = 0.0
@@ -314,8 +314,9 @@ def _place(
     plan, start_layout = plan.on(ownership), plan.start_layout
     phases: dict[str, PlacedPhase] = {}
     chains = list(zip(plan.chains, BRANCH_POINTS, strict=False))
-    if plan.search:  # Each of its operators starts from the same layout.
-        chains[1:] = (((name,), "basis") for name in plan.chains[-1])
+    if plan.rests:
+        first = "forward", "basis", "hamiltonian"
+        chains = [(first, None), *(((name,), "basis") for name in plan.phases if name not in first)]
     for chain, branch_point in chains:
         layout = phases[branch_point].layout_after if branch_point else start_layout
         passes = [each for name in chain for each in plan.phases[name].passes]

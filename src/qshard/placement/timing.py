@@ -71,7 +71,8 @@ class Workload:
         for name in self.plan.chains[0]:
             part = "hamiltonian" if name in ("basis", "singles") else name
             for action in phases[name].counted_actions:
-                work = self.of_action(action, phase_of(action, self.plan, self.plan.phases[name]))
+                once = self.of_action(action, phase_of(action, self.plan, self.plan.phases[name]))
+                work = [(kind, self.plan.runs_of(name) * counts) for kind, counts in once]
                 yield "exchange" if isinstance(action, Remap) else part, work
 
     def nanoseconds(self, action: Action, phase: Phase) -> float:

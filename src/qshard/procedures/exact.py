@@ -9,7 +9,14 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
-from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure, Read
+from qshard.procedures.procedure import (
+    Actions,
+    Ask,
+    Commit,
+    JointAnswer,
+    Procedure,
+    ProcedureAction,
+)
 from qshard.rank.eigen.progress import Application, Eigenvalue, SearchProgress, vector_name
 from qshard.rank.requests import Operate, Outcome
 from qshard.storage.advance import Advance
@@ -33,7 +40,7 @@ _FIRST_REPEATED_S = 5.0
 _PROOF_VECTOR = vector_name(1)
 _MOST_REPETITIONS = 3
 
-_Reaching: TypeAlias = Generator[Ask | Commit | Read, Any, SearchProgress]
+_Reaching: TypeAlias = Generator[ProcedureAction, Any, SearchProgress]
 
 
 class SearchRecord(Struct, frozen=True):

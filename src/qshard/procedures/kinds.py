@@ -2,6 +2,7 @@
 
 from qshard.errors import InputError
 from qshard.procedures.adapt import Adapt
+from qshard.procedures.client_steps import ClientSteps
 from qshard.procedures.exact import ExactSearch
 from qshard.procedures.procedure import Procedure
 from qshard.procedures.simulation import StagedSimulation
@@ -13,6 +14,7 @@ KINDS: dict[str, type[Procedure]] = {
     "adapt": Adapt,
     "simulate": StagedSimulation,
     "exact": ExactSearch,
+    "client": ClientSteps,
 }
 
 

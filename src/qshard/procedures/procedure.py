@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, ClassVar, Literal, NamedTuple, TypeAlias
 from qshard.arrays import Floats
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState
+from qshard.rank.loss_terms import TargetState
 from qshard.rank.queries import Query
 from qshard.rank.requests import Outcome, Request
 from qshard.storage.advance import Advance
@@ -84,10 +85,15 @@ class Read(NamedTuple):
     reading: Callable[[RunView], object]
 
 
-Actions: TypeAlias = Generator[Ask | Commit | Read, Any, None]
+class AwaitClient(NamedTuple):
+    """Keep the ranks until a client has given the procedure more steps. The reply is if it has."""
 
 
-def next_action(actions: Actions, reply: object) -> Ask | Commit | Read | None:
+ProcedureAction: TypeAlias = Ask | Commit | Read | AwaitClient
+Actions: TypeAlias = Generator[ProcedureAction, Any, None]
+
+
+def next_action(actions: Actions, reply: object) -> ProcedureAction | None:
     """Give a procedure the reply to its last action. Return None once it has reached its goal."""
     try:
         return actions.send(reply)
@@ -126,6 +132,15 @@ class Procedure:
     """Whether enough has been computed since the last save to be worth another."""
     restored_ask: Ask | None = None
     """That of `later_asks` whose position the new ranks have loaded. It must come first."""
+
+    def __post_init__(self) -> None:
+        self.targets = self.targets_in(self.entry.spec.settings)
+        """The driver keeps the files of those that other runs have stored current."""
+
+    @classmethod
+    def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
+        """List the further states that the ranks of a run with these settings make or load."""
+        return ()
 
     @classmethod
     def needs_lam(cls, optimizer: OptimizerSettings | None) -> bool:

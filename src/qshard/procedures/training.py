@@ -3,6 +3,7 @@
 from collections.abc import Generator, Sequence
 from typing import Any, NamedTuple
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from qshard import codec
@@ -10,9 +11,9 @@ from qshard.arrays import Floats
 from qshard.model.problem import Problem
 from qshard.model.relaxation import OrbitalStart, PackedIntegrals
 from qshard.optimizers.retired import ended_without_evidence
-from qshard.optimizers.settings import needs_gradient
 from qshard.optimizers.state import join_blocks
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure, Read
+from qshard.rank.loss_terms import LossTerms, TargetState
 from qshard.rank.requests import WHOLE, Grow, Prepare, Step
 from qshard.state.ownership import even_bounds
 from qshard.storage.advance import Advance
@@ -49,6 +50,17 @@ class Training(Procedure):
     command = "train or solve"
     _ranks_hold_optimizer = False
     _relaxing_problem: SplitProblem | None = None
+
+    @classmethod
+    def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
+        """The settings are the terms of a loss, if that is not the energy."""
+        return codec.decode(settings, LossTerms).targets if settings else ()
+
+    @property
+    def _loss(self) -> LossTerms | UnsetType:
+        if not (settings := self.entry.spec.settings):
+            return UNSET
+        return replace(codec.decode(settings, LossTerms), targets=self.targets)
 
     @property
     def has_stalled(self) -> bool:
@@ -185,7 +197,7 @@ class Training(Procedure):
 
     def _ask_step(self, step: int, **start: object) -> Ask:
         assert self.entry.spec.optimizer
-        request = replace(Step(step, self.entry.spec.optimizer), **start)
+        request = replace(Step(step, self.entry.spec.optimizer, loss=self._loss), **start)
         return Ask(request, saves=(PSI,) if self.saves_at(step) else ())
 
     def _again(self, request: Prepare | Grow, step: int, digest: int, name: str = PSI) -> Ask:
@@ -198,7 +210,6 @@ class Training(Procedure):
 
         A rejected trial's orbitals are not kept, so there the last accepted step stands in.
         """
-        assert self.entry.spec.optimizer
         point, is_measured = Point(last.step, last.params, last.energy, last.state.digest), True
         if last.orbitals and (is_measured := last.result.step > plan_step):
             point = last.result
@@ -206,9 +217,12 @@ class Training(Procedure):
         ask = Ask(request, digests={PSI: point.digest}, subject=subject, is_interlude=True)
         if not is_measured:
             return ask
-        repeats = "gradient" if needs_gradient(self.entry.spec.optimizer) else "energy"
-        request = replace(request, repeats=repeats, orbitals=last.orbitals)
+        repeats = "gradient" if self._has_gradient(last) else "energy"
+        request = replace(request, repeats=repeats, orbitals=last.orbitals, loss=self._loss)
         return ask._replace(request=request, energy=point.energy, gradient_sum=last.gradient_sum)
+
+    def _has_gradient(self, last: Manifest) -> bool:
+        return self.needs_lam(self.entry.spec.optimizer)
 
     def _store(
         self, step: int, params: Floats, digest: int, repair: str = "", name: str = PSI

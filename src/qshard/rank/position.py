@@ -10,6 +10,7 @@ from qshard.exchange.exchanger import JointChoices
 from qshard.exchange.replay import RecordedEffect
 from qshard.model.relaxation import OrbitalStart
 from qshard.optimizers.state import OptimizerState
+from qshard.rank.loss_terms import HeldTarget
 from qshard.rank.progress import Usage
 from qshard.rank.state import Digest
 from qshard.state.layout import Layout
@@ -27,6 +28,7 @@ class CarriedOver(Struct, frozen=True):
     phase: Floats
     has_lam: bool
     orbitals: OrbitalStart | None = None
+    targets: tuple[HeldTarget, ...] = ()
 
 
 class RankPosition(Struct, frozen=True):

@@ -42,6 +42,8 @@ class Program:
         self.tape, self.combinations, self.global_phase, self.drift = finished.build_twice(
             _WHAT, partial(_tapes_of, plan)
         )
+        others = plan.loss.circuits if plan.loss else ()
+        self.target_tapes = finished.build_twice(_WHAT, lambda: [*map(_tapes_of, others)])
         self.checks = HamiltonianChecks(plan)
         self.operator_weights = {
             name: weight_of(phase.passes) or 1.0

@@ -13,7 +13,9 @@ from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
-from qshard.optimizers.settings import needs_gradient
+from msgspec import UNSET
+
+from qshard.optimizers.settings import needs_gradient, needs_metric
 from qshard.placement.moves import Action, Remap, phase_of
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
@@ -165,7 +167,12 @@ class ProgressEstimator:
         elif isinstance(request, Prepare):
             has_adjoint, relaxes = request.repeats == "gradient", False
         else:
-            return ["hamiltonian"] if plan.search else []
+            return ["hamiltonian"] if plan.rests else []
+        if _takes_products(request):
+            return []
+        if plan.loss and has_adjoint:
+            again = ["forward", "basis"] * plan.loss.has_variance
+            return ["forward", *saves, "basis", "hamiltonian", *again, "backward"]
         has_gradient = request.gradient if isinstance(request, Evaluate) else has_adjoint
         singles = ["singles"] if (has_gradient and plan.shape.is_half) or relaxes else []
         relaxing = []
@@ -185,6 +192,8 @@ class ProgressEstimator:
     def _label(self, phase: str) -> str:
         if phase in PHASES:
             return phase
+        if self._program.plan.phases[phase].repeats and self._program.plan.loss:
+            return "forward"
         if self._program.plan.phases[phase].kind == "density":
             return "density matrices"
         return "hamiltonian" if phase == "basis" else "observables"
@@ -223,6 +232,13 @@ def _exchange_left_s(
     left += sum(each.bytes_sent for each in expected[index + 1 :])
     seconds, sent = whole.exchange_s + trust * all_s, whole.bytes_sent + trust * all_bytes
     return float(left and left * seconds / sent)
+
+
+def _takes_products(request: Request) -> bool:
+    """Nobody knows beforehand how many sweeps the products with the metric will take."""
+    if isinstance(request, Step):
+        return needs_metric(request.optimizer)
+    return isinstance(request, Evaluate) and request.directions is not UNSET
 
 
 def _is_trial_stage(request: Request) -> bool:

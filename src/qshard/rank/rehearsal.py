@@ -33,7 +33,7 @@ def rehearse(state: LocalState, params: Floats) -> int:
     """Hash the result. All ranks of a machine must do so at once, and lose their vectors."""
     fault_context(phase="rehearsal")
     plan, work = state.program.plan, state.work
-    has_lam = bool(plan.search) or "backward" in plan.phases
+    has_lam = plan.rests or "backward" in plan.phases
     vectors = state.vectors[: 1 + has_lam]
     state.drop_integrals()
     state.begin(params, has_lam)
@@ -45,7 +45,7 @@ def rehearse(state: LocalState, params: Floats) -> int:
         make_up(work.psi)
         for lam in vectors[1:]:
             state.scan(clear, lam)
-        if plan.search:
+        if plan.rests and not plan.loss:
             start = (_rehearse_trip(state),)
         work.is_rehearsal = True
         for phase, schedule in sweeps:
@@ -56,10 +56,13 @@ def rehearse(state: LocalState, params: Floats) -> int:
         state.forget_copies()
         memory_fault_point("handover.rehearsed", work.psi)
         digests = state.digest_sums()
+        if plan.loss:
+            make_up(work.psi)
+            start = *start, work.angles, _rehearse_trip(state)
         for lam in vectors[1:]:  # No sweep clears its padding.
             state.scan(clear, lam)
     sums = to_floats(np.vstack([work.energy_sum, work.angle_sums, work.density_sums]))
-    if "backward" in plan.phases and not plan.search:
+    if "backward" in plan.phases:
         sums = np.append(sums, chain_rule_terms(state, params, slice(None), alone))
     found = [np.array(hashes, np.uint64), work.psi, work.angles, sums, *start, peers.heard, digests]
     return hash_of([*found, np.array([_flushes_subnormals()])])
@@ -68,7 +71,7 @@ def rehearse(state: LocalState, params: Floats) -> int:
 def _sweeps(state: LocalState) -> Iterator[tuple[str, WorkSchedule[Action]]]:
     """Yield the phases that are rehearsed, in order, each with its schedule."""
     plan, placed = state.program.plan, state.program.placement.phases
-    if plan.search:
+    if plan.rests and not plan.loss:
         yield "hamiltonian", state.schedule("hamiltonian")
         return
     if "hamiltonian" not in plan.phases:
@@ -112,12 +115,15 @@ def _around(stop: int, phase: Phase, actions: Sequence[Action]) -> list[Action]:
 
 
 def _rehearse_trip(state: LocalState) -> Ints:
-    """Make psi and lam by the search's own algebra, and return its sums."""
+    """Make psi and lam by the algebra of vectors, and return its sums."""
     rest(state)
     make_up(state.vectors[LAM])
     trip = VectorTrip(state, {})
-    noise = trip.project(trip.precondition(trip.random(1), 0.0, 1.0))
-    psi = trip.combine([(1e-6, noise), (1.0, trip.read(PSI))])
+    noise, plan = trip.random(1), state.program.plan
+    if plan.search:
+        noise = trip.project(trip.precondition(noise, 0.0, 1.0))
+    turned = [] if plan.search or plan.shape.real else trip.times(0.5j, LAM)
+    psi = trip.combine([(1e-6, noise), (1.0, trip.read(PSI)), *turned])
     trip.dot(psi, trip.read(LAM))
     trip.write(PSI, psi)
     return trip.run_here()

@@ -12,6 +12,7 @@ from qshard.model.relaxation import OrbitalStart, RelaxedOrbitals
 from qshard.numerics.custody import hash_of_value, hash_on_arrival
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
+from qshard.rank.loss_terms import LossTerms, StoredVector
 from qshard.rank.queries import Answer, Query
 from qshard.state.layout import Layout, Shape
 from qshard.state.ownership import Ownership
@@ -40,6 +41,7 @@ class Step(Struct, frozen=True, tag=True):
     first_gradient: Floats | UnsetType | None = UNSET
     """Beside `initial`, if it is known. It gives the measured gradient its last digits.
     Unset, it leaves the hash alone by which a stored position names its step."""
+    loss: LossTerms | UnsetType = UNSET
 
 
 class Evaluate(Struct, frozen=True, tag=True):
@@ -48,14 +50,10 @@ class Evaluate(Struct, frozen=True, tag=True):
     params: Floats
     gradient: bool = False
     variance: bool = False
-
-
-class StoredVector(Struct, frozen=True):
-    """An eigenstate that a run has saved, with that run's name and identity."""
-
-    run: str
-    identity: str
-    state: StoredState
+    loss: LossTerms | UnsetType = UNSET
+    """For the plan of a loss. The outcome's energy is then its value."""
+    directions: Floats | UnsetType = UNSET
+    """For such a plan: the outcome has only the metric's `products` with these rows."""
 
 
 class Prepare(Struct, frozen=True, tag=True):
@@ -83,6 +81,8 @@ class Prepare(Struct, frozen=True, tag=True):
     With "stage" only a simulation's trial stage is run, on made-up amplitudes."""
     orbitals: RelaxedOrbitals | None = None
     """Those that the repeated step relaxed to."""
+    loss: LossTerms | UnsetType = UNSET
+    """That of the repeated step."""
 
 
 class RequestSeries(Struct, frozen=True, tag=True):
@@ -202,6 +202,8 @@ class Outcome(Struct, frozen=True):
     """Of the vector named `WHOLE`."""
     orbitals: RelaxedOrbitals | None = None
     """Those of the last accepted step, if they relax."""
+    products: Floats | None = None
+    """For each direction, its product with the metric's real part and with the imaginary one."""
 
     def after(self, move: "Move") -> "Outcome":
         """Add the optimizer's verdict on the evaluated point."""
@@ -263,6 +265,11 @@ def without_saves(request: Request) -> Request:
     if isinstance(request, Operate):
         return replace(request, save_as={})
     return replace(request, save_as=None) if isinstance(request, Step | Prepare) else request
+
+
+def loss_of(request: Request) -> LossTerms:
+    """Return the terms that a request measures, which by default are the energy alone."""
+    return (isinstance(request, Step | Evaluate | Prepare) and request.loss) or LossTerms()
 
 
 def points_of(request: Request) -> list[Floats]:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cache, partial
 from hashlib import sha256
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -45,6 +46,7 @@ from qshard.rank.stopwatch import Stopwatch
 from qshard.rank.tour_densities import TourTables
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
+from qshard.storage.places import AnyPlace
 from qshard.sweeps.workspace import Workspace
 
 MOST_TURNING_ERROR = 1e-11
@@ -72,6 +74,8 @@ class LocalState:
 
     def __init__(self, program: Program, mesh: Mesh, threads: int | Team) -> None:
         self.mesh = mesh
+        self.folder_of: Callable[[str], AnyPlace] = Path
+        """Gives the shard folder of another run."""
         self.custody = Custody()
         self.keep = self.custody.keep
         self._phase = np.zeros(1)
@@ -244,24 +248,26 @@ class LocalState:
     def note_file_progress(self) -> None:
         self.file_progress += 1
 
-    def reset(self) -> None:
-        """Make psi the state at which the plan starts."""
-        self.layout = self.program.placement.start_layout
+    def reset(self, phase: str = "forward") -> None:
+        """Make psi the state at which the circuit starts, or that of a target's phase."""
+        placement = self.program.placement
+        self.layout = placement.start_layout if phase == "forward" else placement.resting_layout
         self.scan(clear, self.work.psi)
-        offsets, values = self.start_of("forward")
+        offsets, values = self.start_of(phase)
         self.work.psi[offsets], self.work.checksum[0] = values, checksum_of(values)
 
     def start_of(self, phase: str) -> tuple[Ints, Floats]:
         """This rank's offsets and values of the state at which a sweep starts, or is undone."""
-        return self._offsets(self.program.plan.phases[phase].basis_state, self.layout)
+        return self._offsets(phase, self.layout)
 
-    def _find_offsets(self, basis_state: int, layout: Layout) -> tuple[Ints, Floats]:
-        plan, axes, values = self.program.plan, np.array([basis_state]), np.ones(1)
-        if plan.start:
-            axes, values = plan.start.states, plan.start.amplitudes.real
-        if plan.start and not plan.shape.real:
+    def _find_offsets(self, phase: str, layout: Layout) -> tuple[Ints, Floats]:
+        plan = self.program.plan
+        axes, values = np.array([plan.phases[phase].basis_state]), np.ones(1)
+        if start := plan.start_of(phase):
+            axes, values = start.states, start.amplitudes.real
+        if start and not plan.shape.real:
             axes = np.append(axes, axes | plan.shape.imaginary_mask)
-            values = np.append(values, plan.start.amplitudes.imag)
+            values = np.append(values, start.amplitudes.imag)
         offsets = self.ownership.offsets_in(self.mesh.rank, extract_bits(axes, layout), layout)
         return offsets[offsets >= 0], values[offsets >= 0]
 

@@ -18,7 +18,7 @@ from qshard.kernels.team import Team
 from qshard.model.starts import mean_over_starts, start_points
 from qshard.numerics.custody import ValueSeal, hash_of_value, hash_on_arrival
 from qshard.numerics.seals import check_used_tables, hash_of
-from qshard.optimizers.method import Move, length_of, weighted_sum
+from qshard.optimizers.method import Metric, Move, length_of, weighted_sum
 from qshard.optimizers.noise import refined
 from qshard.optimizers.self_test import check_optimizer
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
@@ -38,7 +38,9 @@ from qshard.rank.evaluation import (
 )
 from qshard.rank.growing import grow
 from qshard.rank.health import confirmed, expect
+from qshard.rank.losses import LossKeeper
 from qshard.rank.measuring import measuring
+from qshard.rank.metric import metric_product
 from qshard.rank.padding import check_padding
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.position import CarriedOver, RankPosition
@@ -67,6 +69,7 @@ from qshard.rank.requests import (
     RequestSeries,
     StateOutline,
     Step,
+    loss_of,
     points_of,
 )
 from qshard.rank.saving import load_state, run_forward_between, shard_records
@@ -109,8 +112,7 @@ class Worker:
         self._replay.at_pause_point = at_pause_point
         self._plan, self._mesh, self._folder = program.plan, mesh, shard_folder
         self._before_saving, self._operations = before_saving, operations
-        self._folder_of = folder_of
-        """Gives the shard folder of another run."""
+        self._state.folder_of = folder_of
         bounds = even_bounds(program.plan.parameter_count, mesh.ranks)
         self._first_parameter, self._stop_parameter = bounds[mesh.rank : mesh.rank + 2]
         self._point = np.zeros(0)
@@ -125,7 +127,7 @@ class Worker:
         self._vectors: dict[str, tuple[ShardRecord, ...]] = {}
         self._writer = ""
         self._check_request: Callable[[Request], None] | None = None
-        self._orbitals = OrbitalKeeper(self._state)
+        self._orbitals, self._loss = OrbitalKeeper(self._state), LossKeeper(self._state)
 
     @property
     def progress(self) -> int:
@@ -181,6 +183,7 @@ class Worker:
         self._state.executor.settle()
         state, now = self._state, self.timeline.now()
         needs_lam = state.work.lam is not None and self._replay.phase != "forward"
+        needs_lam |= bool(self._plan.loss)
         position = RankPosition(
             carried=self._carried,
             effects=self._replay.effects,
@@ -231,6 +234,7 @@ class Worker:
             self._keep(carried.optimizer)
             self._keep_point(carried.point)
         self._orbitals.go_on_from(carried.orbitals)
+        self._loss.held = carried.targets
         self._prepared, self._operands = carried.prepared, carried.operands
         state.layout, state.point = carried.layout, (carried.angles, carried.phase, carried.has_lam)
 
@@ -260,6 +264,7 @@ class Worker:
             state.layout,
             *state.point,
             self._orbitals.start,
+            self._loss.held,
         )
 
     def _begin_request(self, request: Request, is_recorded: bool) -> None:
@@ -304,6 +309,7 @@ class Worker:
             return Outcome(parts=tuple(map(self._answer, request.requests)))
         held, operands = self._held, self._operands
         self._held, self._operands, self._shards, self._vectors = None, [], (), {}
+        self._loss.terms = loss_of(request)
         match request:
             case Step(save_as=str()) if self._plan.whole:
                 point, outcome = self._point, self._step(replace(request, save_as=None))
@@ -315,6 +321,8 @@ class Worker:
                 outcome = self._with_whole_state(half, request)
             case Step():
                 outcome = self._step(request)
+            case Evaluate(directions=np.ndarray() as directions):
+                outcome = self._products(request.params, directions)
             case Evaluate():
                 outcome = self._evaluate(request)
             case Prepare(repeats="stage"):
@@ -363,7 +371,7 @@ class Worker:
         ):
             move = Move(nearer, accepted=False)
         else:
-            gradient, weight = found.gradient, self._state.program.checks.weight
+            gradient, weight = found.gradient, self._loss.weight
             slopes = 1.0 if gradient is None else own_slopes(self._state, point)
             if gradient is not None and isinstance(request.first_gradient, np.ndarray):
                 finer = request.first_gradient[self._first_parameter : self._stop_parameter]
@@ -371,7 +379,8 @@ class Worker:
                     "derivatives", refined(gradient, finer, weight, slopes)
                 )
             seen = request.step, found.energy, gradient, self._first_parameter
-            move = update(settings, block, *seen, summed, weight, slopes)
+            metric = Metric(partial(self._product, point), partial(self._state.keep, "directions"))
+            move = update(settings, block, *seen, summed, weight, slopes, metric)
         self._keep(move.state)
         self._point = self._gather(move.state.point)
         return replace(outcome.after(move), orbitals=self._orbitals.conclude(move.accepted))
@@ -415,6 +424,32 @@ class Worker:
             outcome = replace(outcome, gradient=self._gather(found.gradient))
         return replace(outcome, variance=found.variance)
 
+    def _products(self, params: Floats, directions: Floats) -> Outcome:
+        bounds, is_real = slice(self._first_parameter, self._stop_parameter), self._plan.shape.real
+        products = [
+            np.zeros(len(params))
+            if imaginary and is_real
+            else self._gather(self._product(params, direction[bounds], 0.0, imaginary))
+            for direction in directions
+            for imaginary in (False, True)
+        ]
+        return Outcome(products=np.reshape(products, (len(directions), 2, len(params))))
+
+    def _product(
+        self, params: Floats, block: Floats, error: float, imaginary: bool = False
+    ) -> Floats:
+        """Multiply the metric, or its mean over the starts, by a direction that lies in blocks."""
+        state, direction = self._state, self._gather(block)
+
+        def at(point: Floats, _: bool) -> CheckedEvaluation:
+            self._begin(point)
+            multiply = partial(metric_product, state, point, direction, error, imaginary)
+            return confirmed(multiply, lambda: None)
+
+        product = mean_evaluation(state, for_each_start(state, params, at)).gradient
+        assert product is not None
+        return product
+
     def _prepare(self, request: Prepare, held: Floats | None) -> Outcome:
         state = self._state
         is_held = request.reads_on and held is not None and np.array_equal(held, request.params)
@@ -425,7 +460,7 @@ class Worker:
         elif stored := request.stored:
             self._begin(request.params, with_lam=request.applies_h)
             state.point = state.work.angles, np.array([stored.state.phase]), False
-            load_state(state, self._folder_of(stored.run), stored.state, CIRCUIT_END)
+            load_state(state, state.folder_of(stored.run), stored.state, CIRCUIT_END)
             outcome = self._record(None)
         else:
             self._begin(start_points(request.params, state.program.starts)[0])
@@ -537,6 +572,7 @@ class Worker:
         variance: bool = False,
         may_relax: bool = True,
     ) -> tuple[Outcome, CheckedEvaluation]:
+        self._loss.hold_targets()
         relaxes = may_relax and self._plan.relaxation
         relax = self._orbitals.relax_to_psi if relaxes and not self._plan.starts else None
 
@@ -569,7 +605,10 @@ class Worker:
         relax: Relax | None,
     ) -> tuple[Outcome, CheckedEvaluation]:
         state, outcome = self._state, self._forward(params, gradient or variance, save_as)
-        if gradient or variance:
+        if self._plan.loss:
+            measure = partial(self._loss.evaluate, self._prepared, params if gradient else None)
+            found = confirmed(measure, partial(self._run_circuit, params, True))
+        elif gradient or variance:
             found = confirmed(
                 partial(
                     evaluate_gradient,

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.storage.audit import Audit
 from qshard.storage.growth import Growth
-from qshard.storage.history import StoredEvent
+from qshard.storage.history import StoredAnswer, StoredEvent
 from qshard.storage.manifest import PSI, Manifest, RunEntry, SavedState
 
 
@@ -25,6 +25,8 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
     obsolete_plan: str = ""
     """The hash of a plan that no entry needs any more."""
     events: tuple[StoredEvent, ...] = ()
+    answer: StoredAnswer | None = None
+    """That of the step, for a client that owns the optimizer."""
 
     def fields_for(self, entry: RunEntry) -> dict[str, object]:
         """List the fields of `entry` that change, with their new values."""

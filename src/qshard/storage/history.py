@@ -1,4 +1,4 @@
-"""A run's steps, events and receipts: lists that only grow, and change in the run's own writes.
+"""A run's steps, events, receipts and answers: lists that only grow, in the run's own writes.
 
 The newest rows travel inside each log entry. Older ones move to pages, and only after they were
 committed, so a page is the same whichever coordinator writes it.
@@ -11,10 +11,12 @@ from typing import Any, Generic, TypeVar
 from msgspec import Struct, field
 
 from qshard import codec
+from qshard.arrays import Floats
 from qshard.storage.envelope import seal, unseal_as
 from qshard.storage.ledger import Log
 
 PAGE_ROWS = 64
+_PAGE_DERIVATIVES = 8192
 REWOUND = "rewound"
 """The kind of event with which a run gives up its steps since the last audit."""
 
@@ -59,6 +61,24 @@ class Receipt(Struct, frozen=True, array_like=True):
     """How many of each the run had before it."""
 
 
+class StoredAnswer(Struct, frozen=True, eq=False, array_like=True):
+    """What a client that owns the optimizer was told of one step."""
+
+    point: str
+    """From `point_hash`."""
+    value: float
+    gradient: Floats | None
+
+
+def point_hash(params: Floats) -> str:
+    return codec.content_hash(params.tobytes())[:32]
+
+
+def answers_per_page(parameters: int) -> int:
+    """Every entry carries up to a page of them, so long gradients get short pages."""
+    return min(max(_PAGE_DERIVATIVES // max(parameters, 1), 1), PAGE_ROWS)
+
+
 class Series(Struct, Generic[Row], frozen=True):
     """A list that only grows: its full pages, and the rows after them."""
 
@@ -66,20 +86,21 @@ class Series(Struct, Generic[Row], frozen=True):
     recent: tuple[Row, ...] = field(name="recent", default=())
     suffix: str = field(name="suffix", default="")
     """Of its pages' names. Runs that were imported, or began in format 2, have one."""
+    page_rows: int = field(name="page_rows", default=PAGE_ROWS)
 
     @property
     def length(self) -> int:
-        return self.pages * PAGE_ROWS + len(self.recent)
+        return self.pages * self.page_rows + len(self.recent)
 
 
 def extended(log: Log, name: str, series: Series[Row], rows: Sequence[Row]) -> Series[Row]:
     """`series`, which must be committed, with `rows` added."""
-    pages, recent = series.pages, series.recent
-    while len(recent) >= PAGE_ROWS:
+    pages, recent, full = series.pages, series.recent, series.page_rows
+    while len(recent) >= full:
         page = page_name(name, series, pages)
-        log.put(page, seal(page, codec.encode(recent[:PAGE_ROWS])), twice=True)
-        pages, recent = pages + 1, recent[PAGE_ROWS:]
-    return Series(pages, (*recent, *rows), series.suffix)
+        log.put(page, seal(page, codec.encode(recent[:full])), twice=True)
+        pages, recent = pages + 1, recent[full:]
+    return Series(pages, (*recent, *rows), series.suffix, full)
 
 
 def read_page(log: Log, name: str, series: Series[Any], page: int, kind: Any) -> list[Any]:

@@ -3,7 +3,7 @@
 import time
 from typing import Literal, NamedTuple, TypeAlias
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import force_setattr
 
 from qshard import codec
@@ -14,7 +14,7 @@ from qshard.optimizers.state import OptimizerState
 from qshard.state.layout import Shape
 from qshard.storage.audit import Audit
 from qshard.storage.growth import Growth
-from qshard.storage.history import Receipt, Series, StepRecord, StoredEvent
+from qshard.storage.history import Receipt, Series, StepRecord, StoredAnswer, StoredEvent
 from qshard.storage.saved_position import SavedPosition
 from qshard.storage.state import StoredState
 
@@ -107,6 +107,8 @@ class Manifest(Struct, frozen=True, eq=False, kw_only=True):
     """What a new machine must reproduce of the gradient. If orbitals relax, of the `result`'s."""
     keeps_start: bool = field(name="keeps_start", default=False)
     """Whether the `result` is still a stationary start, since no iterate beside it was lower."""
+    optimizer_owner: Literal["client"] | UnsetType = field(name="optimizer_owner", default=UNSET)
+    """Set if no rank has a part of the optimizer, since it is the program that asks for steps."""
 
 
 class SavedState(Struct, frozen=True, eq=False):
@@ -166,6 +168,8 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     saved_position: SavedPosition | None = field(name="saved_position", default=None)
     """How far the ranks have got inside a request since the last commit."""
     audit: Audit = field(name="audit", default=Audit())
+    answers: Series[StoredAnswer] = field(name="answers", default_factory=Series)
+    """One for each step, if a client owns the optimizer."""
 
     def __post_init__(self) -> None:
         """Work out the position of a run of formats 1 to 4, which do not store it."""

@@ -6,6 +6,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from qshard import codec
@@ -14,7 +15,14 @@ from qshard.faults import fault_point
 from qshard.storage.advance import Advance
 from qshard.storage.audit import Audit
 from qshard.storage.envelope import put_blob
-from qshard.storage.history import REWOUND, Receipt, StepRecord, StoredEvent, extended
+from qshard.storage.history import (
+    REWOUND,
+    Receipt,
+    StepRecord,
+    StoredEvent,
+    answers_per_page,
+    extended,
+)
 from qshard.storage.ledger import KEPT_ENTRIES, FencedError, LaterTermError, Log, UnavailableError
 from qshard.storage.manifest import Activity, Name, RunEntry, RunSpec, first_entry, identity_of
 from qshard.storage.names import RunName, store_name
@@ -124,7 +132,7 @@ class Run(RunView):
             changes += [
                 f"the optimizer's {name.replace('_', ' ')} was {before!r} and is now {now!r}"
                 for name, before in asdict(old).items()
-                if before != (now := getattr(new, name))
+                if before != (now := getattr(new, name)) and UNSET not in (before, now)
             ]
         if spec.kind != self.spec.kind:
             changes.append(f"its job was {self.spec.kind!r} and is now {spec.kind!r}")
@@ -232,6 +240,10 @@ class Run(RunView):
         def write() -> None:
             if rows:
                 fields["steps"] = extended(self.log, "steps", self.entry.steps, rows)
+            if advance.answer:
+                full = answers_per_page(len(self.spec.initial_params))
+                answers = replace(self.entry.answers, page_rows=full)
+                fields["answers"] = extended(self.log, "answers", answers, [advance.answer])
             if labels:
                 fault_point(f"{change}.before", **labels, epoch=self.epoch)
             self._write(change, activity, events, advance.events, **fields)

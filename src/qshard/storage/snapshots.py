@@ -1,6 +1,7 @@
 """A training as it stood at its last audit, and the entry that takes it back there."""
 
 from contextlib import suppress
+from typing import Any
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from qshard import codec
 from qshard.storage.advance import Advance
 from qshard.storage.envelope import put_blob, seal, unseal
 from qshard.storage.growth import Growth
-from qshard.storage.history import Series, StepRecord, page_name
+from qshard.storage.history import Series, StepRecord, StoredAnswer, page_name
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import Manifest, RunEntry
 from qshard.storage.view import RunView
@@ -25,6 +26,7 @@ class Snapshot(Struct, frozen=True, eq=False):
     plan: bytes = field(name="plan")
     """Of a circuit that grows, since later rounds discard it."""
     arithmetic: int = field(name="arithmetic")
+    answers: Series[StoredAnswer] = field(name="answers", default_factory=Series)
 
 
 def store_snapshot(run: RunView) -> str:
@@ -34,7 +36,7 @@ def store_snapshot(run: RunView) -> str:
         return ""
     growth = entry.growth and replace(entry.growth, previous_plan="")
     plan = (run.blob(run.spec.plan) if growth else b""), run.spec.arithmetic
-    snapshot = Snapshot(entry.manifest, entry.steps, entry.position, growth, *plan)
+    snapshot = Snapshot(entry.manifest, entry.steps, entry.position, growth, *plan, entry.answers)
     return put_blob(run.log, codec.encode(snapshot))
 
 
@@ -51,16 +53,21 @@ def fields_at_audit(run: RunView) -> dict[str, object]:
     """
     entry, log = run.entry, run.log
     kept = codec.decode(run.blob(entry.audit.snapshot), Snapshot)
-    steps = replace(kept.steps, suffix=f"-{codec.content_hash(codec.encode(entry))[:16]}")
-    for page in range(steps.pages):
-        old, new = (page_name("steps", series, page) for series in (entry.steps, steps))
-        with suppress(DamagedError):  # The gap stays, and `verify` names it.
-            log.put(new, seal(new, unseal(log, old, log.get(old))), twice=True)
+    suffix = f"-{codec.content_hash(codec.encode(entry))[:16]}"
+    series: dict[str, Series[Any]] = {
+        "steps": replace(kept.steps, suffix=suffix),
+        "answers": replace(kept.answers, suffix=suffix),
+    }
+    for name, shorter in series.items():
+        for page in range(shorter.pages):
+            old, new = (page_name(name, each, page) for each in (run.series[name], shorter))
+            with suppress(DamagedError):  # The gap stays, and `verify` names it.
+                log.put(new, seal(new, unseal(log, old, log.get(old))), twice=True)
     audit = replace(entry.audit, is_owed=False, deferred=(), doubt="")
     back = Advance(
         position=kept.position, manifest=kept.manifest, growth=kept.growth, vectors={}, audit=audit
     )
-    fields = back.fields_for(entry) | {"steps": steps}
+    fields = back.fields_for(entry) | series
     if kept.plan:
         plan = put_blob(log, kept.plan)
         fields["spec"] = replace(entry.spec, plan=plan, arithmetic=kept.arithmetic)

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from qshard.errors import InputError
 from qshard.storage.envelope import format_of, get_blob
 from qshard.storage.history import (
-    PAGE_ROWS,
     REWOUND,
     Receipt,
     Series,
     StepRecord,
+    StoredAnswer,
     StoredEvent,
     page_name,
     read_page,
@@ -140,7 +140,12 @@ class RunView:
     @property
     def series(self) -> dict[str, Series[Any]]:
         entry = self.entry
-        return {"steps": entry.steps, "events": entry.events, "receipts": entry.receipts}
+        return {
+            "steps": entry.steps,
+            "events": entry.events,
+            "receipts": entry.receipts,
+            "answers": entry.answers,
+        }
 
     @property
     def next_epoch(self) -> int:
@@ -191,12 +196,27 @@ class RunView:
     def receipts(self) -> list[Receipt]:
         return self._rows("receipts", self.entry.receipts, Receipt, 0)
 
+    def answers(self, step: int) -> tuple[StoredAnswer, ...]:
+        """Read the answers to a client's optimizer, from this step to the end of its page."""
+        series = self.entry.answers
+        page, first = divmod(step - 1, series.page_rows)
+        if page >= series.pages:
+            return series.recent[step - 1 - series.pages * series.page_rows :]
+        try:
+            return tuple(read_page(self.log, "answers", series, page, StoredAnswer)[first:])
+        except DamagedError as error:
+            raise DamagedError(
+                f"the answer of step {step} is lost: {error}. Give open_run replay=False, and "
+                "start from the run's best parameters"
+            ) from error
+
     def verify(self) -> list[str]:
         """Read all that the ledger holds of this run, and name what is wrong with it."""
         self.gaps = []
         self.history()
         self.events()
         self.receipts()
+        self._rows("answers", self.entry.answers, StoredAnswer, 0)
         faults = [
             *dict.fromkeys([*self._name.damaged.values(), *self._register.damaged.values()]),
             *map(str, self.gaps),
@@ -229,12 +249,11 @@ class RunView:
 
     def _rows(self, name: str, series: Series[Row], kind: Any, after: int) -> list[Row]:
         rows: list[Row] = []
-        for page in range(after // PAGE_ROWS, series.pages):
+        full = series.page_rows
+        for page in range(after // full, series.pages):
             try:
                 found = read_page(self.log, name, series, page, kind)
-                rows += found[max(0, after - page * PAGE_ROWS) :]
+                rows += found[max(0, after - page * full) :]
             except DamagedError as error:
-                self.gaps.append(
-                    Gap(name, page * PAGE_ROWS + 1, (page + 1) * PAGE_ROWS, str(error))
-                )
-        return [*rows, *series.recent[max(0, after - series.pages * PAGE_ROWS) :]]
+                self.gaps.append(Gap(name, page * full + 1, (page + 1) * full, str(error)))
+        return [*rows, *series.recent[max(0, after - series.pages * full) :]]

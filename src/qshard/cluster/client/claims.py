@@ -58,7 +58,7 @@ class RunClaims:
 
     def before_repeating(self, call: calls.Call) -> None:
         """A command that another has replaced must not take its run back."""
-        if not isinstance(call, calls.Submit | calls.Simulate):
+        if not isinstance(call, calls.Submit | calls.Simulate | calls.Propose):
             return
         with self._changing:
             claim = self._of(call.run.name)

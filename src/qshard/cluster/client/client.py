@@ -2,12 +2,14 @@
 
 import math
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Literal, Self, TypeVar
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -19,6 +21,7 @@ from qshard.cluster.client.following import RunEvents
 from qshard.cluster.client.leader import Leader, UnreachableError, require_readable
 from qshard.cluster.client.offline import OfflineBackend
 from qshard.cluster.client.private import AmplitudesElsewhereError, PrivateBackend
+from qshard.cluster.client.proposing import Proposer
 from qshard.cluster.client.session import Session, with_setup_since
 from qshard.cluster.client.standing import StandingBackend
 from qshard.cluster.client.trouble import in_haste
@@ -37,6 +40,7 @@ from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
+from qshard.procedures import client_steps
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
 from qshard.storage.ledger import DamagedError
@@ -45,7 +49,7 @@ from qshard.storage.view import NoSuchRunError
 from qshard.units import UNLIMITED_STEPS
 from qshard.wire.cluster_file import Timeouts, read_cluster_file
 
-_Starting = TypeVar("_Starting", calls.Submit, calls.Simulate)
+_Starting = TypeVar("_Starting", calls.Submit, calls.Simulate, calls.Propose)
 _NONE_GIVEN = Options()
 
 
@@ -161,9 +165,9 @@ class Client:
         submission.require_storage(entry, options)
         goal = calls.GivenGoal(*check_schedule(steps, save_state), options)
         job_options = self._job_options(entry, options)
-        plan = self._planner(problem, job_options)
+        plan = self._planner(planned := submission.as_planned(problem, optimizer), job_options)
         if like:
-            plan = partial(self._plans.plan_like, like, problem, job_options)
+            plan = partial(self._plans.plan_like, like, planned, job_options)
         stored = partial(self._stored_object, run, "problem")
         creation = submission.creation_for(
             kind, entry, problem, params, optimizer, plan, stored, settings
@@ -179,7 +183,9 @@ class Client:
         options: Options = _NONE_GIVEN,
         replan: bool = False,
         from_audit: bool = False,
+        point: Floats | None = None,
     ) -> RunEvents:
+        """Go on with a run. A new plan is right at `point`, by default the next step's."""
         if replan and from_audit:
             raise InputError("give --from-audit first, and --replan in a later command")
         goal, new_plan = calls.GivenGoal(*check_schedule(steps, save_state), options), None
@@ -188,15 +194,66 @@ class Client:
         if replan:
             job_options = self._job_options(entry, options)
             plan = self._replanner(run, entry, job_options)
-            point = entry.manifest.optimizer.point if entry.manifest else entry.spec.initial_params
-            planned = submission.plan_at(entry.spec.kind, point, plan, entry.spec.optimizer)
+            spec, manifest = entry.spec, entry.manifest
+            if point is None:
+                point = manifest.optimizer.point if manifest else spec.initial_params
+            planned = submission.plan_at(spec.kind, point, plan, spec.optimizer, spec.settings)
             new_plan = submission.arithmetic(), planned
             goal = replace(goal, planned_with=job_options)
         else:
             submission.require_current_plan(entry, partial(self._stored_object, run), steps)
             submission.require_storage(entry, options)
+        if has_client := entry.spec.kind == client_steps.KIND:
+            goal = replace(goal, steps=UNLIMITED_STEPS, save_state="never")
+            if steps or save_state or not (replan or from_audit):
+                raise InputError(
+                    f"a program owns the optimizer of {run.name}. Run that program again to go "
+                    "on. Here only --replan and --from-audit apply"
+                )
         creation = calls.Creation(entry.spec)
-        return self._submit(calls.Submit(run, goal, creation, new_plan, from_audit=from_audit))
+        events = self._submit(calls.Submit(run, goal, creation, new_plan, from_audit=from_audit))
+        events.steps *= not has_client
+        return events
+
+    @contextmanager
+    def proposer(
+        self,
+        run: RunRef,
+        problem: Problem,
+        settings: bytes,
+        options: Options,
+        labels: dict[str, str | int | float],
+        announce: Callable[[Notice], None] | None = None,
+    ) -> Iterator[Proposer]:
+        """Start a run whose optimizer the caller owns, or open it if it was started alike."""
+        run, entry = self.look_up(run)
+        if entry:
+            submission.require_arithmetic(entry)
+        submission.require_storage(entry, options)
+        plan = self._planner(problem, self._job_options(entry, options))
+        stored, zeros = (
+            partial(self._stored_object, run, "problem"),
+            np.zeros(len(problem.circuit.parameters)),
+        )
+        creation = submission.creation_for(
+            client_steps.KIND, entry, problem, zeros, None, plan, stored, settings
+        )
+        creation = replace(creation, spec=replace(creation.spec, labels=labels))
+        goal = calls.GivenGoal(UNLIMITED_STEPS, "never", options)
+
+        def replan(ref: RunRef, point: Floats) -> None:
+            deque(self.resume(ref, options=options, replan=True, point=point), 0)
+
+        with self._claimed(calls.Propose(run, goal, creation, 0, zeros)) as (call, _):
+            proposer, is_in_order = Proposer(self._backend, call, announce, replan), False
+            try:
+                yield proposer
+                is_in_order = True
+            except Exception as error:  # After an interruption or a lost cluster, nobody waits.
+                is_in_order = not isinstance(error, QshardError) or isinstance(error, InputError)
+                raise
+            finally:
+                proposer.close(waits=is_in_order)
 
     def make_states(self, run: RunRef, options: Options) -> RunEvents:
         """Have a finished search make and save its states. It keeps its own length and options."""
@@ -271,7 +328,7 @@ class Client:
             from qshard.chemistry.relaxed_problem import in_orbitals  # Few commands need chemistry.
 
             problem = in_orbitals(problem, entry.manifest.orbitals if entry.manifest else None)
-        return problem, params_of(entry)
+        return replace(problem, loss=None), params_of(entry)
 
     def shape(self, run: RunSnapshot) -> Shape | None:
         """Find the run's storage and split, which before its first step only its plan has."""
@@ -412,7 +469,8 @@ class Client:
         if entry.growth and entry.growth.layers and not entry.growth.is_last:
             start = self.problem(run)
             return partial(submission.regrown, self._planner(start, options), start, entry.growth)
-        return self._planner(self._grown_problem(run, entry), options)
+        problem = self._grown_problem(run, entry)
+        return self._planner(submission.as_planned(problem, entry.spec.optimizer), options)
 
     def _stored_object(self, run: str | RunRef, name: Literal["problem", "plan"]) -> bytes:
         return self._backend.read(calls.FetchObject(self._ref(run), name), calls.Blob).data

@@ -34,7 +34,7 @@ from qshard.wire.timeouts import scaled_timeout_s
 
 R = TypeVar("R")
 
-_PATIENT = calls.Compute, calls.Simulate, calls.Submit, calls.FetchObject
+_PATIENT = calls.Compute, calls.Simulate, calls.Propose, calls.Submit, calls.FetchObject
 _FIRST_REDIAL_S = 0.01
 _LONGEST_REDIAL_S = 0.25
 _MAX_LOSSES = 50
@@ -358,4 +358,6 @@ def _is_large(call: calls.Call) -> bool:
     """A plan may need longer on a slow line than a silent leader is given."""
     if isinstance(call, calls.Submit):
         return bool(call.new_plan or call.creation.problem)
+    if isinstance(call, calls.Propose):
+        return bool(call.creation.problem)
     return isinstance(call, calls.Simulate) or (isinstance(call, calls.Compute) and bool(call.plan))

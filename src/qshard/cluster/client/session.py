@@ -8,13 +8,15 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.drift import DriftCheck, drift_check_of
+from qshard.arrays import Floats
 from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.client.submission import MakePlan
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Notice, Result
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import RefusedError
-from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries, points_of
+from qshard.rank.loss_terms import points_in
+from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries, loss_of, points_of
 
 PLANNED_ANEW = (
     "the run's own split does not fit in memory, so this is planned anew. The last digits may "
@@ -72,7 +74,7 @@ class Session:
                 planned = _Planned(made, codec.content_hash(made), drift_check_of(made))
                 self._planned.setdefault((two_vectors, strict), planned)
             plan, plan_hash, drift = self._planned[two_vectors, strict]
-            if drift is None or drift.holds_at(points_of(request)):
+            if drift is None or drift.holds_at(_points_in(request)):
                 break
         unasked = plan if is_new and len(plan) <= _MOST_UNASKED_BYTES else b""
         call = calls.Compute(plan_hash, self._options, request, unasked)
@@ -81,6 +83,10 @@ class Session:
         if not isinstance(result, Result):
             result = leader.ask(replace(call, plan=plan), Result, self._announce)
         return with_setup_since(started, result)
+
+
+def _points_in(request: Evaluate | Prepare | RequestSeries | Probe) -> list[Floats]:
+    return [*points_of(request), *points_in(loss_of(request).targets)]
 
 
 def _needs_two_vectors(request: Evaluate | Prepare | RequestSeries | Probe) -> bool:

@@ -22,10 +22,12 @@ from qshard.cluster.protocol.options import JobOptions, Options
 from qshard.compiler.miscompiled import is_miscompiled, may_be_miscompiled, refuse_miscompiled
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
+from qshard.model.loss import LossForm
 from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
-from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
+from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian, needs_metric
 from qshard.procedures.kinds import procedure_at, procedure_of
+from qshard.rank.loss_terms import points_in
 from qshard.state.layout import Shape
 from qshard.storage.growth import Growth
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of
@@ -38,15 +40,28 @@ _FEWEST_REVIEWED_QUBITS = 22
 
 
 def plan_at(
-    kind: str, params: Floats, plan: MakePlan, optimizer: OptimizerSettings | None
+    kind: str,
+    params: Floats,
+    plan: MakePlan,
+    optimizer: OptimizerSettings | None,
+    settings: bytes = b"",
 ) -> bytes:
     """For a run that starts or goes on at these parameters."""
     gradient = procedure_of(kind).needs_lam(optimizer)
+    points = [params, *points_in(procedure_of(kind).targets_in(settings))]
     drift = drift_check_of(usual := plan(gradient, False))
     with suppress(InputError):  # A trial outside an angle's domain may retreat to any point.
-        if drift is None or drift.holds_at([params]):
+        if drift is None or drift.holds_at(points):
             return usual
     return plan(gradient, True)
+
+
+def as_planned(problem: Problem, optimizer: OptimizerSettings | None) -> Problem:
+    """Products with the metric need the plan of a loss, also if that is only the energy."""
+    if not (optimizer and needs_metric(optimizer) and optimizer.metric_products):
+        return problem
+    most = min(optimizer.metric_products, len(problem.circuit.parameters))
+    return replace(problem, loss=replace(problem.loss or LossForm(), products=most))
 
 
 def regrown(plan: MakePlan, start: Problem, growth: Growth, gradient: bool, strict: bool) -> bytes:
@@ -72,14 +87,15 @@ def creation_for(
     params, count = np.array(params, np.float64), len(problem.circuit.parameters)
     if params.shape != (count,) or not np.isfinite(params).all():
         raise InputError(f"the circuit needs {count} finite parameters, not {params}")
-    planned = b"" if entry else plan_at(kind, params, plan, optimizer)
+    planned = b"" if entry else plan_at(kind, params, plan, optimizer, settings)
     encoded = codec.encode(problem)
     if entry and codec.content_hash(encoded) != entry.spec.problem:
         # An earlier release may have stored the same problem without fields that were added since.
         stored = fetch_stored_problem()
         if codec.encode(codec.decode(stored, Problem)) == encoded:
             encoded = stored
-    preconditioned = not entry and optimizer is not None and has_reduced_hessian(optimizer)
+    is_new_energy = not (entry or problem.loss)
+    preconditioned = is_new_energy and optimizer is not None and has_reduced_hessian(optimizer)
     spec = RunSpec(
         kind=kind,
         problem=codec.content_hash(encoded),
@@ -93,7 +109,7 @@ def creation_for(
         identity=identity_of(entry.spec) if entry else calls.new_token(),
         settings=settings,
     )
-    if not entry and optimizer and optimizer.name == "adam":
+    if is_new_energy and optimizer and optimizer.name == "adam":
         from qshard.optimizers.first_gradient import first_gradient
 
         spec = replace(spec, first_gradient=first_gradient(problem, params))

@@ -11,6 +11,7 @@ from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.inherited_queue import InheritedQueue
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
 from qshard.cluster.coordinator.membership import Membership
+from qshard.cluster.coordinator.proposals import answer_proposal
 from qshard.cluster.coordinator.run_changes import RunChanges
 from qshard.cluster.coordinator.run_job import RunContext
 from qshard.cluster.coordinator.run_questions import RunQuestions
@@ -110,6 +111,8 @@ class CallHandler:
                 return await self._computations.compute(call, tell)
             case calls.Simulate():
                 return await self._changes.attend(call, tell)
+            case calls.Propose():
+                return await answer_proposal(self._runs, call, tell)
             case calls.Survey():
                 return await self._runs.surveyor.survey(call)
             case calls.ListQueue():

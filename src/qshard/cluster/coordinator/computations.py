@@ -1,7 +1,6 @@
 """The calls that store nothing."""
 
 import asyncio
-from pathlib import Path
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
@@ -12,15 +11,14 @@ from qshard import codec
 from qshard.cluster.coordinator.job import ComputeJob, UnreadFilesError
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
 from qshard.cluster.coordinator.membership import Machine
+from qshard.cluster.coordinator.other_runs import as_stored
 from qshard.cluster.coordinator.recomputation import recompute
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Result
 from qshard.errors import InputError, QshardError, RefusedError
-from qshard.procedures.kinds import procedure_at
-from qshard.rank.requests import Prepare, RequestSeries, StoredVector
-from qshard.storage.directory import has_shards_elsewhere
+from qshard.rank.loss_terms import StoredVector
+from qshard.rank.requests import Evaluate, Prepare, RequestSeries, loss_of
 from qshard.storage.saved_files import files_of_states
-from qshard.storage.view import RunView
 
 _KEPT_PLANS = 8
 _MOST_REPAIRS = 3
@@ -120,32 +118,25 @@ class Computations:
         if isinstance(request, RequestSeries):
             parts = [await self._with_present_files(part) for part in request.requests]
             return replace(request, requests=tuple(parts))
+        if isinstance(request, Evaluate) and (loss := request.loss):
+            targets = [
+                replace(each, stored=each.stored and await as_stored(self._context, each.stored))
+                for each in loss.targets
+            ]
+            return replace(request, loss=replace(loss, targets=tuple(targets)))
         assert isinstance(request, Prepare)
         bra = request.bra and await self._with_present_files(request.bra)
-        stored = request.stored and await self._as_stored(request.stored)
+        stored = request.stored and await as_stored(self._context, request.stored)
         return replace(request, bra=bra, stored=stored)
-
-    async def _as_stored(self, vector: StoredVector) -> StoredVector:
-        """Let ranks read only files that a run's record names. Amid a repair it may name none."""
-        is_folder = self._context.is_private
-        if is_folder and await asyncio.to_thread(has_shards_elsewhere, Path(vector.run)):
-            raise InputError(
-                f"the cluster of {vector.run} keeps its amplitudes elsewhere. To read them, start "
-                "the cluster and give the run's name and --cluster"
-            )
-        view = await self._runs.existing(RunView, calls.RunRef(vector.run, vector.identity))
-        for saved in view.entry.vectors.values():
-            if (saved.state.shape, saved.state.digest) == (vector.state.shape, vector.state.digest):
-                return replace(vector, state=saved.state)
-        if vector.state.digest in procedure_at(view.entry).awaited_digests:
-            return replace(vector, state=replace(vector.state, attempt=None, file_hashes=b""))
-        raise QshardError(f"the run {vector.run} has replaced that state's files. Ask again")
 
 
 def _vectors_of(request: Struct) -> list[StoredVector]:
     parts = request.requests if isinstance(request, RequestSeries) else [request]
-    prepared = (part for part in parts if isinstance(part, Prepare))
-    return [side.stored for part in prepared for side in (part, part.bra) if side and side.stored]
+    sides = [side for part in parts if isinstance(part, Prepare) for side in (part, part.bra)]
+    targets = [
+        each for part in parts if isinstance(part, Evaluate) for each in loss_of(part).targets
+    ]
+    return [each.stored for own in (sides, targets) for each in own if each and each.stored]
 
 
 def _home_of(vectors: list[StoredVector]) -> tuple[str, ...]:

@@ -1,8 +1,9 @@
 """The leader's one loop for every kind of run: ask the ranks, check their answer, and commit."""
 
+import asyncio
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.homes import Safety
 from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine, Round
+from qshard.cluster.coordinator.other_runs import with_readable_files
 from qshard.cluster.coordinator.positions import Positions, has_files_from_before_a_loss
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.rehearsals import KnownRehearsal
@@ -21,8 +23,8 @@ from qshard.cluster.coordinator.run_job import RunContext, RunJob
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind
-from qshard.procedures.procedure import Ask, Commit, Read, next_action
-from qshard.rank.requests import Operate, Prepare, Request, Step, points_of, saving_as
+from qshard.procedures.procedure import Ask, AwaitClient, Commit, Read, next_action
+from qshard.rank.requests import Evaluate, Operate, Prepare, Request, Step, points_of, saving_as
 from qshard.storage.advance import Advance
 from qshard.storage.history import StepRecord
 from qshard.storage.ledger import DamagedError
@@ -41,6 +43,8 @@ _WORK_PER_FAILED_SAVE = 10.0
 """After a save has found no room, the next waits for so many times what that has cost."""
 _PRUNING_S = 1.0
 """A save waits so long for the removal of old files, which a hung disk may never confirm."""
+_CLIENT_S, _CLIENT_STEPS, _CLIENT_POLL_S = 60.0, 3, 0.1
+"""Ranks wait so long for a client's next point, or for as long as new ones would take to start."""
 _WORK_PER_REHEARSAL = 100
 """Ranks rehearse for the sake of their spares only if that takes under 1% of the run."""
 
@@ -79,6 +83,10 @@ class DurableJob(RunJob):
         self._detour: _Detour | None = None
         self._detoured: set[str] = set()
         """The nodes for which one was made since the plan changed."""
+        self.called = asyncio.Event()
+        """A client sets it once it has given the procedure more steps, or has none left."""
+        self.is_in_the_way: Callable[[], bool] = lambda: True
+        """Tells whether ranks that wait for that client should rather end."""
 
     @property
     def chooses_ranks(self) -> bool:
@@ -155,6 +163,9 @@ class DurableJob(RunJob):
     async def prepare(self) -> bool:
         if needs_ranks := await super().prepare():
             self._audits.require_no_doubt()
+            targets, was_unread = self.procedure.targets, self.causes[-1:] == ["stored"]
+            found = [await with_readable_files(self.context, each, was_unread) for each in targets]
+            self.procedure.targets = tuple(found)
         if self._detour:
             self.load = self._detour.load
         return needs_ranks
@@ -163,6 +174,7 @@ class DurableJob(RunJob):
         self._begun, group.doubted, audits = deque(), self._doubted, self._audits
         started = self._next_save_at = clock.now()
         self.positions.begin_anew()
+        await self._bring_targets(group)
         await audits.conclude_inquiry(group)
         if not await self._prove(group):
             return Reason.NEW_PLAN
@@ -179,12 +191,14 @@ class DurableJob(RunJob):
             match action := next_action(actions, reply):
                 case Ask() if reason and not action.is_interlude:
                     return reason
+                case AwaitClient():
+                    reply = await self._await_client(group)
                 case Ask():
                     reports = await self._ask(group, action, held)
                     reply = group.checked_answer(action, reports)
                     if isinstance(action.request, Operate | Prepare):
                         held = {name: state.digest for name, state in reply.vectors.items()}
-                    is_training = isinstance(action.request, Step)
+                    is_training = isinstance(action.request, Step | Evaluate)
                     await self._prove_newcomers(group)
                     if self.has_client:
                         self.add_to_result(reports, clock.now() - started)
@@ -229,6 +243,23 @@ class DurableJob(RunJob):
     async def reproduce(self, group: RankGroup, proof: Ask) -> None:
         """Raise `DigestMismatchError` unless the ranks compute what the ledger holds."""
         group.checked_answer(proof, await self._ask(group, proof))
+
+    async def _bring_targets(self, group: RankGroup) -> None:
+        """Have the ranks' machines fetch the files of other runs that they will load."""
+        for target in self.procedure.targets:
+            if (stored := target.stored) and (homes := self.context.store.homes):
+                await homes.bring(stored.run, files_of_states(stored.state), group.seats)
+
+    async def _await_client(self, group: RankGroup) -> bool:
+        """Tell whether another step is asked for, before the idle ranks hold anything up."""
+        group.rest()
+        until = clock.now() + max(_CLIENT_S, _CLIENT_STEPS * group.worked_s)
+        while not (self.procedure.has_steps_left or self.is_in_the_way() or group.has_leavers):
+            if clock.now() >= until:
+                break
+            self.called.clear()
+            await clock.wait_for(self.called, _CLIENT_POLL_S)
+        return self.procedure.has_steps_left
 
     @property
     def _owes_a_last_save(self) -> bool:

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from pathlib import Path
 from typing import TypeVar
 
 from qshard.cluster.coordinator.job import Job
@@ -15,7 +14,6 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Result
 from qshard.errors import InputError, QshardError
 from qshard.progress import Progress
-from qshard.storage.directory import RunFolder
 from qshard.storage.history import Receipt
 from qshard.storage.ledger import DamagedError, Ledger, Log
 from qshard.storage.run import Run
@@ -33,10 +31,10 @@ class LeaderRuns:
         self, ledger: Ledger | None, scheduler: Scheduler, surveyor: Surveyor, context: RunContext
     ) -> None:
         self.ledger, self.scheduler, self.surveyor = ledger, scheduler, surveyor
-        self.context = context
+        self.context = context._replace(log_of=ledger.run_log) if ledger else context
 
     def log_of(self, name: str) -> Log:
-        return self.ledger.run_log(name) if self.ledger else RunFolder(Path(name))
+        return self.context.log_of(name)
 
     def files_of(self, name: str) -> Writers:
         """Read which files the run of this name has, if there is one."""

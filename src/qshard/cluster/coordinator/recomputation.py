@@ -16,7 +16,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError, RefusedError
 from qshard.procedures.kinds import procedure_at
 from qshard.progress import Progress
-from qshard.rank.requests import StoredVector
+from qshard.rank.loss_terms import StoredVector
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView

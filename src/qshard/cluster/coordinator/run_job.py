@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple, TypeAlias, TypeVar
 
 from msgspec.structs import replace
@@ -22,8 +23,9 @@ from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.procedures.kinds import procedure_of
 from qshard.storage import history
+from qshard.storage.directory import RunFolder
 from qshard.storage.disk import is_full_disk, names_a_full_disk
-from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
+from qshard.storage.ledger import DamagedError, FencedError, Log, UnavailableError
 from qshard.storage.manifest import Activity, RunEntry, progress_of
 from qshard.storage.retention import POSITION
 from qshard.storage.run import Run
@@ -43,6 +45,10 @@ _PAGE_S = 0.1
 _COPIED = "the files that were missing or damaged were copied from other machines"
 
 
+def _folder_log(name: str) -> Log:
+    return RunFolder(Path(name))
+
+
 class RunContext(NamedTuple):
     """What all of a leader's runs share."""
 
@@ -50,6 +56,8 @@ class RunContext(NamedTuple):
     term: int
     ledger_s: float
     is_private: bool
+    log_of: Callable[[str], Log] = _folder_log
+    """Finds any run's log by its name."""
 
 
 class RunJob(Job):

@@ -9,6 +9,7 @@ from typing import Literal, TypeAlias
 
 from msgspec import Struct, field
 
+from qshard.arrays import Floats
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.protocol.events import Event, JobState, Process, Result, Verdict
 from qshard.cluster.protocol.options import JobOptions, Options, SaveState
@@ -18,6 +19,7 @@ from qshard.errors import InputError, QshardError, RefusedError
 from qshard.progress import Progress
 from qshard.rank.queries import Query
 from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries
+from qshard.storage.history import StoredAnswer
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry, RunSpec
 from qshard.storage.view import Gap
@@ -180,6 +182,29 @@ class Simulate(_ClientMessage, frozen=True):
     request: str = field(default_factory=new_token)
 
 
+class Propose(_ClientMessage, frozen=True):
+    """Asks for a step of a run whose optimizer the client owns. The reply is `Answers`.
+
+    Step 0 has no point. It creates the run if need be, and lets its job end.
+    """
+
+    run: RunRef
+    goal: GivenGoal
+    creation: Creation
+    step: int
+    point: Floats
+    wants_gradient: bool = True
+    request: str = field(default_factory=new_token)
+    """The same for all of one program's calls."""
+
+
+class Answers(_ClientMessage, frozen=True):
+    """Those of a proposed step and of some after it. The ledger may have had other points."""
+
+    run: RunRef
+    rows: tuple[StoredAnswer, ...]
+
+
 class Survey(_ClientMessage, frozen=True):
     """Asks for a `ClusterStatus`."""
 
@@ -337,7 +362,7 @@ class Error(_ClientMessage, frozen=True):
 Reading: TypeAlias = Describe | FetchObject | FetchHistory
 _ChangingCall: TypeAlias = Submit | Stop | Remark | Delete | Drain | Lift | Shutdown
 _Question: TypeAlias = Identify | Watch | Verify | Survey | ListQueue | CountDrains
-Call: TypeAlias = Reading | _ChangingCall | _Question | Compute | Simulate
-_Stored: TypeAlias = Description | Identified | Blob | History | QueuedRuns | DrainCount
+Call: TypeAlias = Reading | _ChangingCall | _Question | Compute | Simulate | Propose
+_Stored: TypeAlias = Description | Identified | Blob | History | QueuedRuns | DrainCount | Answers
 Reply: TypeAlias = _Stored | Accepted | Done | PlanWanted | Verdict | Result | ClusterStatus
 FromLeader: TypeAlias = Reply | Error | Standby | KeepAlive | Event | Progress

@@ -37,7 +37,7 @@ def with_sector_phases(
     """`plan` has everything but its phases."""
     shape, start = plan.shape, start_global_mask(plan)
     is_trained = problem.hamiltonian is not None
-    may_be_late = is_trained and not (problem.adaptation or problem.search)
+    may_be_late = is_trained and not (problem.adaptation or problem.repeats_operators)
     gates = plan_gates(circuit, shape, start, is_trained=is_trained, swaps_last=may_be_late)
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
@@ -55,7 +55,7 @@ def with_sector_phases(
         terms = without_symmetry_noise(
             terms_of(operator, shape), shape, _flips(gates, problem), unit
         )
-        keeps_basis = problem.adaptation or problem.search
+        keeps_basis = problem.adaptation or problem.repeats_operators
         if exchanged := [] if keeps_basis else exchanged_modes(terms, shape):
             terms = conjugated(terms, exchanged)
         unit *= operator_share(plan, vectors == 2)

@@ -20,7 +20,7 @@ TICKET = 64 * TILE
 OWN_REGISTERS = 2
 """The first of a thread's scratch hold the keys of the digest, and the diagonal."""
 
-LOAD, STORE, FILL, ADD, DOT, RANDOM, PROJECT, DIVIDE = range(8)
+LOAD, STORE, FILL, ADD, DOT, RANDOM, PROJECT, DIVIDE, TURN = range(9)
 """An instruction is a row of its kind, a register and an operand, with a row of three numbers.
 
 | Kind | Operand | Does | Sums |
@@ -32,9 +32,11 @@ LOAD, STORE, FILL, ADD, DOT, RANDOM, PROJECT, DIVIDE = range(8)
 | RANDOM | A seed | Sets it to numbers between -1 and 1 | |
 | PROJECT | | Zeroes it where a row's class is not the column's | |
 | DIVIDE | | Divides it by max(diagonal times first number - second, third) | |
+| TURN | A vector's address | Copies i times it. The number is the imaginary axis's mask | |
 """
-INDEX, CLASS, START = range(3)
-"""The rows of the table of a grid's rows. That of its columns has their diagonal in the third."""
+INDEX, CLASS, START, DISTANCE = range(4)
+"""The rows of the table of a grid's rows. That of its columns has their diagonal in the third.
+An imaginary part lies the distance after its real one."""
 SUMS = 6
 DIGIT_BITS = 50
 
@@ -117,6 +119,13 @@ def _along_rows(
         elif kind == STORE:
             for i in range(len(own)):
                 set_word(address + 8 * i, _bits(own[i]))
+        elif kind == TURN:
+            mask, distance, indices = int(numbers[0]), rows[DISTANCE, row], columns[INDEX, column:]
+            for i in range(len(own)):
+                if (rows[INDEX, row] | indices[i]) & mask:
+                    own[i] = double_at(address, i - distance)
+                else:
+                    own[i] = -double_at(address, i + distance)
         elif kind == PROJECT:
             classes, wanted = columns[CLASS, column:], rows[CLASS, row]
             for i in range(len(own)):

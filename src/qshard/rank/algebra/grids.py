@@ -12,8 +12,10 @@ from qshard.arrays import Ints
 from qshard.model.pauli import PauliSum
 from qshard.model.symmetry import kept_labels, label_of
 from qshard.numerics.seals import CachedTables
+from qshard.rank.answers import real_parts
 from qshard.rank.row_order import reorder_rows
 from qshard.rank.state import LocalState
+from qshard.state.shard_format import Grid
 
 T = TypeVar("T")
 
@@ -72,7 +74,9 @@ def _grid_tables(state: LocalState) -> Iterator[tuple[Ints, Ints, Ints]]:
             terms = terms[terms[:, 1] != 0]
             table = np.stack([columns, classify(columns, False), own_part])
             of_columns[key] = table, terms[np.argsort(terms[:, 0], kind="stable")]
-        yield np.stack([rows, classify(rows, True), starts]), *of_columns[key]
+        distance = real_parts(Grid(starts, rows, columns), plan.shape.imaginary_mask)[2]
+        distances = np.full_like(rows, distance)
+        yield np.stack([rows, classify(rows, True), starts, distances]), *of_columns[key]
 
 
 def _classifier(plan: Plan) -> Callable[[Ints, bool], Ints]:

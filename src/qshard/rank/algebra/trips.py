@@ -46,6 +46,7 @@ class VectorTrip:
         self._registers = kinds.OWN_REGISTERS
         self._reads: dict[int, tuple[int, HeldVector]] = {}
         self._writes: dict[int, int] = {}
+        self._turned: dict[int, HeldVector] = {}
         self._sums: list[list[int]] = []
         self.check: Callable[[], None] = lambda: None
         """What `run` calls last."""
@@ -58,7 +59,30 @@ class VectorTrip:
             self._reads[slot] = self._add(kinds.LOAD, register, address), register
         return self._reads[slot][1]
 
+    def times(self, factor: complex, slot: int) -> list[tuple[float, HeldVector]]:
+        """List the terms for `combine` of a vector times a number, which is real if vectors are."""
+        terms = [(factor.real, self.read(slot))]
+        return [*terms, (factor.imag, self._times_i(slot))] if factor.imag else terms
+
+    def overlap(self, slot: int, ket: HeldVector) -> Callable[[], complex]:
+        """Ask for the inner product of a vector, which is conjugated, with `ket`."""
+        real = self.dot(self.read(slot), ket)
+        if self._state.program.plan.shape.real:
+            return lambda: complex(real())
+        imaginary = self.dot(self._times_i(slot), ket)
+        return lambda: complex(real(), imaginary())
+
+    def _times_i(self, slot: int) -> HeldVector:
+        """The trip must not write that vector, since the other parts may lie in another tile."""
+        mask = self._state.program.plan.shape.imaginary_mask
+        assert mask and slot not in self._writes
+        if slot not in self._turned:
+            self._turned[slot] = register = self._new(self.read(slot).bound)
+            self._add(kinds.TURN, register, self._state.vectors[slot].ctypes.data, float(mask))
+        return self._turned[slot]
+
     def write(self, slot: int, register: HeldVector) -> None:
+        assert slot not in self._turned
         self._writes[slot] = self._add(kinds.STORE, register, self._state.vectors[slot].ctypes.data)
 
     def constant(self, value: float) -> HeldVector:

@@ -1,0 +1,125 @@
+"""Losses other than the energy, and how a call makes a problem and a request of one."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import combinations
+from numbers import Real
+from typing import TypeAlias
+
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.api.connection import Connection
+from qshard.api.inputs import OperatorLike
+from qshard.api.named_states import StateLike, check_alike, load_states
+from qshard.api.run_states import StateSource
+from qshard.cluster.protocol.options import Options
+from qshard.errors import InputError
+from qshard.model.circuit import Circuit
+from qshard.model.loss import LossForm, StoredSpan
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.rank.loss_terms import LossTerms, TargetState
+from qshard.storage.manifest import RunEntry
+
+_LARGEST_WEIGHT = 1e10
+
+
+@dataclass(frozen=True, eq=False)
+class Loss:
+    """A weighted sum that takes a Hamiltonian's place. Its value is the result's `energy`.
+
+    It is `energy` times the mean of the `hamiltonian`, plus `variance` times its variance, plus for
+    each pair (weight, state) of `fidelities` that weight times |<state|psi>|^2. A state is whatever
+    `overlap` takes, and needs one more vector of memory.
+    """
+
+    hamiltonian: OperatorLike | None = None
+    fidelities: Sequence[tuple[float, StateLike]] = ()
+    variance: float = 0.0
+    energy: float = 1.0
+
+    def __post_init__(self) -> None:
+        try:
+            pairs = tuple((_weight(weight), state) for weight, state in self.fidelities)
+        except (TypeError, ValueError) as error:
+            if isinstance(error, InputError):
+                raise
+            raise InputError("fidelities must be a list of pairs (weight, state)") from None
+        vars(self).update(
+            fidelities=pairs, variance=_weight(self.variance), energy=_weight(self.energy)
+        )
+        if isinstance(self.hamiltonian, Loss):
+            raise InputError("a loss's hamiltonian must be an operator, and not another loss")
+        if self.hamiltonian is None and (self.variance or not pairs):
+            wanting = "a variance" if self.variance else "a loss without fidelities"
+            raise InputError(f"{wanting} needs a hamiltonian")
+
+
+LossLike: TypeAlias = OperatorLike | Loss
+
+
+def operator_of(loss: LossLike) -> OperatorLike:
+    """Return the Hamiltonian, which is zero for a loss that has none."""
+    if not isinstance(loss, Loss):
+        return loss
+    return PauliSum.from_terms([]) if loss.hamiltonian is None else loss.hamiltonian
+
+
+def with_loss(
+    connection: Connection, options: Options, problem: Problem, loss: LossLike | None
+) -> tuple[Problem, LossTerms | UnsetType]:
+    """Add what the plan needs of a loss to its Hamiltonian's problem, and return the rest."""
+    if not isinstance(loss, Loss) or not (loss.fidelities or loss.variance or loss.energy != 1):
+        return problem, UNSET
+    reading = replace(options, storage=None, layout=None)
+    sources = load_states(connection, reading, *(state for _, state in loss.fidelities))
+    for pair in combinations([problem, *(source.problem for source in sources)], 2):
+        check_alike(*pair)
+    others: dict[bytes, Circuit] = {}
+    own, targets = codec.encode(problem.circuit), []
+    for source in sources:
+        number, encoded = None, codec.encode(source.problem.circuit)
+        if not source.stored and encoded != own:
+            others.setdefault(encoded, source.problem.circuit)
+            number = [*others].index(encoded)
+        targets.append(TargetState(source.params, number, source.stored))
+    spans = tuple(dict.fromkeys(span_of_stored(source) for source in sources if source.stored))
+    form = LossForm(len(targets), tuple(others.values()), spans, bool(loss.variance))
+    weights, energy = (weight for weight, _ in loss.fidelities), loss.energy
+    terms = LossTerms(
+        0.0 if loss.hamiltonian is None else energy, loss.variance, (*weights,), (*targets,)
+    )
+    return replace(problem, loss=form), terms
+
+
+def span_of_stored(source: StateSource) -> StoredSpan:
+    space, search = source.problem.space, source.problem.search
+    assert source.stored and space and search
+    return StoredSpan(
+        source.stored.state.shape.real, space.reference, search.conserved, space.flips
+    )
+
+
+def settings_of(terms: LossTerms | UnsetType, entry: RunEntry | None) -> bytes:
+    """Encode a run's loss. One that exists keeps its own, which may name its targets' old files."""
+    if not (terms and entry and entry.spec.settings and entry.spec.kind in ("train", "client")):
+        return codec.encode(terms) if terms else b""
+    if codec.decode(entry.spec.settings, LossTerms).key != terms.key:
+        raise InputError(
+            "this run was started with other weights or states in its loss. Give the same ones to "
+            "go on with it, or choose another --run, with --warm-start for this one's parameters"
+        )
+    return entry.spec.settings
+
+
+def _weight(value: object) -> float:
+    number = getattr(value, "item", lambda: value)() if getattr(value, "ndim", 0) == 0 else value
+    if not (isinstance(number, Real) and math.fabs(number) <= _LARGEST_WEIGHT):
+        raise InputError(
+            f"a loss's weight must be a real number of a size up to {_LARGEST_WEIGHT:.0e}, not "
+            f"{value!r:.60}. In a pair of fidelities the weight comes first"
+        )
+    return float(number)

@@ -1,0 +1,115 @@
+"""A run whose optimizer is the user's own program, and which keeps every answer for it."""
+
+import threading
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Unpack
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from qshard.api.connection import Resources, announce, log, run_name, started
+from qshard.api.inputs import (
+    CircuitLike,
+    load_circuit_for,
+    load_params,
+    load_problem,
+    read_operator,
+)
+from qshard.api.losses import LossLike, operator_of, settings_of, with_loss
+from qshard.api.notes import ChemistryNotes
+from qshard.api.run_states import readout_label
+from qshard.api.runs import intact_problem
+from qshard.api.spin_order import order_label
+from qshard.api.starts import start_for
+from qshard.api.training import with_spin_order
+from qshard.arrays import Floats
+from qshard.chemistry import SpinLattice, SpinOrder
+from qshard.cluster.client.proposing import Proposer
+from qshard.errors import InputError
+from qshard.formats.determinants import DeterminantsLike
+from qshard.model.circuit import Circuit
+from qshard.model.numbers import flag
+from qshard.paths import FilePath
+from qshard.storage.history import StoredAnswer, point_hash
+
+
+class Objective:
+    """What `open_run` gives. Each call is one step of the run, and is committed before it returns.
+
+    `step` counts the calls that have been answered, from the ledger or by the ranks.
+    """
+
+    def __init__(self, proposer: Proposer, circuit: Circuit, step: int) -> None:
+        self._proposer, self._circuit, self.step = proposer, circuit, step
+        self._ahead, self._turn = deque[StoredAnswer](), threading.Lock()
+
+    def value_and_gradient(self, params: ArrayLike) -> tuple[float, Floats]:
+        """The loss and its gradient, as SciPy's `minimize` takes them with `jac=True`."""
+        answer = self._answer(params, wants_gradient=True)
+        return answer.value, np.array(answer.gradient)
+
+    def value(self, params: ArrayLike) -> float:
+        """The loss alone, which saves the adjoint sweep."""
+        return self._answer(params, wants_gradient=False).value
+
+    def _answer(self, params: ArrayLike, wants_gradient: bool) -> StoredAnswer:
+        point = np.array(load_params(params, self._circuit), float)
+        with self._turn:
+            if not self._ahead:
+                self._ahead += self._proposer.answers(self.step + 1, point, wants_gradient)
+            answer = self._ahead[0]
+            if answer.point != point_hash(point):
+                raise self._refusal("at other parameters")
+            if wants_gradient and answer.gradient is None:
+                raise self._refusal("without the gradient")
+            self.step += 1
+            return self._ahead.popleft()
+
+    def _refusal(self, how: str) -> InputError:
+        return InputError(
+            f"this run's evaluation {self.step + 1} was made {how}. To get its earlier answers, a "
+            "program must ask for the same points in the same order: check its start, settings, "
+            "seeds and libraries. To go on in another way, give open_run replay=False or another "
+            "run, and start from qshard.status(run).params"
+        )
+
+
+@contextmanager
+def open_run(
+    circuit: CircuitLike,
+    hamiltonian: LossLike,
+    *,
+    run: FilePath,
+    replay: bool = True,
+    spin_order: SpinOrder | None = None,
+    determinants: DeterminantsLike | None = None,
+    **resources: Unpack[Resources],
+) -> Iterator[Objective]:
+    """Open a run for an optimizer of your own, in a `with` block.
+
+    The same program, run again, gets the committed answers back bit for bit, and then goes on.
+    Without `replay`, its first point is taken as the step after the run's last.
+    The run's result, as `status` and the analyses have it, is its lowest point.
+    """
+    replay = flag(replay, "replay")
+    with started(resources) as (connection, options):
+        ref, entry = connection.client.look_up(run_name(run))
+        content = read_operator(operator := operator_of(hamiltonian))
+        earlier = intact_problem(connection, ref) if entry else None
+        stored_order = ChemistryNotes.order_of(earlier) if earlier else None
+        loaded, stated = load_circuit_for(circuit, operator), spin_order or stored_order
+        problem = load_problem(
+            start_for(content, determinants, loaded, stated),
+            operator if isinstance(operator, SpinLattice) else content,
+            stated,
+        )
+        problem = with_spin_order(problem, entry, stored_order)
+        problem, terms = with_loss(connection, options, problem, hamiltonian)
+        labels = order_label(problem) | readout_label(loaded, entry)
+        settings = settings_of(terms, entry)
+        with connection.client.proposer(ref, problem, settings, options, labels, announce) as own:
+            if replay and own.known_steps:
+                log.info("The run's first %d answers come from its ledger.", own.known_steps)
+            yield Objective(own, problem.circuit, 0 if replay else own.known_steps)

@@ -1,0 +1,153 @@
+"""Plans a loss: sweeps that meet in a resting layout, where lam can be made of any vectors."""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
+from qshard.arithmetic.plan import Plan, PlannedLoss, target_phase
+from qshard.arithmetic.terms import terms_of
+from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.lowering.angles import Rules
+from qshard.compiler.lowering.conservation import conserved_sets
+from qshard.compiler.lowering.lower import lower
+from qshard.compiler.lowering.starts.loading import with_loaded_start
+from qshard.compiler.planner import Planner, plan_for
+from qshard.compiler.repeating import with_repeating_operators
+from qshard.compiler.sector.leaving import leaving_terms
+from qshard.compiler.splits import full_splits
+from qshard.compiler.storage import measured_flips, sector_shapes
+from qshard.compiler.switching import from_to
+from qshard.errors import InputError
+from qshard.model.loss import LossForm, StoredSpan
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.model.search import Space
+from qshard.numerics.gf2 import echelon_form, units
+from qshard.state.layout import Shape
+from qshard.state.sector import Storage
+
+_STRICT = Rules(strict=True)
+"""A target is made only once, so it can do without what holds only at small angles."""
+
+
+class LossPlanner(Planner):
+    """A planner whose storage also holds the targets, and for the variance H psi."""
+
+    def __init__(
+        self,
+        problem: Problem,
+        form: LossForm,
+        layout: Sequence[int] | None,
+        *,
+        gradient: bool,
+        storage: Storage,
+        strict: bool,
+    ) -> None:
+        if storage in ("half", "even"):
+            raise InputError(f"a loss or a metric cannot use {storage} storage. Use --storage auto")
+        if problem.adaptation or problem.relaxation:
+            raise InputError(
+                "fidelities, the variance and the natural gradient need a fixed circuit and fixed "
+                "orbitals. Grow or relax on the energy first, and then train that run's circuit"
+            )
+        super().__init__(problem, layout, gradient=gradient, storage=storage, strict=strict)
+        self._form, self._others = form, [lower(each, _STRICT) for each in form.circuits]
+        self._real &= all(each.real for each in self._others)
+        self._real &= all(each.real for each in form.spans)
+        self.vectors = 2 + form.targets
+        self._joint = _holding_all(self._own, self._others, form.spans)
+
+    @property
+    def may_choose_half(self) -> bool:
+        return False
+
+    def tapered_splits(self, ranks: int) -> list[Shape]:
+        return []
+
+    def shapes(self, ranks: int) -> list[Shape]:
+        full, problem = self.full_shape(ranks), self.problem
+        assert problem.hamiltonian is not None
+        circuits = self.loaded, *map(_loaded, self._others)
+        swept = [operation for circuit in circuits for operation in circuit.operations]
+        for holding in self._ever_wider():
+            shapes = sector_shapes(problem, holding, swept, full, ranks, self.storage)
+            sector = shapes[0].sector if shapes and self._form.has_variance else None
+            if not (sector and len(leaving_terms(terms_of(problem.hamiltonian, full), sector))):
+                return shapes or full_splits(full, ranks)
+        if self.storage != "auto":
+            raise InputError(
+                f"the variance cannot use {self.storage} storage, since the Hamiltonian changes "
+                "the number of particles. Use --storage auto"
+            )
+        return full_splits(full, ranks)
+
+    def _ever_wider(self) -> Iterator[LoweredCircuit]:
+        """Yield stand-ins to choose the storage by, that allow for more and more of H psi."""
+        yield (joint := self._joint)
+        moves = _flipping(echelon_form(measured_flips(self.problem).tolist()))
+        yield (joint := replace(joint, operations=(*joint.operations, *moves)))
+        yield replace(joint, conserved=(sum(joint.conserved),))
+
+    def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
+        problem, circuit = self.problem, self.loaded if shape.sector else self._own
+        assert problem.hamiltonian is not None
+        sweeping = replace(problem, hamiltonian=PauliSum.from_terms([]))
+        layout = self._layout_for(circuit, shape)
+        plan = plan_for(sweeping, self._stored(circuit), shape, layout, self._gradient, self._rules)
+        operators = {"hamiltonian": problem.hamiltonian}
+        problem = replace(problem, space=self._space(shape))
+        plan = with_repeating_operators(plan, problem, operators, self._rules)
+        phases, others = {"basis": replace(plan.phases["basis"], vectors=1)}, []
+        for number, given in enumerate(self._form.circuits):
+            other = _loaded(self._others[number]) if shape.sector else self._others[number]
+            made = plan_for(Problem(given), self._stored(other), shape, None, False, _STRICT)
+            phases[target_phase(number)] = replace(made.phases["forward"], stops=(), repeats=True)
+            others.append(replace(made, phases={}))
+        loss = PlannedLoss(tuple(others), self._form.has_variance, self._form.products)
+        return replace(plan, phases=plan.phases | phases, loss=loss)
+
+    def _stored(self, circuit: LoweredCircuit) -> LoweredCircuit:
+        return replace(circuit, conserved=self._joint.conserved)
+
+    def _space(self, shape: Shape) -> Space:
+        """Describe the vectors that H meets: the circuit's state, and for the variance H psi."""
+        flips = set(map(flipped_qubits, self._own.operations))
+        if self._form.has_variance:
+            flips |= set(np.unique(measured_flips(self.problem)).tolist())
+        kept = (each for each in flips if not (shape.sector and shape.sector.label_of(each)))
+        start, basis = self._own.initial, tuple(echelon_form(kept))
+        return Space(real=self._real, vectors=self.vectors, reference=start, flips=basis)
+
+
+def _loaded(circuit: LoweredCircuit) -> LoweredCircuit:
+    return with_loaded_start(circuit) if circuit.conserved else circuit
+
+
+def _holding_all(
+    own: LoweredCircuit, others: Sequence[LoweredCircuit], spans: Sequence[StoredSpan]
+) -> LoweredCircuit:
+    """Make a stand-in that keeps only the counts and parities which all these states share."""
+    if not (others or spans):
+        return own
+    starts = *(each.initial for each in others), *(each.reference for each in spans)
+    operations = [*own.operations, *(step for each in others for step in each.operations)]
+    operations += (step for start in starts for step, _ in from_to(own.initial, start))
+    hops = (hop for span in spans for hop in _within_counts(span, own.qubits))
+    conserved = conserved_sets([*operations, *hops], own.qubits)
+    operations += (move for span in spans for move in _flipping(span.flips))
+    return replace(own, operations=tuple(operations), conserved=conserved)
+
+
+def _within_counts(span: StoredSpan, qubits: int) -> Iterator[Operation]:
+    """Yield rotations that together conserve just what the span does."""
+    for mask in span.conserved:
+        for one, other in pairwise(units(mask)):
+            yield Rotation(one | other, one, ((one | other, 1),), 0)
+    yield from _flipping(units(((1 << qubits) - 1) & ~sum(span.conserved)))
+
+
+def _flipping(flips: Sequence[int]) -> Iterator[Operation]:
+    return (Rotation(flip, 0, (), 0) for flip in flips)

@@ -1,0 +1,62 @@
+"""Operators that can be applied again and again: each adds to lam, and ends where it began."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.operator_passes import ClearPass
+from qshard.arithmetic.plan import Phase, Plan
+from qshard.compiler.lowering.angles import Rules
+from qshard.compiler.operators.excitations import noise_unit
+from qshard.compiler.operators.planner import plan_hamiltonian
+from qshard.compiler.planner import plan_for
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.state.layout import Shape
+
+_ADDING = {"overwrites": False, "precedes_lam": False, "moves_lam": True}
+"""The fields by which a pass takes lam to be empty, with the values that make it keep lam."""
+
+
+def with_repeating_operators(
+    plan: Plan, problem: Problem, operators: Mapping[str, PauliSum], rules: Rules
+) -> Plan:
+    """Add a phase for each operator, and a "basis" that takes psi to the resting layout.
+
+    That suits the "hamiltonian". The problem's `space` tells which vectors they can meet.
+    """
+    phases, cleanup = {}, 0.0
+    measures_leaving = problem.search and problem.search.measures_leaving
+    for name, operator in operators.items():
+        phase, removed = _plan_operator(replace(problem, hamiltonian=operator), plan.shape, rules)
+        is_measured = name == "hamiltonian" and measures_leaving and phase.leaving
+        phases[name] = replace(_repeating(phase), leaving=phase.leaving if is_measured else None)
+        cleanup += removed
+    first = next(iter(phases["hamiltonian"].passes), ClearPass(tile=0))
+    resting = ClearPass(tile=first.tile, global_axes=first.global_axes)
+    if first.global_axes & plan.shape.imaginary_mask:  # Multiplying by i needs it local.
+        resting = ClearPass(tile=0)
+    phases = plan.phases | {"basis": Phase("operator", (resting,), 2)} | phases
+    return replace(plan, phases=phases, space=problem.space, cleanup=cleanup)
+
+
+def _plan_operator(problem: Problem, shape: Shape, rules: Rules) -> tuple[Phase, float]:
+    """Plan the Hamiltonian as training does, but in the qubits' own basis. Add its clean-up."""
+    operator, space, qubits = problem.hamiltonian, problem.space, problem.circuit.qubits
+    assert operator is not None and space
+    if shape.sector:
+        no_gates = LoweredCircuit(qubits, space.reference, (), (), space.real, tuple(range(qubits)))
+        step = plan_for(problem, no_gates, shape, None, True, rules)
+        return step.phases["hamiltonian"], step.cleanup
+    planned = plan_hamiltonian(operator, shape, unit=noise_unit(operator), keeps_basis=True)
+    return Phase("operator", planned.passes, 2, constant=operator.constant), planned.cleanup
+
+
+def _repeating(phase: Phase) -> Phase:
+    passes = (
+        replace(stored, **{name: value for name, value in _ADDING.items() if hasattr(stored, name)})
+        for stored in phase.passes
+        if not stored.only_clears_lam
+    )
+    return replace(phase, passes=tuple(passes), repeats=True)

@@ -1,0 +1,71 @@
+"""Brings states to the resting layout, as the first vector of a trip."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from qshard.arithmetic.plan import target_phase
+from qshard.arrays import Floats
+from qshard.errors import CorruptionError
+from qshard.rank.algebra.grids import restore_row_order
+from qshard.rank.algebra.trips import PSI, HeldVector, VectorTrip
+from qshard.rank.health import expect
+from qshard.rank.loss_terms import TargetState
+from qshard.rank.padding import check_padding
+from qshard.rank.saving import load_state
+from qshard.rank.state import LocalState
+from qshard.storage.manifest import CIRCUIT_END
+
+
+def run_to_rest(state: LocalState) -> None:
+    """Make psi the circuit's state at the present angles. lam stays as it is."""
+    state.work.lam = None
+    state.reset()
+    state.run("forward")
+    move_to_rest(state)
+
+
+def move_to_rest(state: LocalState) -> None:
+    """Take psi on from the end of the forward sweep. Afterwards lam is in use."""
+    state.work.lam = None
+    state.run("basis", "hamiltonian")
+    state.work.lam = state.vectors[1]
+
+
+def make_target(state: LocalState, target: TargetState) -> None:
+    """Make psi a target. lam is lost."""
+    if stored := target.stored:
+        state.point = np.zeros(0), np.array([stored.state.phase]), False
+        load_state(state, state.folder_of(stored.run), stored.state, CIRCUIT_END)
+    elif target.circuit is None:
+        state.begin(target.params)
+        run_to_rest(state)
+    else:
+        _run_other_circuit(state, target.circuit, target.params)
+    state.work.lam = state.vectors[1]
+
+
+def _run_other_circuit(state: LocalState, number: int, params: Floats) -> None:
+    tape, combinations, *_ = state.program.target_tapes[number]
+    state.point = combinations.after(tape.values(params)), np.zeros(1), False
+    state.reset(phase := target_phase(number))
+    state.run(phase, "forward")
+    restore_row_order(state)
+
+
+def trip_after_gates(state: LocalState, digests: dict[int, int]) -> tuple[VectorTrip, HeldVector]:
+    """Begin a trip that reads a state which has just been made, and checks it as a digest does."""
+    check_padding(state)
+    digests.pop(PSI, None)
+    kept_up, trip = int(state.mesh.all_reduce(state.work.checksum)[0]), VectorTrip(state, digests)
+    psi = trip.read(PSI)
+    norm: Callable[[], float] = trip.dot(psi, psi)
+
+    def check() -> None:
+        if (trip.checksum(PSI, written=False) - kept_up) % (1 << 64):
+            raise CorruptionError("the state is damaged: it changed between two passes of gates")
+        expect(state.program.plan, "its norm", norm(), 1.0)
+
+    state.keep("state's digests and norm", kept_up % (1 << 64))
+    trip.check = check
+    return trip, psi
