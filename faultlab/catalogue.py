@@ -118,9 +118,10 @@ def _scripts() -> dict[str, Trial]:
     found["script/rotated-sector/even/tcp"] = partial(
         tours.with_even_storage, faults=(*scripts.BETWEEN_FRAMES, *processes.IN_STREAMS)
     )
-    found["script/spin-swap/late-terms/tcp"] = partial(
-        scripts.in_small_pieces, faults=sector_exchanges.IN_THE_ADJOINT, workload="late-terms"
-    )
+    for workload in "late-terms", "shared-angles":
+        found[f"script/spin-swap/{workload}/tcp"] = partial(
+            scripts.in_small_pieces, faults=sector_exchanges.IN_THE_ADJOINT, workload=workload
+        )
     found["script/overlap/local/tcp"] = partial(
         scripts.in_small_pieces, faults=processes.IN_OVERLAPS
     )

@@ -75,6 +75,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [idle-gates.md](idle-gates.md) | Leaving out gates that act on nothing |
 | | [phased-shears.md](phased-shears.md) | Two shears for LUCJ, timed and not adopted alone |
 | | [givens-windows.md](givens-windows.md) | Orbital rotations as shears, in windows that stay in L1 |
+| | [product-start.md](product-start.md) | Starting LUCJ at a product, and taking one spin's terms twice |
 | Hamiltonians | [hamiltonian-kernel.md](hamiltonian-kernel.md) | The kernel for molecules |
 | | [hamiltonian-layouts.md](hamiltonian-layouts.md) | Few layouts that make every term local |
 | | [packed-lanes.md](packed-lanes.md) | Electron sectors and small states |

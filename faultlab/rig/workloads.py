@@ -77,7 +77,8 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     Water is too small for electron passes, so `sector-electrons` and `dense-electrons` are on a
     larger molecule. The first keeps its electron counts. `frames` is on the smallest molecule for
     which the full vector takes frame passes, and `rotated` on that for rotated bases.
-    `late-terms` is LUCJ for a molecule, whose adjoint sweep on a sector completes H psi.
+    `shared-angles` is LUCJ for a molecule, for which a sector takes one spin's own terms twice.
+    `late-terms` adds a field on one spin, so that its adjoint sweep must complete H psi.
     `last-singles` has doubles and then singles, on the molecule of `rotated`.
 
     For sector storage every circuit keeps the counts: its layers are of Givens rotations.
@@ -95,10 +96,11 @@ def workload(name: str, storage: Storage = "full") -> Workload:
         if name == "last-singles":
             circuit = _excitations(_labels(storage, 12), has_singles=True)
         return Workload(name, circuit, jordan_wigner(molecule, "interleaved"), molecule)
-    if name == "late-terms":
+    if name in ("late-terms", "shared-angles"):
         molecule = random_molecule(storage, 9, (4, 4))
         circuit = build_ansatz("lucj", molecule).circuit
-        return Workload(name, circuit, jordan_wigner(molecule, "interleaved"))
+        field = PauliSum.from_terms([(0.125, "Z0")] if name == "late-terms" else [])
+        return Workload(name, circuit, jordan_wigner(molecule, "interleaved") + field)
     # On a smaller molecule a sector takes pair passes.
     if name == "frames" or (name == "dense-electrons" and storage != "full"):
         molecule = random_molecule(storage, 11, (6, 6))

@@ -48,6 +48,7 @@ SINCE_THE_LAST_RELEASE = """
     CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes
     SectorShearPass
     RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even
+    Plan.doubles_own_terms Plan.product ProductStart SpinFactor
 """
 """Only a release stores runs, so the next one must store some with these."""
 

@@ -164,7 +164,7 @@ PROBLEMS = {
     "dilute sector": (_with_huge_integrals, 1, "sector"),
     "rotated sector": (lambda: excitations(12, 6, 10), 1, "sector"),
     "strips": (lambda: Problem(excitations(13, 6, 90).circuit, chain(26)), 1, "sector"),
-    "orbital rotations": (lambda: jastrow(13), 1, "sector"),
+    "orbital rotations": (lambda: jastrow(14), 2, "sector"),
     "half-filled sector": (lambda: excitations(14, 7, 100), 16, "sector"),
     "sector with Pauli terms": (
         lambda: Problem(excitations(10, 5, 40).circuit, chain(20)),

@@ -46,6 +46,12 @@ def test_a_workload_has_the_passes_that_it_is_there_for(storage, name, tmp_path)
     assert plan_features(stored_object(run, "plan")) >= REQUIRED[storage, name]
 
 
+def test_the_workload_with_shared_angles_takes_one_spins_terms_twice():
+    own = workload("shared-angles", "sector")
+    plan = make_plan(Problem(own.circuit, own.hamiltonian), Job.ranks, storage="sector")
+    assert plan.doubles_own_terms
+
+
 def test_the_usual_workload_names_its_shards_by_parities(monkeypatch):
     def remaps():
         ladder = workload("ladder")

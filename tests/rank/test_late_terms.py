@@ -12,6 +12,7 @@ from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
 from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
 from qshard.rank.program import Program
@@ -50,7 +51,8 @@ def problem_of(kind):
     else:
         circuit = coupled_cluster("fermionic_single" if kind == "uccsd" else "single_excitation")
     params = rng.uniform(-2, 2, len(circuit.parameters))
-    problem = Problem(circuit, 0.1 * jordan_wigner(molecule, "interleaved"))
+    field = PauliSum.from_terms([(0.125, "Z0")])  # Spins that are alike would need no late terms.
+    problem = Problem(circuit, 0.1 * jordan_wigner(molecule, "interleaved") + field)
     return problem, params * (rng.random(len(params)) < 0.9)
 
 

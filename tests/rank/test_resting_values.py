@@ -36,7 +36,7 @@ SEARCHES = {"lanczos": {"vectors": 2}, "conjugate": {"vectors": 4}, "davidson": 
 EARLIER_SEARCHES = {f"earlier {name}": wanted for name, wanted in SEARCHES.items()}
 MOVABLE = (
     *(*OPTIMIZERS, *SEARCHES, "orbitals", "half", "starts", "growth", "series", "analysis"),
-    *("first gradient", "stages", "even"),
+    *("first gradient", "stages", "even", "product"),
 )
 UNMOVABLE = "reading", "transition", "transition's matrices", "sector's transition"
 UNMOVED = "trial stage", "pool's densities"
@@ -83,6 +83,10 @@ def job(kind, ranks=1):
             first, second, _ = steps(OPTIMIZERS["adam"], 0 * params)
             known = first_gradient(damage.problem("sector"), first.initial)
             return job("adam", ranks)[0], [replace(first, first_gradient=known), second]
+        case "product":
+            _, plan, params = test_take_over.planned("product")
+            assert plan.product and plan.doubles_own_terms
+            return plan, [Evaluate(params, True, True), Evaluate(params / 2)]
         case "stages":
             _, plan, params = test_take_over.planned("wide rotation")
             return plan, test_take_over.stages(None, params)[:3]

@@ -28,6 +28,7 @@ from tests.compiler.pinned import PROBLEMS, excitations
 from tests.rank import test_even_tour as even_tour
 from tests.rank import test_late_terms as late_terms
 from tests.rank import test_overlap as overlapping
+from tests.rank import test_product_start as product_start
 from tests.rank import test_rotated_sectors as rotated_sectors
 from tests.rank import test_rotated_vector as rotated_vector
 from tests.rank.test_averaging import averaged_problem
@@ -87,6 +88,8 @@ def planned(name):
         return None, even_tour.planned("closed", 2), even_tour.problem_of("closed")[1]
     if name == "late terms":
         return None, late_terms.planned("uccsd", True), late_terms.problem_of("uccsd")[1]
+    if name == "product":
+        return None, product_start.planned("lucj"), product_start.problem_of("lucj")[1]
     make, ranks, storage = OWN_PROBLEMS.get(name) or PROBLEMS[name]
     plan = make_plan(problem := make(), ranks, storage=storage)
     return problem, plan, np.linspace(0.1, 0.9, plan.parameter_count)
@@ -153,6 +156,7 @@ def operations(_, params):
         *itertools.product(["wide rotation", "small irrep"], [steps, operations]),
         ("wide rotation", stages),
         *itertools.product(["late terms"], [steps, variances]),
+        *itertools.product(["product"], [steps, variances]),
         ("bridged", variances),
         ("direct", gradients),
         ("tapered", steps),

@@ -16,6 +16,7 @@ from qshard.arithmetic.lent import LentPass, LentStop
 from qshard.arithmetic.marks import Mark
 from qshard.arithmetic.operations import Superposition
 from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
+from qshard.arithmetic.product_start import ProductStart
 from qshard.arithmetic.rotated_full import VisitPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorSweepPass
@@ -178,6 +179,11 @@ class Plan(Struct, frozen=True):
     space: Space | UnsetType = field(name="space", default=UNSET)
     search: EigenSearch | UnsetType = field(name="search", default=UNSET)
     """The problem's. A search's operators are the phases "hamiltonian", "penalty" and "spin"."""
+    product: ProductStart | UnsetType = field(name="product", default=UNSET)
+    """If the forward sweep starts, and the adjoint sweep ends, after the gates that make this."""
+    doubles_own_terms: bool | UnsetType = field(name="doubles_own_terms", default=UNSET)
+    """Whether the Hamiltonian's passes before its stop take one spin's own terms twice, and leave
+    out the other's. That gives the circuit's energy and gradient. The rest completes H psi."""
     loss: PlannedLoss | UnsetType = field(name="loss", default=UNSET)
     """If lam is not simply H psi. H then repeats, and vectors hold data during forward sweeps."""
 
@@ -191,6 +197,13 @@ class Plan(Struct, frozen=True):
         circuits = self.loss.circuits if self.loss else ()
         starts = {target_phase(number): each.start for number, each in enumerate(circuits)}
         return starts.get(phase, self.start)
+
+    @property
+    def products(self) -> dict[str, ProductStart]:
+        """The `product` of each circuit that has one, by the phase that sweeps it."""
+        circuits = enumerate(self.loss.circuits if self.loss else ())
+        plans = {"forward": self} | {target_phase(number): own for number, own in circuits}
+        return {phase: own.product for phase, own in plans.items() if own.product}
 
     spare_bytes: int | UnsetType = field(name="spare_bytes", default=UNSET)
     """The spare memory of a rank for which its marks were chosen, and those of later rounds are."""
@@ -224,10 +237,15 @@ class Plan(Struct, frozen=True):
         return "backward" in self.phases and bool(self.phases["backward"].stops)
 
     @property
+    def skips_terms(self) -> bool:
+        """Whether a step leaves out the Hamiltonian's passes after its stop."""
+        return self.has_late_terms or bool(self.doubles_own_terms)
+
+    @property
     def before_adjoint(self) -> slice:
         """The actions of the Hamiltonian's phase that are to run if the adjoint sweep follows."""
-        assert self.phases["hamiltonian"].stops or not self.has_late_terms
-        return slice(-1 if self.has_late_terms else None)
+        assert self.phases["hamiltonian"].stops or not self.skips_terms
+        return slice(-1 if self.skips_terms else None)
 
     @property
     def state_count(self) -> int:

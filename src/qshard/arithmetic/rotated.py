@@ -16,6 +16,8 @@ which have one sum for each pair of orbitals r >= s. A spin's own terms A add <A
 one table, and <psi| r+ s |A psi> to the next. A basis adds <n_i r+ s> to one for each orbital i.
 """
 
+from typing import Self
+
 from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import replace
 
@@ -39,6 +41,13 @@ class RotatedBasis(Struct, frozen=True, kw_only=True):
     one_body: Floats | None = field(name="one_body", default=None)
     """The sum of one_body[r, s] r+ s in this basis. It is given only beside `within`."""
 
+    def with_own_terms_times(self, factor: int) -> "RotatedBasis":
+        """Scale the terms within its side."""
+        within, one_body = (
+            None if table is None else factor * table for table in (self.within, self.one_body)
+        )
+        return replace(self, within=within, one_body=one_body)
+
 
 class SpinBlock(Struct, frozen=True, kw_only=True):
     """Terms within one side that move electrons only among some of its orbitals.
@@ -51,6 +60,9 @@ class SpinBlock(Struct, frozen=True, kw_only=True):
     The orbital i of a weight may be any."""
     bases: tuple[RotatedBasis, ...] = field(name="bases")
     """Each has `within`, and none has `between`."""
+
+    def times(self, factor: int) -> "SpinBlock":
+        return replace(self, bases=tuple(own.with_own_terms_times(factor) for own in self.bases))
 
 
 class RotatedTerms(Struct, frozen=True, kw_only=True):
@@ -97,6 +109,19 @@ class RotatedPass(Pass, frozen=True, kw_only=True, tag="RotatedPass"):
     @property
     def measures(self) -> bool:
         return self.first_table is not UNSET
+
+    @property
+    def column_blocks(self) -> tuple[SpinBlock, ...]:
+        return self.terms.column_blocks
+
+    def with_own_terms_times(self, factor: int, *, on_rows: bool) -> Self | None:
+        if on_rows and any(basis.within is not None for basis in self.terms.row_bases):
+            bases = tuple(basis.with_own_terms_times(factor) for basis in self.terms.row_bases)
+            return replace(self, terms=replace(self.terms, row_bases=bases))
+        if self.column_blocks and not on_rows:
+            blocks = tuple(block.times(factor) for block in self.column_blocks if factor)
+            return replace(self, terms=replace(self.terms, column_blocks=blocks))
+        return None
 
 
 class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):

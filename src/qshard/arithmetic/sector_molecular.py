@@ -64,6 +64,10 @@ class SameSpinPass(Pass, frozen=True, kw_only=True, tag="SameSpinPass"):
     def on_columns(self, rows: int) -> Self | None:
         return replace(self, on_rows=False, global_axes=0) if self.on_rows else None
 
+    def with_own_terms_times(self, factor: int, *, on_rows: bool) -> Self | None:
+        scaled = replace(self, one_body=factor * self.one_body, two_body=factor * self.two_body)
+        return scaled if on_rows == self.on_rows else None
+
 
 class LateTermsPass(Pass, frozen=True, kw_only=True, tag="LateTermsPass"):
     """In an adjoint sweep, adds to lam the terms of the Hamiltonian's last pass, which is skipped.

@@ -28,7 +28,7 @@ _LARGEST_SHARE = 0.4
 
 def early_shares(plan: Plan) -> Iterator[float]:
     """Before each of a sector's first passes: what is sent, over what its parities would leave."""
-    if not (sector := plan.shape.sector):
+    if not (sector := plan.shape.sector) or plan.product:
         return
     forward, qubits = plan.phases["forward"], sector.row_axes | sector.column_axes
     listings = (_listed(plan, sector, axes) for axes in (qubits, qubits & forward.basis_state))

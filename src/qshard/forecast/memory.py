@@ -31,6 +31,8 @@ _DENSITY_BYTES = 480
 """For each element of a two-particle matrix: three pairs of spins, and copies of their sums."""
 _REFILL_BYTES, _LEAVING_BYTES = 560, 800
 """Likewise, with half storage: a rank's own tables of H, and its Pauli terms for the variance."""
+_FACTOR_BYTES = 64
+"""For each double of a product's factors: itself, tables, sums, and copies of those on the wire."""
 _MACHINE_COPIES, _RANK_COPIES = 8, 3
 """Of a large request, on its way through the agent and the job server, and into a rank."""
 _HUGE_PAGE_BYTES = 2 * MIB
@@ -50,8 +52,8 @@ class Memory:
 
     def __init__(self, plan: Plan, ownership: Ownership, threads: int) -> None:
         scratch = max(threads * _THREAD_BYTES, scratch_bytes(plan, ownership, threads))
-        densities, turned = _density_bytes(plan), _turned_bytes(plan)
         held = 8 * sum(row_of(own).held_doubles(own, at) for own, at in _passes(plan, ownership, 1))
+        densities, turned = _density_bytes(plan), _turned_bytes(plan) + _factor_bytes(plan)
         peers = max(0, min(ownership.ranks, _MOST_COUNTED_PEERS) - _PEERS_IN_SMALLEST)
         least = _SMALLEST_RANK_BYTES + _PEER_BYTES * peers
         self.bytes_a_double = 8 * plan.vectors
@@ -149,6 +151,12 @@ def _density_bytes(plan: Plan) -> int:
     vectors = (phase.vectors for phase in plan.phases.values() if phase.kind == "density")
     planes = 1 if plan.shape.real else 2
     return _DENSITY_BYTES * (plan.qubits // 2) ** 4 * planes * max(vectors, default=0)
+
+
+def _factor_bytes(plan: Plan) -> int:
+    """Count what each rank holds while it writes a product, or contracts lam with it."""
+    factors = (factor for product in plan.products.values() for factor in product.factors)
+    return _FACTOR_BYTES * sum(factor.shape.stored_doubles for factor in factors)
 
 
 def _turned_bytes(plan: Plan) -> int:

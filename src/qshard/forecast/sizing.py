@@ -127,7 +127,7 @@ def _with_pair_products(plans: list[Plan]) -> list[Plan]:
         replace(each, phases=each.phases | {"hamiltonian": operator})
         for each in plans[:-1]
         if each.shape.sector and each.shape.sector == plans[-1].shape.sector
-        if not each.has_late_terms
+        if not each.skips_terms
     ]
 
 

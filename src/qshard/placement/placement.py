@@ -66,8 +66,8 @@ class Placement(Struct, frozen=True):
     """The most that a rank holds beyond its need. See `with_spare`."""
 
     def in_a_step(self, plan: Plan) -> dict[str, PlacedPhase]:
-        """Return the `phases`, without the pass that the Hamiltonian leaves to the adjoint."""
-        if not plan.has_late_terms:
+        """Return the `phases`, without the Hamiltonian's passes that a step leaves out."""
+        if not plan.skips_terms:
             return self.phases
         operator = self.phases["hamiltonian"]
         shorter = replace(operator, actions=operator.actions[plan.before_adjoint])

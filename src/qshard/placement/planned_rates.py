@@ -19,6 +19,7 @@ PLANNED_RATES = {
     "sector shear trips": 0.4,
     "sector shears": 0.1,
     "sector adjoint shears": 0.21,
+    "sector product trips": 0.8,
     "sector strip trips": 0.55,
     "sector strip turns": 0.18,
     "sector strip permutations": 0.27,

@@ -68,6 +68,10 @@ class Workload:
         vectors = self.plan.vectors
         trips = _SEARCH_TRIPS * vectors if self.plan.space else _PLAIN_TRIPS[vectors]
         yield "other", [("plain trips", trips * self._doubles)]
+        if self.plan.product:
+            yield "forward", [("sector product trips", self._doubles)]
+        if self.plan.product and "backward" in self.plan.phases:
+            yield "backward", [("sector product trips", 2 * self._doubles)]
         for name in self.plan.chains[0]:
             part = "hamiltonian" if name in ("basis", "singles") else name
             for action in phases[name].counted_actions:

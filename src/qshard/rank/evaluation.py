@@ -14,7 +14,6 @@ from qshard.errors import CorruptionError, InputError
 from qshard.faults import fault_context, memory_fault_point
 from qshard.kernels.state.sums import add_residual_squares
 from qshard.numerics.exact import (
-    accumulate_all,
     are_in_range,
     carry,
     to_float,
@@ -23,6 +22,7 @@ from qshard.numerics.exact import (
 )
 from qshard.optimizers.scale import energy_factor
 from qshard.placement.moves import PassRange
+from qshard.rank.arrival import arrive
 from qshard.rank.health import Discrepancy, expect
 from qshard.rank.last_singles import (
     add_singles_derivatives,
@@ -71,7 +71,10 @@ def evaluate_energy(
     else:
         state.skip("singles")
     with measuring(state, digest, ["hamiltonian"]):
-        state.run("hamiltonian")
+        plan = state.program.plan
+        state.run(
+            "hamiltonian", part=plan.before_adjoint if plan.doubles_own_terms else slice(None)
+        )
     expectation = to_float(total(state, state.work.energy_sum))
     energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
     return state.keep("results", CheckedEvaluation(energy))
@@ -123,7 +126,8 @@ def evaluate_gradient(
         by_densities = relax(norm)
     else:
         state.skip("singles")
-    state.run("hamiltonian", part=plan.before_adjoint)
+    needs_h_psi = variance and plan.doubles_own_terms
+    state.run("hamiltonian", part=slice(None) if needs_h_psi else plan.before_adjoint)
     if plan.shape.is_even:
         by_densities = add_tour_derivatives(state)
     spread, rest = None, slice(None)
@@ -159,11 +163,9 @@ def gradient_from_lam(
     assert work.lam is not None
     state.run("backward", part=rest)
 
-    offsets, start = state.start_of("backward")
-    overlap = zero_sums()
-    accumulate_all(overlap, work.lam[offsets] * start)
-    work.psi[offsets] -= start
+    overlap, *of_factors = arrive(state, lam_before[1])
     squares_after = work.dropped_squares + [state.moments(each)[1] for each in (work.psi, work.lam)]
+    squares_after += of_factors
     squares = lam_before[1], lam_before[1] + work.late_square, *squares_after
     rows = np.stack([work.energy_sum, work.lam_sum, overlap, lam_before[0], *squares])
     expectation, added, returned, held, early_square, square, psi_error, square_after = map(

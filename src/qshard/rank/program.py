@@ -25,6 +25,7 @@ from qshard.sweeps.binding import Binding
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.dispatch import bind
 from qshard.sweeps.excursions import SweepWithExcursions
+from qshard.sweeps.sector.product import ProductSweep
 from qshard.sweeps.workspace import Sweep
 
 _WHAT = "plan's tables"
@@ -67,6 +68,11 @@ class Program:
                 build = partial(self.sweep_of, phase, placed)
                 self.sweeps[name] = finished.build_twice(_WHAT, build)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
+        self.products = {
+            name: finished.build_twice(_WHAT, partial(ProductSweep, product, placement.ownership))
+            for name, product in plan.products.items()
+        }
+        """By the phases that start at them."""
         self.whole: Program | None = None
         """With half storage, the program that makes the whole circuit's state."""
         if plan.whole:
@@ -80,7 +86,8 @@ class Program:
 
     @property
     def scratch_doubles(self) -> int:
-        return max(sweep.scratch_doubles for sweep in self.sweeps.values())
+        sweeps = (sweep.scratch_doubles for sweep in self.sweeps.values())
+        return max([*sweeps, *(product.scratch_doubles for product in self.products.values())])
 
     def mean_of(self, phase: str, expectation: float, norm: float) -> float:
         """Of an operator, from what its passes summed."""

@@ -80,11 +80,9 @@ def _sweeps(state: LocalState) -> Iterator[tuple[str, WorkSchedule[Action]]]:
     for phase in "forward", "basis":
         yield phase, state.schedule(phase)
     yield "singles", one_by_one(state.moves_of("singles"))
+    yield "hamiltonian", state.schedule("hamiltonian", plan.before_adjoint)
     if "backward" in plan.phases:
-        yield "hamiltonian", state.schedule("hamiltonian", plan.before_adjoint)
         yield "backward", state.schedule("backward")
-    else:
-        yield "hamiltonian", state.schedule("hamiltonian")
 
 
 def _sample_of(phase: Phase, actions: Sequence[Action]) -> list[Action]:

@@ -253,6 +253,10 @@ class LocalState:
         placement = self.program.placement
         self.layout = placement.start_layout if phase == "forward" else placement.resting_layout
         self.scan(clear, self.work.psi)
+        if product := self.program.products.get(phase):
+            with self.stopwatch.timing("forward"):
+                self.replay.result_of(None, product.write, self.work, self.layout)
+            return
         offsets, values = self.start_of(phase)
         self.work.psi[offsets], self.work.checksum[0] = values, checksum_of(values)
 

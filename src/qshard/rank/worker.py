@@ -1,5 +1,6 @@
 """One rank's answer to each request. A training step reads top to bottom in `_step`."""
 
+import dataclasses
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
@@ -622,6 +623,9 @@ class Worker:
             )
         else:
             found = evaluate_energy(state, self._prepared, relax)
+        if variance and self._plan.doubles_own_terms:  # A step's H gives other last bits.
+            usual = self._measure_start(params, gradient, None, False, relax)[1]
+            found = state.keep("results", dataclasses.replace(usual, variance=found.variance))
         return outcome, found
 
     def _record(self, save_as: str | None, norm: float = 1.0) -> Outcome:

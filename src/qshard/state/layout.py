@@ -6,7 +6,7 @@ index, lowest first. The top bits name the shard. Sets of axes or bits are integ
 """
 
 from collections.abc import Iterable
-from typing import Any, Literal, NamedTuple, TypeAlias
+from typing import Any, Literal, NamedTuple, Self, TypeAlias
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -214,6 +214,15 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     def on_columns(self, rows: int) -> Any:
         """Return, for the terms within the `rows`, the pass that applies them when transposed."""
         return None
+
+    def with_own_terms_times(self, factor: int, *, on_rows: bool) -> Self | None:
+        """Scale the terms that an operator's pass has within one side. None if it has none."""
+        return None
+
+    @property
+    def column_blocks(self) -> tuple[Any, ...]:
+        """The terms within the columns that a stop in rotated bases applies beside its others."""
+        return ()
 
     def extra_bits(self, tile_bits: int) -> int:
         """Return how many of the lowest other bits the kernel adds to the tile."""

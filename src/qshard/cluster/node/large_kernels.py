@@ -21,7 +21,8 @@ LARGE_KERNELS = (*_OF_PASSES.values(), *_BETWEEN_RANKS, *_OF_EIGENSTATES, multip
 
 def unused_kernels(plan: Plan, ranks: int) -> list[object]:
     phases = [*plan.phases.values(), *(plan.whole.phases.values() if plan.whole else ())]
-    passes = (each for phase in phases for each in phase.passes)
+    factors = [factor for product in plan.products.values() for factor in product.factors]
+    passes = (each for phase in (*phases, *factors) for each in phase.passes)
     used = {name for each in passes for name in row_of(each).kernels}
     unused = [kernel for name, kernel in _OF_PASSES.items() if name not in used]
     unused += () if plan.space else _OF_EIGENSTATES[: 1 if plan.has_marks else None]

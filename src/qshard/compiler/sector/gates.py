@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache, partial
 from itertools import chain, groupby, takewhile
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 from msgspec.structs import asdict, replace
@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.gate_passes import DropPass, RealRotation
 from qshard.arithmetic.operations import LoweredCircuit, Rotation, Sign, Superposition
+from qshard.arithmetic.product_start import ProductStart, SpinFactor
 from qshard.arithmetic.sector_gates import (
     PhasedRotation,
     SectorGatePass,
@@ -24,14 +25,16 @@ from qshard.compiler.gates.subset_search import search_subsets
 from qshard.compiler.sector.gate_tiles import TileLimits, in_place_limits, tile_limits
 from qshard.compiler.sector.idle_rotations import without_idle_rotations
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
+from qshard.compiler.sector.product_start import FactorGates, product_opening
 from qshard.compiler.sector.shears import in_windows, with_shears
 from qshard.compiler.sector.skipping import with_drops, with_reach
+from qshard.compiler.sector.spin_symmetry import treats_spins_alike
 from qshard.compiler.sector.stages.segments import Segment, plan_segments
 from qshard.compiler.sector.stages.spin_swaps import can_swap_spins, is_transposed
 from qshard.compiler.sector.strips.choice import StripPlanner
 from qshard.compiler.sector.strips.orders import with_orders
 from qshard.compiler.sector.strips.sizes import strip_sizes
-from qshard.numerics.gf2 import union, units
+from qshard.numerics.gf2 import echelon_form, union, units
 from qshard.state.layout import Shape, mask_of, members_of
 
 _BLOCK_BYTES = 1600 << 10, 300 << 10
@@ -64,6 +67,8 @@ class GatePlan(NamedTuple):
     combinations: tuple[Combination, ...]
     start: Superposition | None
     """The circuit's, with the signs that were commuted to it."""
+    product: ProductStart | None = None
+    """What the sweeps leave out of the circuit's first gates."""
 
 
 def plan_gates(
@@ -74,16 +79,22 @@ def plan_gates(
     is_pool: bool = False,
     is_trained: bool = True,
     swaps_last: bool = False,
+    may_factor: bool = False,
 ) -> GatePlan:
     """A pool meets any state, and reads only its own angles. A circuit's passes may read more.
 
     Unless the circuit `is_trained`, long searches would cost more than they save.
     With `swaps_last`, a last orbital rotation of the columns comes after a spin swap.
+    If it `may_factor`, the sweeps may start at a product.
     """
     phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations, start = _real_rotations(phased, circuit, shape)
     rotations = rotations if is_pool else _worth_applying(rotations, circuit, shape)
-    table, spread = _table_of(rotations, shape), circuit.start_flips
+    rotations, product = (
+        _after_product(rotations, circuit, shape) if may_factor else (rotations, None)
+    )
+    table = _table_of(rotations, shape)
+    spread = echelon_form(product.flips) if product else circuit.start_flips
     initial = None if is_pool else circuit.initial
     segments, _ = plan_segments(
         rotations, table, shape, initial, start_global_mask, spread, is_trained, swaps_last
@@ -139,7 +150,17 @@ def plan_gates(
     if shape.global_bits and initial is not None:
         forward = with_reach(forward, initial, spread, shape)
         adjoint = list(with_drops(undone, initial, spread, shape))
-    return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations, start)
+    home = segments[-1].global_mask
+    return GatePlan(tuple(forward), tuple(adjoint), home, combinations, start, product)
+
+
+def has_mirror_symmetry(circuit: LoweredCircuit, shape: Shape) -> bool:
+    """Say whether exchanging the spins provably keeps the circuit's state, up to a phase."""
+    if not (shape.sector and shape.sector.is_square):
+        return False
+    phased, combinations = without_z_rotations(circuit, True)
+    rotations, _ = _real_rotations(phased, circuit, shape)
+    return treats_spins_alike(rotations, _table_of(rotations, shape), combinations, circuit, shape)
 
 
 def sweep_vectors(circuit: LoweredCircuit, shape: Shape) -> float:
@@ -220,6 +241,26 @@ def _passes(
                 passes.append(replace(found, global_axes=top, transposed=transposed))
                 flipped |= union(each.x for each in own)
         yield passes
+
+
+def _after_product(
+    rotations: list[RealRotation], circuit: LoweredCircuit, shape: Shape
+) -> tuple[list[RealRotation], ProductStart | None]:
+    """Take out the first gates, if they make a product and that pays."""
+    opening = product_opening(rotations, _table_of(rotations, shape), circuit.initial, shape)
+    if circuit.start or not opening:
+        return rotations, None
+    columns, rows = map(_factor, opening.sides)
+    return opening.rest, ProductStart((columns, rows), opening.signs)
+
+
+def _factor(side: FactorGates) -> SpinFactor:
+    shape, initial, rotations = side
+    limits = tile_limits(shape, _BLOCK_BYTES[-1], {turn.x for turn in rotations}, 0)
+    table, whole = _table_of(rotations, shape), Segment(0, np.arange(len(rotations)))
+    passes = next(_passes([whole], rotations, table, shape, limits, 0, 0, False))
+    confined = tuple(_from_start(passes, initial, (), shape))
+    return SpinFactor(shape, initial, cast(tuple[SectorGatePass, ...], confined))
 
 
 def _sheared(whole: SectorSweepPass, shape: Shape, vectors: int) -> SectorSweepPass:

@@ -4,10 +4,24 @@ They are then terms of the columns, and nothing is borrowed. That is exact if th
 gates that the adjoint has undone by then. See journal/late-terms.md.
 """
 
+from itertools import takewhile
+from typing import TypeVar
+
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.sector_molecular import LateTermsPass
+from qshard.state.layout import Pass
+
+_Undone = TypeVar("_Undone", bound=Pass)
+
+
+def starting_at(last_stop: int, adjoint: tuple[_Undone, ...]) -> tuple[_Undone, ...]:
+    """Give the passes before the first swap the global axes of H's last stop, if they allow it."""
+    first = tuple(takewhile(lambda undone: not undone.transposed, adjoint))
+    if first == adjoint or any(own.tile & last_stop or own.exchanged_axes for own in first):
+        return adjoint
+    return *(replace(undone, global_axes=last_stop) for undone in first), *adjoint[len(first) :]
 
 
 def with_late_terms(plan: Plan) -> Plan:
@@ -25,10 +39,7 @@ def with_late_terms(plan: Plan) -> Plan:
             passes.append(replace(borrowing, global_axes=last_stop))
             top = adjoint.passes[swap].global_axes
             late = LateTermsPass(tile=terms.tile, global_axes=top, transposed=True, terms=terms)
-            first_stage = adjoint.passes[:swap]
-            if not any(undone.tile & last_stop for undone in first_stage):
-                first_stage = tuple(replace(gates, global_axes=last_stop) for gates in first_stage)
-            undoing = *first_stage, late, *adjoint.passes[swap:]
+            undoing = *starting_at(last_stop, adjoint.passes)[:swap], late, *adjoint.passes[swap:]
             phases = {
                 "hamiltonian": replace(operator, passes=tuple(passes), stops=(len(passes) - 1,)),
                 "backward": replace(adjoint, passes=undoing, stops=(swap + 1,)),

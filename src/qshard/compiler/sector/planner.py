@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import compress, count, pairwise, takewhile
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit
@@ -16,7 +17,14 @@ from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.pool import pool_rotations
 from qshard.compiler.sector.density import plan_density
-from qshard.compiler.sector.gates import GatePlan, ending_with, plan_gates, sign_passes
+from qshard.compiler.sector.doubled_terms import with_doubled_terms
+from qshard.compiler.sector.gates import (
+    GatePlan,
+    ending_with,
+    has_mirror_symmetry,
+    plan_gates,
+    sign_passes,
+)
 from qshard.compiler.sector.late_terms import with_late_terms
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
@@ -38,7 +46,14 @@ def with_sector_phases(
     shape, start = plan.shape, start_global_mask(plan)
     is_trained = problem.hamiltonian is not None
     may_be_late = is_trained and not (problem.adaptation or problem.repeats_operators)
-    gates = plan_gates(circuit, shape, start, is_trained=is_trained, swaps_last=may_be_late)
+    gates = plan_gates(
+        circuit,
+        shape,
+        start,
+        is_trained=is_trained,
+        swaps_last=may_be_late,
+        may_factor=not (problem.adaptation or problem.search),
+    )
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
     given = problem.space.flips if problem.space else ()
@@ -111,9 +126,14 @@ def with_sector_phases(
     if spins := problem.density_matrices:
         passes = plan_density(problem.circuit.qubits // 2, shape, gates.last_global_mask)
         analysis["density"] = Phase("density", passes, spin_order=spins)
-    plan = replace(plan, combinations=gates.combinations, start=gates.start)
+    plan = replace(
+        plan, combinations=gates.combinations, start=gates.start, product=gates.product or UNSET
+    )
     plan = replace(plan, phases=step | analysis, analysis=tuple(analysis), cleanup=cleanup)
-    return with_late_terms(plan) if gradient and may_be_late and not plan.relaxation else plan
+    if plan.relaxation or not (may_be_late and problem.hamiltonian):
+        return plan
+    doubled = has_mirror_symmetry(circuit, shape) and with_doubled_terms(plan, problem.hamiltonian)
+    return doubled or (with_late_terms(plan) if gradient else plan)
 
 
 def start_global_mask(plan: Plan) -> int | None:
@@ -132,6 +152,7 @@ def _idle_axes(gates: GatePlan, shape: Shape) -> int:
 def _flips(gates: GatePlan, problem: Problem) -> Iterator[int]:
     """Of the circuit's start and rotations, and of those that may be added to it."""
     yield from gates.start.flips if gates.start else ()
+    yield from sorted(gates.product.flips) if gates.product else ()
     yield from problem.space.flips if problem.space else ()
     yield from {rotation.x for each in gates.forward for rotation in each.rotations}
     if problem.adaptation:

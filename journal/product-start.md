@@ -1,0 +1,1 @@
+# A product as the start, and one spin's terms twice
