@@ -2,15 +2,15 @@
 
 `rows` are offsets in the vectors, and `columns` offsets in a row. Rows of one label follow each
 other, and have the same range of `columns`. A packed half is stored row by row, psi's first. Its
-partner is packed in the same order. The processor cannot foresee such scattered reads, so each one
-prefetches its place in the next row.
+partner is packed in the same order.
 """
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.checksum import change_by_copy, word_of
+from qshard.kernels.checksum import word_of
 from qshard.kernels.sector.direct.exact_batches import BATCH_TERMS, accumulate_batch
+from qshard.kernels.sector.direct.lines import Lines, pack_line, rotate_line
 from qshard.kernels.team import fetch_add, finish, take
-from qshard.kernels.vector import LANES, prefetch
+from qshard.kernels.vector import LANES
 from qshard.numerics.jit import entry, inlined
 
 TICKET_DOUBLES = 1 << 14
@@ -28,7 +28,7 @@ def _next_rows(tickets: Ints, rows: Ints) -> tuple[int, int]:
 
 
 @inlined
-def _lines(vector: Floats, rows: Ints, row: int) -> tuple[Floats, Floats]:
+def _lines(vector: Floats, rows: Ints, row: int) -> Lines:
     return vector[rows[row, OFFSET] :], vector[rows[min(row + 1, len(rows) - 1), OFFSET] :]
 
 
@@ -39,43 +39,10 @@ def pack_half(
     first, stop = _next_rows(tickets, rows)
     while first < stop:
         for row in range(first, stop):
-            line, later = _lines(vector, rows, row)
             own = columns[rows[row, FIRST_COLUMN] : rows[row, END_COLUMN]]
-            target = packed[rows[row, PACKED] - rows[0, PACKED] :]
-            for column in range(len(own)):
-                target[column] = line[own[column]]
-                prefetch(later, own[column])
+            pack_line(_lines(vector, rows, row), own, packed[rows[row, PACKED] - rows[0, PACKED] :])
         finish(tickets)
         first, stop = _next_rows(tickets, rows)
-
-
-@inlined
-def _rotate_line(
-    lines: tuple[Floats, Floats],
-    columns: Ints,
-    signs: Floats,
-    cos: float,
-    sin: float,
-    partners: Floats,
-    before: Floats,
-    is_adjoint: bool,
-) -> int:
-    """Returns the change of psi's checksum, or in the adjoint sweep that of the copies'.
-
-    Adding zero clears a zero's sign, so that the exchange can leave it out.
-    """
-    (line, later), change = lines, 0
-    for column in range(len(columns)):
-        place = columns[column]
-        before[column] = value = line[place]
-        partner = partners[column]
-        line[place] = new = cos * value + sin * signs[column] * partner + 0.0
-        if is_adjoint:
-            change += word_of(value) - word_of(partner)
-        else:
-            change += change_by_copy(value, partner, new)
-        prefetch(later, place)
-    return change
 
 
 @entry(
@@ -112,24 +79,23 @@ def rotate_half(
             for start in range(rows[row, FIRST_COLUMN], end, BATCH_TERMS):
                 own, signs = columns[start : min(end, start + BATCH_TERMS)], column_signs[start:]
                 at = packed + start - rows[row, FIRST_COLUMN]
-                cos, lines, theirs = factors[COS], _lines(psi, rows, row), partners[0, at:]
+                turn, lines, theirs = (factors[COS], sin), _lines(psi, rows, row), partners[0, at:]
+                if len(partners) == 1 and not len(recalled):
+                    change += rotate_line(lines, own, signs, turn, theirs, terms, (False, False))
+                    continue
+                of_lam, variant = partners[len(partners) - 1, at:], (True, len(recalled) > 0)
+                change += rotate_line(
+                    _lines(lam, rows, row), own, signs, turn, of_lam, terms, variant
+                )
+                theirs = recalled[at:] if len(recalled) else theirs
+                for column in range(len(own)):
+                    terms[column] = weight * signs[column] * (terms[column] * theirs[column])
+                accumulate_batch(sums[thread], terms, len(own))
                 if len(recalled):
-                    of_lam, copy = _lines(lam, rows, row), recalled[at:]
-                    change += _rotate_line(of_lam, own, signs, cos, sin, theirs, terms, True)
                     for column in range(len(own)):
-                        product = of_lam[0][own[column]] * copy[column]
-                        terms[column] = weight * signs[column] * product
-                        change -= word_of(copy[column])
-                    accumulate_batch(sums[thread], terms, len(own))
-                elif len(partners) == 1:
-                    change += _rotate_line(lines, own, signs, cos, sin, theirs, terms, False)
+                        change -= word_of(theirs[column])
                 else:
-                    of_lam, copy = _lines(lam, rows, row), partners[1, at:]
-                    change += _rotate_line(of_lam, own, signs, cos, sin, copy, terms, True)
-                    for column in range(len(own)):
-                        terms[column] = weight * signs[column] * (terms[column] * theirs[column])
-                    accumulate_batch(sums[thread], terms, len(own))
-                    change += _rotate_line(lines, own, signs, cos, sin, theirs, terms, True)
+                    change += rotate_line(lines, own, signs, turn, theirs, terms, (True, False))
         finish(tickets)
         first, stop = _next_rows(tickets, rows)
     fetch_add(checksum, 0, change)
