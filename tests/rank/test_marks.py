@@ -19,6 +19,7 @@ from tests.support.ranks import run_ranks
 from tests.support.schedules import allow_tiny_pieces
 
 KINDS = ["layers", "full", "uccsd", "complex", "total count", "irrep", "late terms", "lucj"]
+KINDS += ["product"]
 
 
 @pytest.fixture(autouse=True)
