@@ -4,19 +4,23 @@ from functools import cache
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.compiler.planner import Planner, make_plan
 from qshard.compiler.sector import product_start
+from qshard.compiler.space_planner import planner_for
 from qshard.errors import CorruptionError
 from qshard.kernels.sector import products
 from qshard.kernels.team import Team
 from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
+from qshard.model.loss import LossForm
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.placement.dealing import split
 from qshard.placement.placement import place
+from qshard.rank.loss_terms import LossTerms, TargetState
 from qshard.rank.program import Program
 from qshard.rank.queries import AllAmplitudes
 from qshard.rank.requests import Evaluate, Prepare
@@ -25,7 +29,7 @@ from tests.compiler.pinned import coupled_cluster, jastrow
 from tests.rank.test_spin_swaps import answers
 from tests.support import damage
 from tests.support.molecules import random_molecule
-from tests.support.ranks import outcome_of
+from tests.support.ranks import outcome_of, run_ranks
 
 
 def separate_spins(fermionic, between=lambda builder: None):
@@ -180,3 +184,20 @@ def test_damage_to_a_factor_that_is_being_undone_is_detected(vector, monkeypatch
     monkeypatch.setattr(FactorSweeps, "undo", damaging)
     with pytest.raises(CorruptionError):
         outcome_of(planned("fermionic", (0, 0)), 1, Evaluate(problem_of("fermionic")[1], True))
+
+
+def test_a_loss_its_target_and_the_metric_start_at_products_too(monkeypatch):
+    problem, params = problem_of("lucj")
+    other, angles = jastrow(6).circuit, np.linspace(-1, 1, len(jastrow(6).circuit.parameters))
+    problem = replace(problem, loss=LossForm(1, (other,), has_variance=True))
+    terms = LossTerms(0.7, 0.3, (30.0,), (TargetState(angles, 0),))
+    requests = [Evaluate(params, True, loss=terms), Evaluate(params, True, directions=params[None])]
+
+    def numbers(pays):
+        monkeypatch.setattr(product_start, "_pays", lambda *_: pays)
+        plan = planner_for(problem, None, gradient=True, storage="sector").plan(2)
+        assert len(plan.products) == 2 * pays and not plan.doubles_own_terms
+        loss, metric = (reports[0].outcome for reports in run_ranks(plan, 2, requests))
+        return np.concatenate([[loss.energy], loss.gradient, metric.products.ravel()])
+
+    np.testing.assert_allclose(numbers(True), numbers(False), rtol=0, atol=1e-10)
