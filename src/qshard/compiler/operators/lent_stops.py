@@ -31,6 +31,8 @@ _BUFFERS = 4
 """Spare memory must hold so many largest blocks. A run goes on with half as many."""
 _TAIL_SHARE = 1 / 3
 """The lowest counts share their blocks, up to this part of the strings of the commonest count."""
+_FURTHER_HIDDEN = 0.4
+"""Of the shorter of computing and sending, what rounds hide beyond what a tour in place does."""
 _FEWEST_MODES, _SPARE_BITS = 6, 6
 
 
@@ -107,13 +109,13 @@ def _priced(stops: list[LentStop], shape: Shape, home: int) -> Lending:
     bases = -(-comb(rows.bit_count(), 2) // (turned[0].bit_count() - 1) // len(turned))
     visits = [Visit(number, own, columns, bases) for number, own in enumerate(turned)]
     tour = RotatedTour([rows & ~own for own in turned], [], rows, columns, visits)
-    total = rotated_tours.rotated_nanoseconds(tour)
+    computing, sending = rotated_tours.rotated_nanoseconds(tour), 0.0
     for stop in stops:
         moving = stop.rows.modes | stop.columns.modes
         blocks = (len(stop.rows.bounds) - 1) * (len(stop.columns.bounds) - 1)
-        total += PLANNED.remap_nanoseconds(2, (moving & home).bit_count())
-        total += PLANNED_RATES["moves"] * MOVES_A_BLOCK * blocks / (1 << moving.bit_count())
-    return Lending(stops, tour, total)
+        sending += PLANNED.remap_nanoseconds(2, (moving & home).bit_count())
+        computing += PLANNED_RATES["moves"] * MOVES_A_BLOCK * blocks / (1 << moving.bit_count())
+    return Lending(stops, tour, computing + sending - _FURTHER_HIDDEN * min(computing, sending))
 
 
 def plan_lent_pass(

@@ -96,6 +96,7 @@ class StopBlocks:
         self.rows, self.columns = (BlockSide(side, layout, ownership) for side in (rows, columns))
         self._fixed = (1 << len(layout)) - 1 & ~self.rows.bits & ~self.columns.bits
         self._shard_bits = ownership.shard_bits
+        self._rank_bits = self._shard_bits + (ownership.shards // ownership.ranks).bit_length() - 1
         self._fixed_global = members_of(self._fixed >> self._shard_bits)
         self.families = extract_bits(np.arange(ownership.shards), self._fixed_global)
         """For each shard. Those of one family hold the same blocks between them."""
@@ -112,11 +113,11 @@ class StopBlocks:
         return extract_bits(blocks.fixed >> self._shard_bits, self._fixed_global)
 
     def in_order(self) -> BlockList:
-        """List all blocks so that any long run of them is spread evenly over the shards.
+        """List all blocks so that any long run of them is spread evenly over the ranks.
 
         Every second count holds half of each shard, and every fourth about a quarter.
         """
-        local = self._fixed & (1 << self._shard_bits) - 1
+        local = self._fixed & (1 << self._rank_bits) - 1
         far = subset_table(units(local & ~NEAR_BITS))
         near = subset_table(units(self._fixed & ~local) + units(local & NEAR_BITS))
         groups = [_far_apart(len(side.sizes)) for side in (self.rows, self.columns)]

@@ -46,7 +46,7 @@ class Deal(NamedTuple):
 
     def pair_of(self, number: int, pairs: int) -> int:
         """Return a round's pair of buffers. One that stays uses that of the round before it."""
-        return max(0, sum(own.travels for own in self.rounds[: number + 1]) - 1) % pairs
+        return (sum(own.travels for own in self.rounds[: number + 1]) - 1) % pairs
 
 
 def least_loan(stops: tuple[LentStop, ...], ownership: Ownership) -> Loan:
@@ -96,11 +96,15 @@ class _Dealer:
     def __init__(self, number: int, stop: StopBlocks, ownership: Ownership) -> None:
         self._number, self._stop, self._ownership = number, stop, ownership
         self._owners = ownership.locate(np.arange(ownership.shards))[0]
-        self._holders: list[list[int]] = [[] for _ in range(stop.families.max() + 1)]
+        holders: list[list[int]] = [[] for _ in range(stop.families.max() + 1)]
         for family, rank in sorted(
             {*zip(stop.families.tolist(), self._owners.tolist(), strict=True)}
         ):
-            self._holders[family].append(rank)
+            holders[family].append(rank)
+        numbers = {own: at for at, own in enumerate(dict.fromkeys(map(tuple, holders)))}
+        self._teams = list(numbers)
+        """The sets of ranks that hold a block between them."""
+        self._team_of = np.array([numbers[tuple(own)] for own in holders])
 
     def rounds(self, doubles: int, earlier: Ints) -> list[DealtRound]:
         """Find the fewest equal rounds that fit. `earlier` has what each rank has been dealt."""
@@ -122,26 +126,26 @@ class _Dealer:
             count += 1 + count // 8
 
     def _round(self, blocks: BlockList, totals: Ints) -> DealtRound:
-        sizes, families = self._stop.sizes(blocks), self._stop.families_of(blocks)
+        sizes, teams = self._stop.sizes(blocks), self._team_of[self._stop.families_of(blocks)]
         borrowers = np.zeros(len(sizes), np.int64)
-        order = np.lexsort((-sizes, families))
-        borrowers[order] = list(self._largest_first(sizes[order], families[order], totals))
+        order = np.lexsort((-sizes, teams))
+        borrowers[order] = list(self._largest_first(sizes[order], teams[order], totals))
         lent, borrowed = np.zeros((2, self._ownership.ranks), np.int64)
         np.add.at(lent, self._owners, self._stop.held(blocks))
         np.add.at(borrowed, borrowers, sizes)
-        travels = any(len(self._holders[family]) > 1 for family in np.unique(families))
+        travels = any(len(self._teams[team]) > 1 for team in np.unique(teams))
         return DealtRound(self._number, blocks, borrowers, lent, borrowed, travels)
 
-    def _largest_first(self, sizes: Ints, families: Ints, totals: Ints) -> Iterator[int]:
+    def _largest_first(self, sizes: Ints, teams: Ints, totals: Ints) -> Iterator[int]:
         """Yield for each block the holder with least to do: in this round, and then before it."""
         slowness: Floats = self._ownership.slowness
         times, before, each = [0.0] * len(totals), (totals * slowness).tolist(), slowness.tolist()
         queue, last = list[tuple[float, float, int]](), -1
-        for size, family in zip(sizes.tolist(), families.tolist(), strict=True):
-            if family != last:
-                queue = [(times[rank], before[rank], rank) for rank in self._holders[family]]
+        for size, team in zip(sizes.tolist(), teams.tolist(), strict=True):
+            if team != last:
+                queue = [(times[rank], before[rank], rank) for rank in self._teams[team]]
                 heapify(queue)
-            rank, last = queue[0][2], family
+            rank, last = queue[0][2], team
             times[rank] += size * each[rank]
             heapreplace(queue, (times[rank], before[rank], rank))
             yield rank
