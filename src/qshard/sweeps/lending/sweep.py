@@ -13,6 +13,7 @@ import numpy as np
 
 from qshard.arithmetic.lent import LentPass, LentStop
 from qshard.arrays import Floats, Ints
+from qshard.faults import memory_fault_point
 from qshard.kernels.hamiltonian.pieces import move_pieces
 from qshard.kernels.state.digest import KEY_MULTIPLIER
 from qshard.kernels.state.projection import project_grid
@@ -118,23 +119,29 @@ class LentSweep:
         return own
 
     def _start(self, work: Workspace, number: int, stage: RoundStage) -> Callable[[], None]:
-        tables, borrowing = self._tables(work.rank, number), work.loans.rounds[number].work
+        tables = self._tables(work.rank, number)
         match stage:
             case "lend":
                 self._move(work, number, work.psi, adds=False)
             case "send":
                 return self._exchange(work, number, tables.lent, tables.borrowed)
-            case "compute":
-                stop = self._stops[self._deal.rounds[number].stop]
-                blocks = zip(*(array.tolist() for array in tables.blocks), strict=True)
-                for start, block in zip(tables.starts.tolist(), blocks, strict=False):
-                    stop.compute(borrowing, start, block)
-                borrowing.note_copy(borrowing.psi[: tables.starts[-1]], -1)
+            case "compute" if tables.starts[-1]:
+                self._compute(work.loans.rounds[number].work, number, tables)
             case "return" if work.lam is not None:
                 return self._exchange(work, number, tables.borrowed, tables.lent)
             case "take back":
                 self._take_back(work, number)
         return lambda: None
+
+    def _compute(self, borrowing: Workspace, number: int, tables: RoundTables) -> None:
+        stop, used = self._stops[self._deal.rounds[number].stop], slice(tables.starts[-1])
+        memory_fault_point("memory.lent", borrowing.psi[used], vector="psi")
+        blocks = zip(*(array.tolist() for array in tables.blocks), strict=True)
+        for start, block in zip(tables.starts.tolist(), blocks, strict=False):
+            stop.compute(borrowing, start, block)
+        borrowing.note_copy(borrowing.psi[used], -1)
+        if borrowing.lam is not None:
+            memory_fault_point("memory.lent", borrowing.lam[used], vector="lam")
 
     def _exchange(
         self, work: Workspace, number: int, sent: Ints, received: Ints
