@@ -113,6 +113,8 @@ def while_psi_is_lent(lab: Lab) -> None:
         trainer = job.train(lab, demand=STOPPED)
         lab.await_steps(1)
         load.onlookers(lambda: job)
-        scripts.play(Scene(lab, Random(0), lambda: job, cluster.disk, cluster), FAULTS, trainer, load)
+        scripts.play(
+            Scene(lab, Random(0), lambda: job, cluster.disk, cluster), FAULTS, trainer, load
+        )
     job.finish(lab)
     cluster.shut_down()

@@ -1,12 +1,15 @@
 """psi lent to H's stops: right values, and the same bits on any ranks and in any memory."""
 
+import asyncio
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
 from qshard import codec
+from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.errors import CorruptionError
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
@@ -183,3 +186,24 @@ def test_a_rehearsal_and_a_request_leave_nothing_for_each_other(tmp_path):
         return outcome
 
     assert run_on_mesh(rehearse, [1, 1])[0].energy == outcomes(plan, 1)[0].energy
+
+
+def test_a_rehearsal_with_other_rounds_is_not_held_against_a_machine(tmp_path):
+    plan = lent_plan(*PLANS["one stop"])[1]
+
+    def group_with(spare_bytes):
+        program = Program(plan, placed(plan, 2, spare_bytes))
+
+        async def rehearse(_, params):
+            hashes = run_on_mesh(
+                lambda mesh: Worker(program, mesh, 1, tmp_path).rehearse(params), [1, 1]
+            )
+            return dict(enumerate(hashes))
+
+        granted = SimpleNamespace(placement=b"the same", spare_bytes=spare_bytes)
+        return SimpleNamespace(placed=granted, counts={}, rehearse=rehearse)
+
+    groups = group_with(0), group_with(AMPLE)
+    lean, roomy = (asyncio.run(KnownRehearsal.made_by(own, "", params_of(plan))) for own in groups)
+    assert lean.by_rank != roomy.by_rank
+    assert [lean.fits(group, "") for group in groups] == [True, False]

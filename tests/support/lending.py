@@ -27,7 +27,7 @@ def force_lending(monkeypatch, unturned):
 
     force_rotated_bases(monkeypatch)
     monkeypatch.setattr(lent_stops, "_fitting_stops", fitting)
-    monkeypatch.setattr(operator_planner, "_quickest", lent_stops.choose_lending)
+    monkeypatch.setattr(operator_planner, "_lending", lent_stops.choose_lending)
     monkeypatch.setattr(lent_stops, "MOVES_A_BLOCK", 0)
 
 

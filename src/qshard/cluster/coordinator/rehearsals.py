@@ -12,17 +12,18 @@ class KnownRehearsal(NamedTuple):
     """The hash of each rank of one placement of one plan, at these parameters."""
 
     plan_hash: str
-    placement: bytes
+    placement: tuple[bytes, int]
+    """With the spare memory, which decides what each message and each round holds."""
     params: Floats
     by_rank: dict[int, bytes]
 
     @classmethod
     async def made_by(cls, group: RankGroup, plan_hash: str, params: Floats) -> "KnownRehearsal":
         by_rank = await group.rehearse(list(group.counts), params)
-        return cls(plan_hash, group.placed.placement, params, by_rank)
+        return cls(plan_hash, _placement_of(group), params, by_rank)
 
     def fits(self, group: RankGroup, plan_hash: str) -> bool:
-        return (plan_hash, group.placed.placement) == (self.plan_hash, self.placement)
+        return (plan_hash, _placement_of(group)) == (self.plan_hash, self.placement)
 
     async def is_repeated_by(
         self, machines: Sequence[Machine], group: RankGroup, plan_hash: str
@@ -30,3 +31,7 @@ class KnownRehearsal(NamedTuple):
         if not self.fits(group, plan_hash):
             return False
         return (await group.rehearse(machines, self.params)).items() <= self.by_rank.items()
+
+
+def _placement_of(group: RankGroup) -> tuple[bytes, int]:
+    return group.placed.placement, group.placed.spare_bytes

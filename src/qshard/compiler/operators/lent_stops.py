@@ -25,8 +25,8 @@ from qshard.placement.passes.lent import MOVES_A_BLOCK
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, members_of
 
-_MOST_SHARE, _USUAL_SHARE = 0.36, 1 / 6
-"""Of a shard, in the largest block. Larger blocks could not be dealt evenly, in several rounds."""
+_MOST_SHARE = 0.36
+"""Of a rank's vector, in the largest block. A run needs two such blocks beside its vectors."""
 _BUFFERS = 4
 """Spare memory must hold so many largest blocks. A run goes on with half as many."""
 _TAIL_SHARE = 1 / 3
@@ -42,10 +42,16 @@ class Lending(NamedTuple):
     stops: list[LentStop]
     tour: RotatedTour
     nanoseconds: float
+    hidden: float
+    """So much more of that time is hidden by overlap than on a tour."""
 
 
-def useful_spare_doubles(shape: Shape, doubles: int) -> int:
-    """Round spare memory down, so that similar machines share their plans."""
+def useful_spare_doubles(shape: Shape, ranks: int, doubles: int) -> int:
+    """Return how much of a rank's spare memory counts. Similar machines then share their plans.
+
+    Blocks go by the ranks, however many more shards the plan has.
+    """
+    shape = replace(shape, global_bits=min(shape.global_bits, (ranks - 1).bit_length()))
     useful = min(doubles, int(_BUFFERS * _MOST_SHARE * (1 << shape.shard_bits)))
     ignored = max(0, useful.bit_length() - _SPARE_BITS)
     return useful >> ignored << ignored if rotated_tours.is_large_enough(shape) else 0
@@ -55,29 +61,27 @@ def choose_lending(
     found: Excitations, shape: Shape, home: int, spare_doubles: int
 ) -> Lending | None:
     """Return the quickest stops whose blocks fit, if the operator is nothing but a molecule."""
-    spins, shard = found.spins, 1 << shape.shard_bits
+    spins = found.spins
     modes = sum(spins) // (sum(spins) & -sum(spins))
     is_molecule = not (len(found.rest) or modes & modes + 1)
     if not (is_molecule and shape.global_bits and spins[1].bit_count() >= _FEWEST_MODES):
         return None
-    most = min(int(_MOST_SHARE * shard), spare_doubles // _BUFFERS)
+    most = spare_doubles // _BUFFERS
     options = [
         _priced(stops, shape, home)
         for rows, columns in (spins, spins[::-1])
-        for stops in _fitting_stops(rows, columns, home, most, int(_USUAL_SHARE * shard))
+        for stops in _fitting_stops(rows, columns, home, most)
     ]
-    return min(options, key=lambda option: option.nanoseconds, default=None)
+    return min(options, key=lambda option: option.nanoseconds - option.hidden, default=None)
 
 
-def _fitting_stops(
-    rows: int, columns: int, home: int, most: int, usual: int
-) -> Iterator[list[LentStop]]:
-    """Yield one stop, or else those that leave fewest rows unturned for blocks of a usual size."""
+def _fitting_stops(rows: int, columns: int, home: int, most: int) -> Iterator[list[LentStop]]:
+    """Yield one stop whose blocks fit, or else four, with blocks of half that size if possible."""
     sizes = range(rows.bit_count() // 3 + 1)
     for size in sizes:
         stops = _stops(rows, columns, home, size)
         largest = max(largest_block(stop.rows, stop.columns) for stop in stops)
-        if largest <= (min(most, usual) if 0 < size < sizes[-1] else most):
+        if largest <= (most // 2 if 0 < size < sizes[-1] else most):
             yield stops
             return
 
@@ -115,7 +119,7 @@ def _priced(stops: list[LentStop], shape: Shape, home: int) -> Lending:
         blocks = (len(stop.rows.bounds) - 1) * (len(stop.columns.bounds) - 1)
         sending += PLANNED.remap_nanoseconds(2, (moving & home).bit_count())
         computing += PLANNED_RATES["moves"] * MOVES_A_BLOCK * blocks / (1 << moving.bit_count())
-    return Lending(stops, tour, computing + sending - _FURTHER_HIDDEN * min(computing, sending))
+    return Lending(stops, tour, computing + sending, _FURTHER_HIDDEN * min(computing, sending))
 
 
 def plan_lent_pass(

@@ -31,9 +31,9 @@ from qshard.compiler.operators.flip_tiles import FlipGroup, fill_layout, plan_gr
 from qshard.compiler.operators.lent_stops import Lending, choose_lending, plan_lent_pass
 from qshard.compiler.operators.parity_frames import ModePass, ParityAxes, in_parity_frames
 from qshard.compiler.operators.rotated_tours import (
-    RotatedTour,
     choose_rotated_tour,
     is_large_enough,
+    tour_nanoseconds,
 )
 from qshard.compiler.operators.rotated_visits import plan_visits
 from qshard.compiler.operators.tile_order import PlacedTile
@@ -139,7 +139,7 @@ def home_gain(
     operator: PauliSum, shape: Shape, home: int, unit: float, spare_doubles: int
 ) -> HomeGain:
     """Compare `home` with one that has a whole spin local, and so can be a stop of the tour."""
-    if not (shape.global_bits and is_large_enough(shape)):
+    if not (shape.global_bits and (spare_doubles or is_large_enough(shape))):
         return HomeGain()
     basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
     if basis_change or not (found := _real_molecule(terms, shape, unit)):
@@ -148,8 +148,14 @@ def home_gain(
     if not all(home & spin for spin in spins) or spins[1].bit_count() < shape.global_bits:
         return HomeGain()
     aligned = sum(units(spins[1])[: shape.global_bits])
-    usual, better = (_quickest(found, shape, own, spare_doubles) for own in (home, aligned))
-    gain = usual.nanoseconds - better.nanoseconds if usual and better else 0.0
+    if (lending := _lending(found, shape, aligned, spare_doubles)) and (
+        usual := choose_lending(found, shape, home, spare_doubles)
+    ):
+        gain = usual.nanoseconds - lending.nanoseconds
+    elif tour := choose_rotated_tour(found, shape, aligned):
+        gain = tour_nanoseconds(found, shape, home) - tour.nanoseconds
+    else:
+        return HomeGain()
     return HomeGain(tuple(spins), gain) if gain > _LEAST_HOME_GAIN else HomeGain()
 
 
@@ -161,24 +167,21 @@ def _real_molecule(terms: Terms, shape: Shape, unit: float) -> Excitations | Non
     return found if len(found.parts) == 1 and len(found.doubles) > _fewest_doubles(shape) else None
 
 
-def _quickest(
-    found: Excitations, shape: Shape, home: int, spare_doubles: int
-) -> RotatedTour | Lending | None:
-    """Choose between the ways through rotated bases, unless electron passes beat the tour."""
-    if not (tour := choose_rotated_tour(found, shape, home)):
+def _lending(found: Excitations, shape: Shape, home: int, spare_doubles: int) -> Lending | None:
+    """Return the stops to lend psi to, if that is quicker than any tour."""
+    if not (best := choose_lending(found, shape, home, spare_doubles)):
         return None
-    lending = choose_lending(found, shape, home, spare_doubles)
-    return lending if lending and lending.nanoseconds < tour.nanoseconds else tour
+    return best if best.nanoseconds - best.hidden < tour_nanoseconds(found, shape, home) else None
 
 
 def _lent(
     terms: Terms, shape: Shape, home: int, unit: float, spare_doubles: int
 ) -> tuple[LentPass, float] | None:
     """Return the pass that lends psi, with its clean-up, if that is the quickest way."""
-    if not (is_large_enough(shape) and (found := _real_molecule(terms, shape, unit))):
+    found = _real_molecule(terms, shape, unit)
+    if not (found and (lending := _lending(found, shape, home, spare_doubles))):
         return None
-    chosen = _quickest(found, shape, home, spare_doubles)
-    return plan_lent_pass(found, chosen, shape, home, unit) if isinstance(chosen, Lending) else None
+    return plan_lent_pass(found, lending, shape, home, unit)
 
 
 def _fewest_doubles(shape: Shape) -> int:

@@ -85,15 +85,9 @@ def choose_rotated_tour(found: Excitations, shape: Shape, home: int) -> RotatedT
     if not is_large_enough(shape):
         return None
     flips, spins = found.flips, found.spins
-    weights = np.where(np.bitwise_count(flips) == 4, 1, HOP_EXCITATIONS)
-    parities = spins[: shape.global_bits] if can_hold_parities(found, home) else []
-    usual = [*usual_stops(found, spins, shape, len(parities), home), home]
+    parities, usual = _usual_tour(found, shape, home)
     usual_sent = _sent(usual, len(parities))
-
-    def direct_nanoseconds(chosen: NDArray[np.bool_] | slice) -> float:
-        return PLANNED_RATES["excitations"] * int(weights[chosen].sum())
-
-    best, least = None, direct_nanoseconds(slice(None)) + PLANNED.sent_nanoseconds * usual_sent
+    best, least = None, _electron_nanoseconds(flips, parities, usual)
     for rows, columns in spins, spins[::-1]:
         for stops in *_own_stops(rows, columns, shape, len(parities), home), usual:
             handicap = _NEAR_TIE_VECTORS * (stops is usual)
@@ -103,10 +97,32 @@ def choose_rotated_tour(found: Excitations, shape: Shape, home: int) -> RotatedT
                 continue
             for tour in _with_visits(RotatedTour(stops, parities, rows, columns, []), shape):
                 total = rotated_nanoseconds(tour) + PLANNED.sent_nanoseconds * (sent + handicap)
-                total += _LEFTOVER_FACTOR * direct_nanoseconds(~tour.holds(flips))
+                total += _LEFTOVER_FACTOR * _direct_nanoseconds(flips[~tour.holds(flips)])
                 if total < least:
                     best, least = tour._replace(nanoseconds=total), total
     return best
+
+
+def tour_nanoseconds(found: Excitations, shape: Shape, home: int) -> float:
+    """Estimate the time of the quickest tour for one double, with or without rotated bases."""
+    if tour := choose_rotated_tour(found, shape, home):
+        return tour.nanoseconds
+    return _electron_nanoseconds(found.flips, *_usual_tour(found, shape, home))
+
+
+def _usual_tour(found: Excitations, shape: Shape, home: int) -> tuple[list[int], list[int]]:
+    """Return the global parities and the stops that electron passes would have."""
+    parities = found.spins[: shape.global_bits] if can_hold_parities(found, home) else []
+    return parities, [*usual_stops(found, found.spins, shape, len(parities), home), home]
+
+
+def _direct_nanoseconds(flips: Ints) -> float:
+    weights = np.where(np.bitwise_count(flips) == 4, 1, HOP_EXCITATIONS)
+    return PLANNED_RATES["excitations"] * int(weights.sum())
+
+
+def _electron_nanoseconds(flips: Ints, parities: list[int], stops: list[int]) -> float:
+    return _direct_nanoseconds(flips) + PLANNED.sent_nanoseconds * _sent(stops, len(parities))
 
 
 def _sent(stops: Sequence[int], parities: int) -> float:
