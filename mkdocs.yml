@@ -83,6 +83,7 @@ nav:
       - internals/remapping.md
       - internals/sector-sweeps.md
       - internals/schedule.md
+      - internals/lending.md
       - internals/kept-states.md
       - internals/exchange.md
       - internals/protocol.md

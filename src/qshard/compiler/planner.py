@@ -248,7 +248,7 @@ class Planner:
                 is_surely_quicker = self.halving.judge_even_tour(shape)
                 even = self._plan(replace(shape, is_even=True))
                 return [even] if is_surely_quicker else [self._plan(shape), even]
-        return [self._roomy_plan(shape)]
+        return [self._roomy_plan(shape, ranks)]
 
     def _even_plan(self, ranks: int) -> Plan:
         """Plan even storage, whatever it costs."""
@@ -268,8 +268,8 @@ class Planner:
         splits = promising_splits(shapes, ranks, swept, flips, self.vectors)
         return splits[:1] if self.storage == "half" else splits  # It is often the third to plan.
 
-    def _roomy_plan(self, shape: Shape) -> Plan:
-        spare = 0 if shape.sector else useful_spare_doubles(shape, self._spare_doubles)
+    def _roomy_plan(self, shape: Shape, ranks: int) -> Plan:
+        spare = 0 if shape.sector else useful_spare_doubles(shape, ranks, self._spare_doubles)
         return self._plan(shape, spare) if spare else self._plan(shape)
 
     def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:

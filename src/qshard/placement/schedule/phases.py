@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs, Rates
 from qshard.placement.hops import HopChooser
-from qshard.placement.lending.rounds import deal_of
 from qshard.placement.moves import (
     Action,
     AnyUpkeep,
@@ -29,13 +28,13 @@ from qshard.placement.moves import (
     SpinSwap,
     Upkeep,
     phase_of,
-    stages_of,
 )
 from qshard.placement.passes.row import Site, single_passes
 from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.schedule.cuts import cuts_of
 from qshard.placement.schedule.queues import schedule
+from qshard.placement.schedule.rounds import lent_tasks
 from qshard.placement.schedule.tasks import Buffer, Instruction, Task, Wait, WorkSchedule
 from qshard.placement.timing import Workload
 from qshard.placement.walk import PlacedPhase
@@ -125,7 +124,7 @@ class PhaseScheduler:
                 yield self._move(action, phase)
                 continue
             if phase.lent_stops:
-                yield from self._lent_rounds(action, phase)
+                yield from lent_tasks(action, phase, self.workload, self._costs)
                 continue
             every = single_passes(action, phase)
             for run in (list(run) for _, run in groupby(every, partial(_is_direct, phase=phase))):
@@ -135,21 +134,6 @@ class PhaseScheduler:
                     yield self._direct_run(replace(run[0], stop=run[-1].stop), phase, flips)
                 else:
                     yield from (self._pass(one, phase) for one in run)
-
-    def _lent_rounds(self, run: PassRange, phase: Phase) -> Iterator[Task[Action]]:
-        """Make a task of each stage. Rounds keep to their buffers, and are added in order."""
-        dealt, pairs = deal_of(run, phase, self._ownership), run.loan.pairs if run.loan else 1
-        for number, own in enumerate(dealt.rounds):
-            pair = Buffer(f"pair {dealt.pair_of(number, pairs)}")
-            share = max(int(own.lent.max()), int(own.borrowed.max())) / self._doubles
-            for stage in stages_of(own.travels):
-                action = LentRound(run, number, stage)
-                if stage in ("send", "return"):
-                    idle = share * self._costs.idle_nanoseconds
-                    yield Task(action, (pair,), link_nanoseconds=idle)
-                else:
-                    nanoseconds = self.workload.nanoseconds(action, phase)
-                    yield Task(action, (pair, Buffer(stage)), nanoseconds=nanoseconds)
 
     def _task(
         self, action: Remap | Shuffle | PassRange, phase: Phase, touched: int, depth: int

@@ -1,0 +1,1 @@
+# Home as a stop, and lending psi
