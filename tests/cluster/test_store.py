@@ -1,8 +1,11 @@
 """A cluster that lives in a folder or a bucket, with real nodes."""
 
+import secrets
 import shutil
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from functools import partial
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -10,13 +13,17 @@ from msgspec.structs import replace
 import qshard
 from qshard.cluster.admin import moving
 from qshard.cluster.client import Client
+from qshard.cluster.client.leader import Leader
 from qshard.cluster.coordinator.election import Lease
 from qshard.cluster.node.main import run_node
+from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.seats import SeatFinder
+from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError
 from qshard.storage.backends import open_any_ledger, shared_shards
 from qshard.storage.ledger import LEASE_LOG
 from qshard.storage.register import Register
+from qshard.storage.store.opening import open_bucket
 from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
 from tests.cluster.test_saved_positions import ForcedSave, went_on
 from tests.support.clusters import (
@@ -82,6 +89,74 @@ def test_a_run_outlives_every_machine_and_disk(cluster):
     assert [cluster.nodes.pop(index).wait(60) for index in (2, 3, 4)] == [0, 0, 0]
     with qshard.Connection(cluster.path, offline=True) as offline:
         assert qshard.status("run", cluster=offline).step == len(steps_in(seen))
+
+
+def snapshot_of(cluster):
+    """Return a function that puts the store back as it now is."""
+    location = cluster.file.store.location
+    if not cluster.file.store.is_bucket:
+        copy = Path(shutil.copytree(location, cluster.folder / secrets.token_hex(4)))
+        return lambda: (shutil.rmtree(location), copy.rename(location))
+    bucket = open_bucket(location, 60)
+
+    def keys():
+        tops = "cluster", "names", "runs", "shards"
+        return [f"{top}/{key}" for top in tops for key in bucket.listing(top)]
+
+    objects = {key: bucket.get(key).data for key in keys()}
+
+    def put_back():
+        for key in keys():
+            bucket.delete(key)
+        for key, data in objects.items():
+            bucket.put(key, data)
+
+    return put_back
+
+
+def rolled_back_by_a_step(cluster):
+    """Return a function that puts the latest copy back. Node 0 and the client know of step 4."""
+    copies = []
+    for steps in 3, 4:
+        cluster.start(0)
+        list(train(cluster.client, "a", steps, ranks=1))
+        cluster.kill(0)
+        copies.append(snapshot_of(cluster))
+    copies[0]()
+    return copies[1]
+
+
+def test_a_node_refuses_a_store_that_has_gone_back_until_the_latest_copy_is_there(cluster):
+    put_latest_back = rolled_back_by_a_step(cluster)
+    with Client(cluster.path, offline=True) as reader:
+        assert reader.status("a").step == 3 and "n0 has seen later entries" in reader.doubt
+    cluster.start(1)  # It knows no better.
+    cluster.launch(0)
+    eventually(lambda: logged("waiting for the ledger: .* known to node n0. Put the store's"))
+    with closing(Leader(cluster.file)) as stranger:
+        eventually(lambda: is_turned_away(stranger) and "known to node n0" in stranger.trouble)
+    cluster.kill(0, 1)
+    put_latest_back()
+    cluster.start(0, 1)
+    assert cluster.client.status("a").step == 4
+
+
+def test_a_client_refuses_a_store_that_has_gone_back_until_an_operator_accepts_it(cluster):
+    rolled_back_by_a_step(cluster)
+    cluster.replace_all(1, 2)
+    with ThreadPoolExecutor(1) as pool:
+        asking = pool.submit(cluster.client.status, "a")
+        advice = r"waiting for the ledger: .*known to a client.* those steps, create (\S+)"
+        word = eventually(lambda: asking.done() or logged(advice))
+        assert not asking.done()
+        Path(word[1]).touch()
+        assert asking.result().step == 3
+
+
+def is_turned_away(leader):
+    with suppress(OSError):
+        return not leader.ask_once(calls.Survey(), ClusterStatus)
+    return True
 
 
 def test_a_step_goes_on_from_its_position_when_all_machines_are_new(cluster, arm):

@@ -39,6 +39,8 @@ from qshard.storage.retention import Retention, collect_garbage
 from qshard.storage.spare_room import require_room_for_positions
 from qshard.storage.tally import LogTally
 
+POSITION_NOTE = "cluster/leader/position"
+"""In a ledger's folder: the last position, in case the log `cluster/position` is lost."""
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
@@ -329,8 +331,7 @@ class DirectoryLedger:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder.absolute()
-        self.position_file: Path | None = self._folder / "cluster" / "leader" / "position"
-        """Has the last position, in case the log `cluster/position` is lost."""
+        self.position_file: Path | None = self._folder / POSITION_NOTE
         with disk_access("create", folder):
             make_folder(self._folder, mode=0o700)
 

@@ -133,6 +133,9 @@ class Log(Protocol):
 class Ledger(Protocol):
     """The logs of one cluster. Each `Log` that it returns may be used by a thread of its own."""
 
+    position_file: Path | None
+    """Where the last position can be noted outside every log, if anywhere."""
+
     def run_log(self, name: str) -> Log:
         """That of a run's name. It is never removed, so none of its numbers comes again."""
 
@@ -152,7 +155,7 @@ class Ledger(Protocol):
 
 
 class StoreLedger(Ledger, Protocol):
-    """The ledger of a store, which is known by its label. Nothing else vouches for it."""
+    """The ledger of a store, which is known by its label."""
 
     def read_label(self) -> str | None:
         """Read the identity of the cluster that this store belongs to, if any."""
@@ -169,9 +172,6 @@ class StoreLedger(Ledger, Protocol):
 
 class WitnessedLedger(Ledger, Protocol):
     """The ledger of a cluster with fixed coordinators, which they compare with what they knew."""
-
-    position_file: Path | None
-    """Where the last position can be noted outside every log, if anywhere."""
 
     def log_ends(self) -> dict[Path, int | None]:
         """Find the newest entry's number of each log that can be written while others cannot."""

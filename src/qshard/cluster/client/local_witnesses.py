@@ -4,15 +4,15 @@ from contextlib import suppress
 from pathlib import Path
 
 from qshard.cluster.coordinator.alarm import OVERRIDE_LOG, read_override
-from qshard.cluster.coordinator.ledger_positions import CountedPositions
+from qshard.cluster.coordinator.ledger_positions import BarePositions
 from qshard.cluster.coordinator.witnesses import mark_of
 from qshard.cluster.etcd.witness import POSITION_FILE, recall
-from qshard.storage.ledger import NOWHERE, UnreadableError, WitnessedLedger
+from qshard.storage.ledger import NOWHERE, Ledger, UnreadableError
 from qshard.wire.cluster_file import ClusterFile
 
 
-def doubt_about(ledger: WitnessedLedger, cluster: ClusterFile) -> str:
-    """Say why a folder or a site's etcd may have gone back, if a node's folder shows that."""
+def doubt_about(ledger: Ledger, cluster: ClusterFile) -> str:
+    """Say why a ledger may have gone back, if a node's folder shows that."""
     files: list[Path] = []
     with suppress(OSError):  # Whoever may read the ledger need not be let into the nodes' folders.
         files = sorted(Path(cluster.data_folder).glob(f"*/{POSITION_FILE}"))
@@ -24,7 +24,7 @@ def doubt_about(ledger: WitnessedLedger, cluster: ClusterFile) -> str:
     if not heard:
         return ""
     try:
-        reading = CountedPositions(ledger).peek()
+        reading = BarePositions(ledger).peek()
     except UnreadableError as error:
         return str(error)
     silenced_before = read_override(ledger.cluster_log(OVERRIDE_LOG)).value or 0

@@ -10,9 +10,8 @@ from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.standing import StandingBackend
 from qshard.cluster.protocol import calls, records
 from qshard.errors import InputError
-from qshard.storage.backends import open_ledger, require_reachable
+from qshard.storage.backends import open_any_ledger, require_reachable
 from qshard.storage.ledger import Log, checked_name
-from qshard.storage.store.opening import open_store
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 
 R = TypeVar("R")
@@ -30,10 +29,7 @@ class OfflineBackend(StandingBackend):
         """Why what was read may lack confirmed steps."""
         self._file, self._held = cluster, ExitStack()
         self._find: Callable[[str], tuple[Log, str]]
-        if cluster.store:
-            store = open_store(cluster.store, cluster.timeouts)
-            self._find = lambda name: (store.run_log(name), "")
-        elif isinstance(cluster.ledger, OwnEtcd):
+        if isinstance(cluster.ledger, OwnEtcd):
             from qshard.cluster.etcd.offline_copy import StoppedLedger
 
             with ExitStack() as stack:
@@ -48,7 +44,7 @@ class OfflineBackend(StandingBackend):
         """Open the ledger anew, since a child must not share its parent's connections."""
         from qshard.cluster.client.local_witnesses import doubt_about  # TLS takes long to import.
 
-        ledger, self._held = open_ledger(self._file), ExitStack()
+        ledger, self._held = open_any_ledger(self._file), ExitStack()
         self._held.callback(ledger.close)
         doubt = cache(lambda: doubt_about(ledger, self._file))
         self._find = lambda name: (ledger.run_log(name), doubt())

@@ -26,7 +26,7 @@ from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
 from qshard.storage.etcd.generation_record import GenerationRecord
-from qshard.storage.ledger import NOWHERE, DamagedError, Log, UnavailableError, WitnessedLedger
+from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, Log, UnavailableError
 from qshard.storage.register import Register
 from qshard.storage.spare_room import has_spare_room
 from qshard.wire import clock
@@ -53,7 +53,7 @@ class Alarm:
     def __init__(
         self,
         settings: NodeSettings,
-        ledger: WitnessedLedger,
+        ledger: Ledger,
         positions: LedgerPositions,
         witnesses: Witnesses,
     ) -> None:
@@ -124,6 +124,22 @@ class Alarm:
             seen = stamped(seen, max(override, last.stamp + 1, _stamp_now()))
         self._checked = record, seen, position
 
+    async def await_consent(self) -> None:
+        """Wait, as the holder of the lease, until no witness objects to the ledger."""
+        told = ""
+        while True:
+            try:
+                await asyncio.to_thread(self.check)
+                await asyncio.to_thread(self._check_as_leader)
+            except QshardError as error:
+                self.complaint = str(error)
+            else:
+                self.complaint = ""
+                return
+            if self.complaint != told:
+                log.warning("waiting for the ledger: %s", told := self.complaint)
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+
     async def admits(self, witness: str, seen: Testimony) -> bool:
         """Whether the leader may serve this witness. If its ledger falls short, its term ends."""
         is_held = await self._comes_to_hold(witness, seen)
@@ -153,13 +169,14 @@ class Alarm:
         return is_covered
 
     async def keep_checking(self, record: Callable[[Testimony], Awaitable[None]]) -> NoReturn:
-        """Check at each heartbeat and on demand, for as long as this coordinator leads.
+        """Check at intervals and on demand, for as long as this coordinator leads.
 
         A check for news ends only once `record` has had the nodes write its result down.
         """
         thread, loop = ThreadPoolExecutor(1), asyncio.get_running_loop()
+        resting_s = self._positions.resting_heartbeats * self._timeouts.heartbeat_s
         while True:
-            await clock.wait_for(self._is_wanted, self._timeouts.heartbeat_s)
+            await clock.wait_for(self._is_wanted, resting_s)
             has_news, self._has_news = self._has_news, False
             self._is_wanted.clear()
             # It may go back under a leader, whose followers show nothing until they reconnect.
@@ -210,7 +227,7 @@ class Alarm:
         names = self._witnesses.objection(
             lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
         )
-        self._ledger.lower_tallies()
+        self._positions.accept_runs()
         # Another leader's clock may have been ahead of this one's.
         shown = (seen.stamp for _, seen in self._witnesses.testimonies())
         register.store(1 + max(before, _stamp_now(), *shown))

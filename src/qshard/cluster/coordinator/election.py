@@ -171,6 +171,9 @@ class Election:
     async def set_queue(self, queue: tuple[str, ...]) -> None:
         """Raises unless this coordinator still leads, and the next one will find this queue."""
 
+    async def dismiss_standbys(self) -> None:
+        """Do nothing, unless this coordinator has appointed them."""
+
     async def skip_to(self, term: int) -> None:
         """End this leadership, so that the next has a later term. Raises unless it still leads."""
         await self.set_queue(self.lease.queue)

@@ -1,7 +1,7 @@
 """How far a ledger has got, in terms by which a witness can later tell that it has gone back.
 
 The cluster's own etcd has its Raft log and its generations for that. Any other ledger gets a log
-to which the leader adds an entry at each heartbeat, and before it reports anything.
+to which the leader adds an entry now and then, and before it reports anything.
 """
 
 import secrets
@@ -20,6 +20,7 @@ from qshard.storage.ledger import (
     NOWHERE,
     DamagedError,
     FencedError,
+    Ledger,
     Position,
     UnavailableError,
     UnreadableError,
@@ -37,15 +38,23 @@ _NEW, _UPGRADED_EMPTY, _UPGRADED_WITH_RUNS = "wxy"
 class LedgerPositions(Protocol):
     """Tells the alarm where a ledger stands."""
 
+    resting_heartbeats: int
+    """Between two of the leader's checks, while nobody asks for one."""
+
     def read(self) -> tuple[GenerationRecord, Position]:
         """Read the record of generations, and the position in the present one."""
 
     def advance(self) -> None:
         """Make the next reading cover all that is committed. Only one thread may call this."""
 
+    def accept_runs(self) -> None:
+        """Accept every run as it now is, even if it has gone back."""
+
 
 class RaftPositions:
     """The `LedgerPositions` of the cluster's own etcd, whose record `read_record` reads."""
+
+    resting_heartbeats = 1
 
     def __init__(
         self, ledger: WitnessedLedger, read_record: Callable[[], GenerationRecord | None]
@@ -65,6 +74,9 @@ class RaftPositions:
 
     def advance(self) -> None:
         """Do nothing, since each commit moves the position."""
+
+    def accept_runs(self) -> None:
+        self._ledger.lower_tallies()
 
 
 class CountedRecord(GenerationRecord, frozen=True):
@@ -111,10 +123,16 @@ class _GenerationNote(Struct, frozen=True):
         return replace(self.record.succeeded_at((term, sys.maxsize)), term=term + 1)
 
 
-class CountedPositions:
-    """The `LedgerPositions` of a folder or a site's etcd."""
+class BarePositions:
+    """The `LedgerPositions` of a ledger that has only its logs, as a store does.
 
-    def __init__(self, ledger: WitnessedLedger) -> None:
+    It gets its identity after its first lease, so an emptied one counts as its own past.
+    """
+
+    resting_heartbeats = 20
+    """A check is five requests, and a bucket charges for each."""
+
+    def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._own = self._open()
         self._note_file = ledger.position_file
@@ -122,12 +140,6 @@ class CountedPositions:
         """Where the ledger's other logs ended when `advance` began to fail."""
         self._noted = ""
         """The last generation that this object has seen to be in the log `generation`."""
-
-    def found(self) -> None:
-        """Give a new ledger its identity. Call this before the first lease is written."""
-        if not self._was_led():
-            with suppress(FencedError):
-                self._store(self._open(), self._recovered() or _first_record(_NEW))
 
     def read(self) -> tuple[GenerationRecord, Position]:
         while not (record := _intact_record(register := self._open())):
@@ -172,8 +184,11 @@ class CountedPositions:
                     raise
                 return
 
+    def accept_runs(self) -> None:
+        """Do nothing, since no run is refused by itself."""
+
     def _store(self, register: Register[CountedRecord], record: CountedRecord) -> None:
-        """Add an entry, and note outside the log its position, or in etcd only its generation."""
+        """Add an entry. Note its position in a file, or else its generation in another log."""
         register.store(record)
         if self._note_file:
             with suppress(OSError):
@@ -203,16 +218,37 @@ class CountedPositions:
         return CountedRecord(generation, forgotten=last.position, term=term + 1)
 
     def _has_rest_gone_on(self) -> bool:
-        lease = max(self._ledger.cluster_log("leader").entries(), default=-1)
-        ends = lease, self._ledger.log_ends()
+        ends = self._other_ends()
         self._ends_at_failure = self._ends_at_failure or ends
         return ends != self._ends_at_failure
+
+    def _other_ends(self) -> tuple[object, ...]:
+        return (max(self._ledger.cluster_log("leader").entries(), default=-1),)
 
     def _was_led(self) -> bool:
         return bool(self._ledger.cluster_log("leader").entries())
 
     def _open(self) -> Register[CountedRecord]:
         return Register(self._ledger.cluster_log("position"), CountedRecord)
+
+
+class CountedPositions(BarePositions):
+    """The `LedgerPositions` of a folder or a site's etcd, with fixed coordinators."""
+
+    resting_heartbeats = 1
+    _ledger: WitnessedLedger
+
+    def found(self) -> None:
+        """Give a new ledger its identity. Call this before the first lease is written."""
+        if not self._was_led():
+            with suppress(FencedError):
+                self._store(self._open(), self._recovered() or _first_record(_NEW))
+
+    def accept_runs(self) -> None:
+        self._ledger.lower_tallies()
+
+    def _other_ends(self) -> tuple[object, ...]:
+        return *super()._other_ends(), self._ledger.log_ends()
 
 
 def _first_record(origin: str) -> CountedRecord:

@@ -8,19 +8,25 @@ import logging
 import os
 import socket
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
+from msgspec.structs import replace
+
 from qshard import __version__, codec
-from qshard.cluster.coordinator.alarm import Alarm
+from qshard.cluster.coordinator.alarm import Alarm, RolledBackError
 from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.clones import CloneGuard
 from qshard.cluster.coordinator.election import Election, LedgerElection
 from qshard.cluster.coordinator.failure import NotYetError
-from qshard.cluster.coordinator.ledger_positions import CountedPositions, RaftPositions
+from qshard.cluster.coordinator.ledger_positions import (
+    BarePositions,
+    CountedPositions,
+    RaftPositions,
+)
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.outbox import Outbox
 from qshard.cluster.coordinator.recording import record_on_most
@@ -144,15 +150,30 @@ class CoordinatorProcess:
         )
         self._started_at = clock.now()
         beating = keep_alive_until_hangup(supervisor, self._timeouts.heartbeat_s)
+        if not self._settings.private:
+            recorded = await asyncio.to_thread(recall, Path(self._settings.folder, POSITION_FILE))
+            self._witnesses.hear(f"node {self._settings.name}", recorded)
         leading = self._lead_store(cluster.store) if cluster.store else self._lead()
         await self._exit_after_first(beating, self._send_periodically(), leading)
 
     async def _lead_store(self, store: Store) -> NoReturn:
-        """Lead a cluster whose store alone decides. It has no witnesses, tallies or clones."""
+        """Lead a cluster that lives in a store.
+
+        A coordinator that objects to the store holds the lease all the same, and serves nobody.
+        So clients find it and hear why, and no node that knows less can lead.
+        """
+        node = self._settings
         ledger = await asyncio.to_thread(self._open_store, store, self._timeouts)
-        self._election = StoreElection(ledger, self._settings, self._agents.__len__, self._tell_all)
-        await self._election.win(self._agents.values(), partial(require_store, store, ledger))
-        await self._hold(ledger)
+        election = StoreElection(ledger, node, self._agents.__len__, self._tell_all)
+        alarm = Alarm(node, ledger, BarePositions(ledger), self._witnesses)
+        self._election, self._alarm = election, alarm
+        alarm.inherit_objection()
+
+        async def lead() -> None:
+            await election.win(self._agents.values(), partial(require_store, store, ledger))
+            await self._hold(ledger, first=alarm.await_consent())
+
+        await self._exit_after_first(alarm.keep_obeying(), lead())
 
     async def _lead(self) -> None:
         cluster, index = self._settings.cluster, self._settings.coordinator
@@ -164,8 +185,6 @@ class CoordinatorProcess:
         leases = ledger.cluster_log(LEASE_LOG)
         self._election = LedgerElection(leases, index, rivals, reach, self._timeouts)
         node = self._settings
-        recorded = await asyncio.to_thread(recall, Path(node.folder, POSITION_FILE))
-        self._witnesses.hear(f"node {node.name}", recorded)
         if isinstance(cluster.ledger, OwnEtcd):
             await self._lead_own_etcd(ledger)
         proof = self._proof = SharingProof(cluster, index, ledger, Path(node.folder))
@@ -209,7 +228,13 @@ class CoordinatorProcess:
         await self._election.win(self._agents.values(), prepare)
         await self._exit_after_first(self._hold(ledger, clones), _note_runs(ledger))
 
-    async def _hold(self, ledger: Ledger | None, clones: CloneGuard | None = None) -> NoReturn:
+    async def _hold(
+        self,
+        ledger: Ledger | None,
+        clones: CloneGuard | None = None,
+        first: Awaitable[None] | None = None,
+    ) -> NoReturn:
+        """Renew the lease, and do a leader's duties once `first` has ended."""
         election, membership = self._election, Membership(self._timeouts, self._heard_at)
         membership.listening_since = max(self._started_at, election.known_since)
         membership.expected = election.last_reach
@@ -222,19 +247,29 @@ class CoordinatorProcess:
             lambda: (self._supervisors.members, self._trouble),
             self._owner,
         )
-        duties = [
-            election.hold(membership, handler.scheduler.health),
-            membership.await_successor(),
-            self._schedule(election.lease.term, membership, handler),
-        ]
-        if ledger:
-            duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
-        if ledger and clones and isinstance(election, LedgerElection):
-            duties.append(clones.keep_noting(ledger, self._owner, election, membership))
-        if self._alarm:
-            record = partial(record_on_most, membership, self._timeouts.heartbeat_s)
-            duties.append(self._alarm.keep_checking(record))
-        await self._exit_after_first(*duties)
+
+        async def serve() -> None:
+            if first:
+                await first
+            term = election.lease.term
+            duties = [membership.await_successor(), self._schedule(term, membership, handler)]
+            if ledger:
+                duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
+            if ledger and clones and isinstance(election, LedgerElection):
+                duties.append(clones.keep_noting(ledger, self._owner, election, membership))
+            if self._alarm:
+                duties.append(self._keep_checking(self._alarm, membership))
+            await self._exit_after_first(*duties)
+
+        await self._exit_after_first(election.hold(membership, handler.scheduler.health), serve())
+
+    async def _keep_checking(self, alarm: Alarm, membership: Membership) -> NoReturn:
+        record = partial(record_on_most, membership, self._timeouts.heartbeat_s)
+        try:
+            await alarm.keep_checking(record)
+        except RolledBackError:
+            await self._election.dismiss_standbys()
+            raise
 
     async def _schedule(self, term: int, membership: Membership, handler: CallHandler) -> None:
         log.info("leads in term %d", term)
@@ -271,12 +306,12 @@ class CoordinatorProcess:
         while True:
             await asyncio.sleep(timeouts.heartbeat_s)
             is_halved = may_halve and len(self._agents) > _MOST_TOLD_AT_ONCE
-            keep_alive = codec.encode(self._keep_alive)
-            messages = dict.fromkeys([*self._agents, *self._callers], keep_alive)
+            word = self._keep_alive
+            messages = dict.fromkeys([*self._agents, *self._callers], codec.encode(word))
             # The leader's machines are the ledger's witnesses.
-            position = self._alarm and codec.encode(orders.Record(self._alarm.testimony))
+            position = codec.encode(replace(word, seen=self._alarm and self._alarm.testimony))
             for machine in self._leading[0].machines.values() if self._leading else ():
-                messages[machine.channel] = position or keep_alive
+                messages[machine.channel] = position
                 if machine.is_cadence_halved != is_halved:
                     machine.is_cadence_halved = is_halved
                     machine.channel.post(orders.Cadence(is_halved))

@@ -66,6 +66,7 @@ class StoreElection(LedgerElection):
         self._rally: _Rally | None = None
         """The last one read that is for the present term."""
         self._is_rallying = False
+        self._most_standbys = STANDBYS
         self._seats: tuple[Endpoint, ...] = ()
         self._on_duty_at = -math.inf
         """When the store last showed that this coordinator leads or stands by."""
@@ -104,6 +105,13 @@ class StoreElection(LedgerElection):
     async def set_queue(self, queue: tuple[str, ...]) -> None:
         await super().set_queue(queue)
         self._publish(self.lease.seats, is_on_duty=True)
+
+    async def dismiss_standbys(self) -> None:
+        """Leave the lease to this node's next coordinator, which then has `lease_s` to start."""
+        self._most_standbys, self.lease = 0, replace(self.lease, seats=(self._seat,))
+        with suppress(QshardError, TimeoutError):
+            async with asyncio.timeout(self._timeouts.heartbeat_s):
+                await self.set_queue(self.lease.queue)
 
     async def _watch(
         self,
@@ -197,7 +205,7 @@ class StoreElection(LedgerElection):
             for machine in membership.machines.values()
             if (seat := machine.hello.seat) and seat != self._seat
         ]
-        standbys = sorted(seat for *_, seat in sorted(ranked)[:STANDBYS])
+        standbys = sorted(seat for *_, seat in sorted(ranked)[: self._most_standbys])
         self.lease = replace(self.lease, seats=(self._seat, *standbys))
 
     def _pause_s(self, seen: Lease) -> float:

@@ -68,11 +68,13 @@ class Witnesses:
 
     def advice(self, names: str) -> str:
         """Tell an operator that these witnesses object, and what to do."""
-        holder = (
-            "any member" if isinstance(self._settings.cluster.ledger, OwnEtcd) else "the ledger"
-        )
+        cluster = self._settings.cluster
+        holder = "any member here" if isinstance(cluster.ledger, OwnEtcd) else "the ledger here"
+        remedy = "Check each coordinator's --name, --data-folder and cluster file"
+        if cluster.store:
+            holder, remedy = cluster.store.location, "Put the store's latest copy in its place"
         return (
-            f"Nodes or clients have seen later entries than {holder} here holds. Those steps are "
-            f"known to {names}. Check each coordinator's --name, --data-folder and cluster file. "
+            f"Nodes or clients have seen later entries than {holder} holds. Those steps are "
+            f"known to {names}. {remedy}. "
             f"To discard those steps, create {self.word} on {self._settings.name}"
         )

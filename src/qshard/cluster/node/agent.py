@@ -352,6 +352,8 @@ class Agent:
             self._relay.take(order, (leader.host, leader.port))
         elif isinstance(order, orders.Cadence):
             self._is_cadence_halved = order.is_halved
+        elif isinstance(order, orders.KeepAlive) and order.seen:
+            self._obey(orders.Record(order.seen), leader)
         elif isinstance(order, orders.Record):
             if order.ticket or order.seen != self._seen:
                 self._seen, self._record_ticket = order.seen, order.ticket or self._record_ticket

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from pathlib import Path
 
 from qshard.faults import Where, fault_point
 from qshard.storage.disk import disk_access
@@ -134,6 +135,8 @@ class BucketLog:
 
 class BucketStore:
     """A `StoreLedger` in a bucket. Names have their heads apart, so one listing finds them all."""
+
+    position_file: Path | None = None
 
     def __init__(self, bucket: Bucket, identity: str) -> None:
         self._bucket, self._identity = bucket, identity

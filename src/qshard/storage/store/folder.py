@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from qshard.storage.directory import DirectoryLog, newest_entries
+from qshard.storage.directory import POSITION_NOTE, DirectoryLog, newest_entries
 from qshard.storage.disk import disk_access, make_folder, sync_folder, write_new_file
 from qshard.storage.ledger import NESTED, STORE_LABEL, UnavailableError, checked_name
 
@@ -45,6 +45,7 @@ class FolderStore:
 
     def __init__(self, folder: Path, identity: str) -> None:
         self._folder, self._identity = folder, identity
+        self.position_file: Path | None = folder / POSITION_NOTE
 
     def run_log(self, name: str) -> DirectoryLog:
         return _MountedLog(self._folder / "runs" / checked_name(name), self.require_label)
