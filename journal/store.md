@@ -43,10 +43,26 @@ That needs one private attribute of botocore. A machine that is lost while its k
 
 ## What a store goes without
 
-- **Witnesses and tallies.** Machines that all vanish can witness nothing, so they would guard only the easy case. A restored store therefore goes unnoticed, and promise 5 says so.
+- **Tallies.** They notice one run's folder that is put back by hand, and would be another request for each step in a bucket.
 - **A keyed seal on each object.** It would keep the bucket's other writers from forging a plan. But a lost cluster file would then lose the runs, and a folder has no such guard either.
 - **Pacing of commits.** Each step is two requests, so a run of 10 ms steps is slowed to the bucket's pace. Steps of a minute cost nothing worth saving.
 - **The endpoint in the cluster file.** Machines may reach one server by different addresses, and every AWS tool has a place for it already.
+
+## A store that goes back
+
+At first a store had no witnesses either: machines that all vanish can witness nothing, so they seemed to guard only the easy case. That was wrong. A stale mount or a restored backup under nodes that stay is the usual case, and 0.4.1 had refused it, also under SLURM.
+
+| Option | Result |
+| --- | --- |
+| The lease's entry number as the position | Not built. It is free at rest, but is a second kind of position, and misses a leader that is restored with its memory |
+| The other ledgers' alarm as it is | Five more requests at each heartbeat, so about nine a second at rest |
+| The same alarm, at rest every 20 heartbeats | Chosen. Nothing is reported without a check, so only steps that nobody was told of wait for it |
+
+With fixed coordinators, one that objects does not lead. Here that would leave the lease to each new machine in turn, each would commit steps until the witness found it, and clients would find nobody to tell them why. So the objector holds the lease.
+
+## Room for the ledger
+
+A save that left a folder a few KiB stopped the run until a person made room. Comparing the disk's free space with a margin would miss quotas, which are the usual limit on shared folders. So a file of 16 MiB holds the room, and the leader makes sure of it after each save, before the commit.
 
 ## Amplitudes
 

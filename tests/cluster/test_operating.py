@@ -223,3 +223,18 @@ def test_reports_that_are_not_the_cause_are_logged(standing, arm, capfd):
     log = capfd.readouterr().err
     for writer in "n1 agent:", "n0 membership: n1":
         assert f"{writer} reports a failure (crash): rank 1 " in log
+
+
+def test_a_run_shows_that_its_ledger_would_not_survive_one_more_loss(standing):
+    cluster = standing(3, "etcd", QUICK)
+    cluster.start(0, 1, 2)
+    events = train(cluster.client, "a", ENDLESS, ranks=1, save_state="never")
+    until_step(events)
+    eventually(lambda: cluster.client.status("a").ledger_spares == 1)
+    cluster.kill(lost := (cluster.leader() + 1) % 3)
+    (warning,) = said(until(events, lambda event: said([event], "ledger")), "ledger")
+    assert f":{cluster.file.coordinators[lost].etcd_client_port} is unreachable" in warning
+    assert 'qshard_run_ledger_spares{run="a"} 0.0' in api.metrics("a", cluster=cluster.path)
+    for command in ("status", "a"), ("cluster", "status"):
+        shown = subprocess.check_output([*QSHARD, *command, "--cluster", cluster.path], text=True)
+        assert "would not survive the loss of one more member" in shown

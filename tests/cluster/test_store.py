@@ -2,6 +2,8 @@
 
 import secrets
 import shutil
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
@@ -23,6 +25,7 @@ from qshard.errors import InputError
 from qshard.storage.backends import open_any_ledger, shared_shards
 from qshard.storage.ledger import LEASE_LOG
 from qshard.storage.register import Register
+from qshard.storage.store.folder import RESERVE_BYTES, RESERVE_FILE
 from qshard.storage.store.opening import open_bucket
 from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
 from tests.cluster.test_saved_positions import ForcedSave, went_on
@@ -360,3 +363,50 @@ def test_an_empty_mount_point_or_another_store_is_refused(tmp_path):
     qshard.cluster_init(tmp_path / "other.toml", store=store)
     with pytest.raises(InputError, match="store of another cluster"):
         qshard.cluster_status(path)
+
+
+@pytest.mark.parametrize("location", ["folder"], indirect=True)
+def test_down_ends_nodes_of_which_none_may_lead_but_none_that_starts_later(cluster, tmp_path):
+    cluster.followers = (1, 2)
+    elsewhere = {"slots": 0, "data_folder": str(tmp_path / "others")}
+    cluster.start(0, 1, **elsewhere)
+    cluster.kill(0)
+    qshard.cluster_down(cluster.path)
+    assert cluster.nodes.pop(1).wait(60) == 0
+    cluster.start(2, 3, **elsewhere)
+
+
+def test_an_empty_ledger_is_not_imported(tmp_path):
+    qshard.cluster_init(new := tmp_path / "new.toml", store=tmp_path / "store", listen="127.0.0.1")
+    (mount_point := tmp_path / "mount").mkdir()
+    qshard.cluster_init(old := tmp_path / "old.toml", ledger_folder=mount_point)
+    with pytest.raises(InputError, match=r"has no run.*mounted"):
+        qshard.cluster_import(old, new)
+
+
+@pytest.mark.parametrize("location", ["folder"], indirect=True)
+def test_a_save_that_takes_the_ledgers_room_is_given_up(cluster, location):
+    (reserve := Path(location, RESERVE_FILE)).symlink_to("/dev/full")
+    cluster.start(0)
+    events = list(train(cluster.client, "a", 1, ranks=1))
+    (failure,) = said(events, "failed")
+    assert "room for the ledger" in failure and "without amplitudes" in failure
+    assert len(steps_in(events)) == 1 and not attempts_of(cluster, "a")
+    list(cluster.client.resume("a"))
+    assert saved_step(cluster, "a") == 1 and reserve.stat().st_size == RESERVE_BYTES
+
+
+def test_a_ledger_on_a_full_disk_writes_in_the_room_of_its_reserve(tmp_path):
+    program = """if True:
+        import contextlib, pathlib, sys
+        from qshard.storage.store.folder import FolderStore
+        store = FolderStore(folder := pathlib.Path(sys.argv[1]), "identity")
+        store.write_label()
+        store.keep_reserve()
+        with contextlib.suppress(OSError):
+            (folder / "filler").write_bytes(bytes(32 << 20))
+        print(all(store.run_log("a").append(number, bytes(1 << 20)) for number in range(5)))
+    """
+    mount = 'mount -t tmpfs -o size=24m small "$0" && exec "$@"'
+    mounted = "unshare", "--map-root-user", "--mount", "sh", "-c", mount, tmp_path
+    assert subprocess.check_output([*mounted, sys.executable, "-c", program, tmp_path]) == b"True\n"

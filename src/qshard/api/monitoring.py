@@ -31,6 +31,7 @@ _GAUGES: dict[str, tuple[str, Callable[[RunStatus], float | None]]] = {
     "expected_end_timestamp_seconds": ("The end at that pace.", lambda run: run.expected_end),
     "ranks": ("The ranks that work on the run.", lambda run: len(run.ranks)),
     "spares": ("Idle slots that could replace one of its ranks.", lambda run: run.spares),
+    "ledger_spares": ("Members that its etcd could still lose.", lambda run: run.ledger_spares),
 }
 
 

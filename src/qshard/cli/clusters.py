@@ -13,6 +13,7 @@ from qshard.cli.options import Json
 from qshard.cli.output import print_json, print_table, say
 from qshard.cli.planning import describe_machine
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
+from qshard.cluster.protocol.redundancy import FRAGILE, spare_members
 from qshard.errors import QshardError, RefusedError
 from qshard.units import UNLIMITED_STEPS, counted, duration, size
 
@@ -193,7 +194,7 @@ def import_(
         reasons = "; ".join(f"{name}: {why}" for name, why in report.unread.items())
         raise QshardError(f"not all could be read, so keep these folders. {reasons}")
     if not report.runs:
-        say("These folders hold no run." if folders[0].is_dir() else "That cluster has no run.")
+        say("These folders hold no run.")
 
 
 def node(
@@ -266,6 +267,7 @@ def _describe_ledger(ledger: "LedgerStatus") -> str:
     parts = [ledger.kind, *([*down, *filter(None, [ledger.trouble])] or ["healthy"])]
     if ledger.members:
         parts.append(f"{len(ledger.members) - len(down)} of {len(ledger.members)} members run")
+        parts += [FRAGILE] * (not spare_members(ledger.members))
     if ledger.free_bytes is not None:
         parts.append(f"{size(ledger.free_bytes)} free")
     if ledger.read_s is not None:

@@ -15,6 +15,7 @@ import qshard
 from qshard.cli.options import ClusterOption, Json, Offline, RunArgument
 from qshard.cli.output import Interrupted, print_csv, print_json, print_table, say, write_files
 from qshard.cli.progress import StepDisplay
+from qshard.cluster.protocol.redundancy import FRAGILE
 from qshard.errors import QshardError
 from qshard.units import UNLIMITED_STEPS, counted, duration, figures
 
@@ -242,6 +243,7 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         "coordinator": leader and f"{leader.host}, pid {leader.pid}",
         "ranks": hosts and f"{len(run.ranks)} on {counted(len(hosts), 'node')}",
         "spares": run.spares is not None and str(run.spares),
+        "ledger": run.ledger_spares == 0 and FRAGILE,
     }
     return [(name, value) for name, value in rows.items() if value]
 

@@ -13,7 +13,7 @@ from matplotlib.ticker import MaxNLocator
 from qshard.cluster.protocol.events import Committed, Notice
 from qshard.units import CHEMICAL_ACCURACY
 
-TROUBLE = ("failed", "degraded", "refused", "slow", "set_aside", "damaged")
+TROUBLE = ("failed", "degraded", "refused", "slow", "set_aside", "ledger", "damaged")
 PHASE_COLOURS = {
     "forward": "#0072b2",
     "hamiltonian": "#e69f00",

@@ -27,6 +27,12 @@ def require_mounted(cluster: ClusterFile) -> None:
         FolderStore(Path(cluster.store.location), cluster.store.identity).require_label()
 
 
+def keep_ledgers_room(cluster: ClusterFile) -> None:
+    """Raise `UnavailableError` if amplitudes have left a store's ledger too little room."""
+    if cluster.store and cluster.shard_folder:
+        FolderStore(Path(cluster.store.location), cluster.store.identity).keep_reserve()
+
+
 def shards_in_bucket(cluster: ClusterFile, run: str) -> FilePlace | None:
     """Find a run's amplitudes, or with no name the folder of all runs', if a bucket has them."""
     if not (cluster.store and cluster.store.has_shards_in_bucket):

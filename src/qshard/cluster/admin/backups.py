@@ -36,18 +36,20 @@ def import_folders(cluster: ClusterFile, folders: Sequence[Path]) -> ImportRepor
     """Import all members' files that these folders hold, whatever was imported before."""
     require_reachable(cluster)
     disks = {disk.data: disk for folder in folders for disk in disks_under(folder)}
-    whole = ImportReport([], {}, [])
+    whole, has_ledger = ImportReport([], {}, []), False
     for group in in_histories(list(map(describe, disks.values()))):
         with ExitStack() as stack:
             history = open_history(group, stack, cluster.timeouts)
             if history.ledger and history.has_served:
-                report = _import_history(cluster, history, history.ledger)
+                report, has_ledger = _import_history(cluster, history, history.ledger), True
                 whole.runs.extend(report.runs)
                 whole.unread.update(report.unread)
                 whole.missed.extend(report.missed)
                 if lack := _shortfall(history):
                     whole.unread[furthest(group).path] = lack
         whole.unread.update(history.errors)
+    if not (has_ledger or whole.unread):
+        raise InputError("the etcd in these folders has never served, so nothing was imported")
     return whole
 
 

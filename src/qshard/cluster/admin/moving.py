@@ -65,6 +65,11 @@ def import_cluster(cluster: ClusterFile, old_path: Path) -> ImportReport:
             if states:
                 advice = "qshard verify --repair computes them"
                 log.warning("%s lacks amplitudes. %s.", imported.kept_as, advice)
+        if not (report.runs or report.unread):
+            raise InputError(
+                f"the cluster of {old_path} has no run, so nothing was imported. If it should have "
+                "some, check that this machine has its ledger mounted"
+            )
         merge_lease(target, source.cluster_log(LEASE_LOG), report.runs, takes_drains=False)
     return report
 

@@ -257,22 +257,25 @@ def cluster_down(path: Path) -> None:
 
 
 def _end_through_store(cluster: ClusterFile) -> None:
-    """Tell the coordinators that the store names. If none answers, wait for one to take over.
+    """Tell the coordinators that the store names. If none answers, leave the order in the store.
 
-    A lease that stays as it is shows that no node runs which may lead.
+    It holds while the lease stays as it is. A node that takes over meanwhile is told instead.
     """
     finder, timeouts = SeatFinder(cluster), cluster.timeouts
-    seats, first_entry = finder.find(), finder.entry_number
+    seats, left_for = finder.find(), None
     deadline = time.monotonic() + _LEASES_TO_TAKE_OVER * timeouts.lease_s
     while all((outcomes := _tell_to_end(cluster, seats, set())).values()):
         said = "; ".join(f"{one.host}:{one.port}: {error}" for one, error in outcomes.items())
         is_refused = any(isinstance(error, AuthenticationError) for error in outcomes.values())
         if is_refused and not finder.shares_secret:
             raise InputError(f"the cluster refused this client, and may still run: {said}")
+        if left_for is None:
+            finder.leave_down_order()
+            left_for = finder.entry_number
         is_over, tried = time.monotonic() > deadline, seats
         time.sleep(timeouts.heartbeat_s)
         if (seats := finder.find()) == tried and is_over:
-            if finder.entry_number == first_entry:
+            if finder.entry_number == left_for:
                 return
             raise QshardError(f"the cluster runs, but no coordinator can be reached: {said}")
 

@@ -4,12 +4,14 @@ import asyncio
 import logging
 import os
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import NoReturn
 
 from qshard.cluster.coordinator.computations import Computations
 from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.inherited_queue import InheritedQueue
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
+from qshard.cluster.coordinator.ledger_watch import keep_warning
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.proposals import answer_proposal
 from qshard.cluster.coordinator.run_changes import RunChanges
@@ -56,7 +58,12 @@ class CallHandler:
         self._runs = runs = LeaderRuns(ledger, scheduler, surveyor, context)
         self._election, self._queue = election, InheritedQueue(runs, election, timeouts.settle_s)
         self._changes, self._computations = RunChanges(runs), Computations(runs)
-        self._questions = RunQuestions(runs, Process(settings.name, os.getpid()))
+
+        def members() -> dict[str, str]:
+            return ledger_news()[0]
+
+        self._questions = RunQuestions(runs, Process(settings.name, os.getpid()), members)
+        self.keep_warning = partial(keep_warning, members, scheduler.runners, timeouts)
 
     async def inherit_queue(self) -> None:
         await self._queue.start()

@@ -371,6 +371,7 @@ class DurableJob(RunJob):
         states = [each.state for each in (advance.vectors or {}).values()]
         if not (new := [state for state in states if state.attempt not in old]):
             return None
+        await self.context.store.require_room_beside()
         files = files_of_states(*new) if self.context.store.homes else {}
         safety = await self.secure(files, replaces=bool(old))
         if safety.lost_on and self.procedure.loads_vectors:

@@ -164,7 +164,7 @@ class CoordinatorProcess:
         """
         node = self._settings
         ledger = await asyncio.to_thread(self._open_store, store, self._timeouts)
-        election = StoreElection(ledger, node, self._agents.__len__, self._tell_all)
+        election = StoreElection(ledger, node, self._agents.__len__, self._tell_all, self._end_node)
         alarm = Alarm(node, ledger, BarePositions(ledger), self._witnesses)
         self._election, self._alarm = election, alarm
         alarm.inherit_objection()
@@ -257,6 +257,8 @@ class CoordinatorProcess:
                 duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
             if ledger and clones and isinstance(election, LedgerElection):
                 duties.append(clones.keep_noting(ledger, self._owner, election, membership))
+            if self._supervisors.members:
+                duties.append(handler.keep_warning())
             if self._alarm:
                 duties.append(self._keep_checking(self._alarm, membership))
             await self._exit_after_first(*duties)
@@ -298,6 +300,11 @@ class CoordinatorProcess:
         keep_alive = codec.encode(self._keep_alive)
         for channel in self._agents:
             channel.post(keep_alive)
+
+    def _end_node(self) -> None:
+        for channel, said in self._agents.items():
+            if said.name == self._settings.name:
+                channel.post(orders.Shutdown(is_under_way=True))
 
     async def _send_periodically(self) -> None:
         """Show all that this coordinator lives. Very many agents take turns, if timeouts allow."""

@@ -1,6 +1,7 @@
 """The calls that ask about a run, and leave it as it is."""
 
 import asyncio
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Process, Verdict
+from qshard.cluster.protocol.redundancy import spare_members
 from qshard.errors import QshardError, RefusedError
 from qshard.progress import Progress
 from qshard.storage.manifest import RunEntry, identity_of
@@ -22,9 +24,12 @@ from qshard.storage.view import RunView
 class RunQuestions:
     """Describes, follows and verifies runs."""
 
-    def __init__(self, runs: LeaderRuns, process: Process) -> None:
+    def __init__(
+        self, runs: LeaderRuns, process: Process, members: Callable[[], Mapping[str, str]]
+    ) -> None:
         self._runs, self._scheduler, self._context = runs, runs.scheduler, runs.context
         self._surveyor, self._process = runs.surveyor, process
+        self._members = members
 
     async def describe(self, call: calls.Describe) -> calls.Description:
         """A run that a submission has reached, but that has no job yet, would look stopped."""
@@ -45,6 +50,7 @@ class RunQuestions:
         found = await asyncio.to_thread(records.read, self._runs.log_of(call.run.name), call)
         assert isinstance(found, calls.Description)
         found = replace(found, coordinator=self._process, release=__version__)
+        found = replace(found, ledger_spares=spare_members(self._members()))
         if job is None and found.entry and self._awaits_disk(call.run, found.entry):
             return replace(found, state="queued")
         if job is None or (found.entry and job.identity != identity_of(found.entry.spec)):

@@ -9,14 +9,16 @@ from typing import NoReturn
 
 from qshard import codec
 from qshard.cluster.coordinator.copies import HUNG
-from qshard.cluster.coordinator.failure import diagnose
+from qshard.cluster.coordinator.failure import Failure, diagnose
 from qshard.cluster.coordinator.homes import Homes
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.rank_group import await_setup
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.errors import RefusedError
+from qshard.storage.backends import keep_ledgers_room
 from qshard.storage.directory import has_shards_elsewhere
+from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.manifest import SavedState
 from qshard.storage.retention import Retention
@@ -45,6 +47,7 @@ class ShardStore:
         self._is_private = settings.private
         self.is_shared = settings.private or settings.cluster.shares_shards
         self._is_bucket = settings.cluster.shares_shards and not settings.cluster.shard_folder
+        self._cluster = settings.cluster
         self._owner, self.mark = owner, owner.token
         self.homes = None if self.is_shared else Homes(membership, self._timeouts)
         """Keeps the files on two machines. A shared folder needs no copies."""
@@ -52,6 +55,16 @@ class ShardStore:
     def holders_of(self, job: str) -> set[str]:
         """The machines on which a job's ranks may write files now."""
         return {machine.name for machine in self._membership.servers_of(job)}
+
+    async def require_room_beside(self) -> None:
+        """Fail a save that has just been written, if it leaves a store's ledger no room."""
+        if self._cluster.store and self._cluster.shard_folder:
+            try:
+                await asyncio.to_thread(keep_ledgers_room, self._cluster)
+            except UnavailableError as error:
+                if not is_full_disk(error.__cause__):
+                    raise
+                raise Failure("resource", str(error), files="full") from error
 
     def prune(
         self,

@@ -20,7 +20,7 @@ from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol.orders import Endpoint, KeepAlive
-from qshard.cluster.protocol.seats import secret_mark
+from qshard.cluster.protocol.seats import DownOrder, down_orders, secret_mark
 from qshard.errors import QshardError
 from qshard.storage.ledger import LEASE_LOG, DamagedError, FencedError, Ledger
 from qshard.storage.register import Register
@@ -45,7 +45,8 @@ class _Rally(Struct, frozen=True):
 
 
 class StoreElection(LedgerElection):
-    """`on_news` is called when the agents should be given a new `word`.
+    """`on_news` is called when the agents should be given a new `word`, and `end_node` when
+    the store holds a `cluster down` for this node.
 
     A leader that cannot reach the store stays. If others can, they replace it.
     """
@@ -56,10 +57,12 @@ class StoreElection(LedgerElection):
         settings: NodeSettings,
         reach: Callable[[], int],
         on_news: Callable[[], None] = lambda: None,
+        end_node: Callable[[], None] = lambda: None,
     ) -> None:
         super().__init__(ledger.cluster_log(LEASE_LOG), 0, 0, reach, settings.cluster.timeouts)
         assert settings.seat
         self._settings, self._on_news = settings, on_news
+        self._ledger, self._end_node = ledger, end_node
         self._seat: Endpoint = settings.seat.host, settings.seat.port
         self._may_lead = settings.coordinator is not None
         self._rallies = Register(ledger.cluster_log(_RALLY_LOG), _Rally)
@@ -125,6 +128,10 @@ class StoreElection(LedgerElection):
         while True:
             seen = await self._in_thread(self._register.load) or Lease()
             self.complaint, own = "", own_agent()
+            if own.misses_leader and await self._in_thread(self._is_ordered_down):
+                self._end_node()
+                await asyncio.sleep(self._timeouts.heartbeat_s)
+                return False
             if seen.term != term or not own.misses_leader:
                 term, unreached_s, self._rally, self._is_rallying = seen.term, 0.0, None, False
             is_due = watch.is_due(seen, self._register.number, pause_s, self._reach(), keep_alives)
@@ -147,6 +154,10 @@ class StoreElection(LedgerElection):
                 self._rally = None
                 return False
             unreached_s += pause_s
+
+    def _is_ordered_down(self) -> bool:
+        order = down_orders(self._ledger).value or DownOrder()
+        return order.stamp > self._settings.down_stamp and order.lease == self._register.number
 
     def _stands_by(self, seen: Lease) -> bool:
         return self._may_lead and (self._is_rallying or self._seat in seen.seats[1:])

@@ -11,6 +11,8 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from qshard.cluster.etcd.permit import Permit
 from qshard.cluster.node.children import start_logging
 from qshard.cluster.node.identity import choose_coordinator, choose_seat, lock_folder
@@ -18,6 +20,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.supervisor import Supervisor
 from qshard.cluster.protocol.notice import DEFAULT_NOTICE_S
 from qshard.cluster.protocol.options import MAX_RANKS
+from qshard.cluster.protocol.seats import DownOrder, down_orders
 from qshard.errors import InputError, QshardError
 from qshard.faults import fault_point
 from qshard.storage.ledger import UnavailableError, checked_name
@@ -96,7 +99,9 @@ def run_node(
             for number in _STOP_SIGNALS:
                 signal.signal(number, _interrupt_once)
             if cluster.store:
-                _await_store(cluster.store, cluster.timeouts)
+                settings = replace(
+                    settings, down_stamp=_await_store(cluster.store, cluster.timeouts)
+                )
             if index is not None and isinstance(cluster.ledger, OwnEtcd):
                 from qshard.cluster.etcd.former_folder import FormerFolder
                 from qshard.cluster.etcd.member import EtcdMember
@@ -126,12 +131,16 @@ def run_detached_node(
         sys.exit(str(error))
 
 
-def _await_store(store: Store, timeouts: Timeouts) -> None:
-    """Refuse a store that is not the cluster's or not safe, and wait for one that is silent."""
+def _await_store(store: Store, timeouts: Timeouts) -> int:
+    """Refuse a store that is not the cluster's or not safe, and wait for one that is silent.
+
+    Returns the stamp of its last `cluster down`.
+    """
     ledger, complaint = open_store(store, timeouts), ""
     while True:
         try:
-            return require_store(store, ledger, tests_writes=True)
+            require_store(store, ledger, tests_writes=True)
+            return (down_orders(ledger).value or DownOrder()).stamp
         except UnavailableError as error:
             if not complaint:
                 log.warning("waits for the store: %s", complaint := str(error))

@@ -290,6 +290,7 @@ class Description(_ClientMessage, frozen=True):
     """Whether it has started or waited in the queue, so that a refusal no longer ends it."""
     release: str = ""
     """Of qshard on the `coordinator`. Releases before 0.3.0 do not say."""
+    ledger_spares: int | None = None
 
 
 class Blob(_ClientMessage, frozen=True):

@@ -29,6 +29,7 @@ NoticeKind: TypeAlias = Literal[
     "position",  # a position inside a step is used, or cannot be saved or used
     "slow",  # a machine holds the others up
     "set_aside",  # a machine that keeps failing, or is slow, is no longer used
+    "ledger",  # the cluster's own etcd would not survive one more loss
     "damaged",  # a stored file is missing or wrong
     "repaired",
     "replanned",
@@ -121,6 +122,8 @@ class RunStatus(Struct, frozen=True, eq=False, dict=True):
     """Of the states that a run of `exact` has found, and of the one that it is seeking."""
     spin_order: SpinOrder | None = None
     """That of a trained run with electrons, which `params` carry too."""
+    ledger_spares: int | None = None
+    """How many more members the cluster's own etcd could lose. None with any other ledger."""
 
     def __post_init__(self) -> None:
         force_setattr(self, "params", in_spin_order(self.params, self.spin_order))

@@ -313,6 +313,7 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         expected_end=_expected_end(entry, live),
         failures=live.failures,
         spares=live.spares,
+        ledger_spares=live.ledger_spares,
         spin_order=cast(SpinOrder | None, entry.spec.labels.get("spin_order")),
     )
 

@@ -1,9 +1,12 @@
 """Where the coordinators are, in a cluster whose file names none: its store's lease says so."""
 
+import time
+from contextlib import suppress
+
 from msgspec import Struct, field
 
 from qshard.cluster.protocol.orders import Endpoint
-from qshard.storage.ledger import LEASE_LOG, StoreLedger
+from qshard.storage.ledger import LEASE_LOG, DamagedError, FencedError, Ledger, StoreLedger
 from qshard.storage.register import Register
 from qshard.storage.store.opening import open_store, require_store
 from qshard.wire.cluster_file import ClusterFile, Coordinator
@@ -17,6 +20,23 @@ class LeaseSeats(Struct, frozen=True, kw_only=True):
     """The leader's address, and then those of the standbys that it has appointed."""
     secret_mark: str = field(name="secret_mark", default="")
     """Tells a caller with a wrong secret from one that has reached a stranger at an old address."""
+
+
+class DownOrder(Struct, frozen=True):
+    """`cluster down`, left in the store for nodes that have no leader to tell them."""
+
+    stamp: int = field(name="stamp", default=0)
+    """It rises with each order. A node obeys none that it found at its start."""
+    lease: int = field(name="lease", default=-1)
+    """The number of the lease's entry. Any later one voids the order."""
+
+
+def down_orders(ledger: Ledger) -> Register[DownOrder]:
+    """Read the last order. One that is damaged ends nobody."""
+    orders = Register(ledger.cluster_log("down"), DownOrder)
+    with suppress(DamagedError):
+        orders.load()
+    return orders
 
 
 def secret_mark(cluster: ClusterFile) -> str:
@@ -46,3 +66,13 @@ class SeatFinder:
         found, self.entry_number = leases.load() or LeaseSeats(), leases.number
         self.shares_secret = found.secret_mark == secret_mark(self._cluster)
         return tuple(Coordinator(*seat) for seat in found.seats)
+
+    def leave_down_order(self) -> None:
+        """Have the nodes end that read the lease as it was last found."""
+        assert self._ledger
+        orders = down_orders(self._ledger)
+        stamp = max(
+            (orders.value or DownOrder()).stamp + 1, time.time_ns()
+        )  # Also after a restore.
+        with suppress(FencedError):  # Another client has just left one.
+            orders.store(DownOrder(stamp, self.entry_number))

@@ -1,26 +1,41 @@
 """A store in a folder that all machines share."""
 
+import os
 import shutil
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
+from qshard.permissions import private_opener
 from qshard.storage.directory import POSITION_NOTE, DirectoryLog, newest_entries
-from qshard.storage.disk import disk_access, make_folder, sync_folder, write_new_file
+from qshard.storage.disk import (
+    disk_access,
+    is_full_disk,
+    make_folder,
+    sync_folder,
+    write_new_file,
+)
 from qshard.storage.ledger import NESTED, STORE_LABEL, UnavailableError, checked_name
+
+T = TypeVar("T")
+
+RESERVE_FILE, RESERVE_BYTES = "reserve", 16 << 20
+"""It holds room for the ledger, about as much as the history of 20,000 steps takes."""
 
 
 class _MountedLog(DirectoryLog):
     """A log that takes nothing for absent, and makes no folder, while its store is not there."""
 
-    def __init__(self, folder: Path, require_store: Callable[[], None]) -> None:
+    def __init__(self, folder: Path, store: "FolderStore") -> None:
         super().__init__(folder)
-        self._require_store = require_store
+        self._store, self._require_store = store, store.require_label
 
     def append(self, number: int, data: bytes) -> bool:
         if number == 0:
             self._require_store()
-        return super().append(number, data)
+        return self._store.with_reserve(partial(super().append, number, data))
 
     def entries(self) -> dict[int, bytes]:
         if not (found := super().entries()):
@@ -29,7 +44,7 @@ class _MountedLog(DirectoryLog):
 
     def put(self, name: str, data: bytes, twice: bool = False) -> None:
         self._require_store()
-        super().put(name, data, twice)
+        self._store.with_reserve(partial(super().put, name, data, twice))
 
     def get(self, name: str) -> bytes | None:
         if (found := super().get(name)) is None:
@@ -37,7 +52,7 @@ class _MountedLog(DirectoryLog):
         return found
 
     def nested(self, identity: str) -> "_MountedLog":
-        return _MountedLog(self._folder / checked_name(NESTED + identity), self._require_store)
+        return _MountedLog(self._folder / checked_name(NESTED + identity), self._store)
 
 
 class FolderStore:
@@ -48,10 +63,10 @@ class FolderStore:
         self.position_file: Path | None = folder / POSITION_NOTE
 
     def run_log(self, name: str) -> DirectoryLog:
-        return _MountedLog(self._folder / "runs" / checked_name(name), self.require_label)
+        return _MountedLog(self._folder / "runs" / checked_name(name), self)
 
     def cluster_log(self, name: str) -> DirectoryLog:
-        return _MountedLog(self._folder / "cluster" / checked_name(name), self.require_label)
+        return _MountedLog(self._folder / "cluster" / checked_name(name), self)
 
     def run_logs(self) -> dict[str, int]:
         if not (found := newest_entries(self._folder / "runs")):
@@ -85,6 +100,36 @@ class FolderStore:
 
     def hazards(self) -> list[str]:
         return []
+
+    def keep_reserve(self) -> None:
+        """Set the ledger's room aside, if it is not. Raises `UnavailableError` if it is lacking.
+
+        A file holds it, since the free space that a disk shows takes no account of quotas.
+        """
+        self.require_label()
+        path = self._folder / RESERVE_FILE
+        with disk_access("keep room for the ledger in", self._folder):
+            try:
+                with open(path, "ab", opener=private_opener) as file:
+                    if os.fstat(file.fileno()).st_size < RESERVE_BYTES:
+                        file.write(os.urandom(RESERVE_BYTES))  # Zeros may take no room.
+                        os.fsync(file.fileno())
+            except OSError:
+                path.unlink(missing_ok=True)
+                raise
+
+    def with_reserve(self, write: Callable[[], T]) -> T:
+        """Make one of the ledger's writes. If the disk is full, repeat it in the reserve's room."""
+        try:
+            return write()
+        except UnavailableError as error:
+            if not is_full_disk(error.__cause__):
+                raise
+            try:
+                (self._folder / RESERVE_FILE).unlink()
+            except OSError:
+                raise error from error.__cause__
+        return write()
 
     def require_label(self) -> None:
         """Raise `UnavailableError` unless this machine finds the store at its path."""
