@@ -9,8 +9,7 @@ import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from qshard.errors import AttemptError, CorruptionError, InputError
-from qshard.exchange import handshake, link_worker, records
-from qshard.exchange.handshake import Credentials, as_caller, as_listener
+from qshard.exchange import link_worker, records
 from qshard.exchange.records import (
     TAG_BYTES,
     checksummed_direction,
@@ -23,6 +22,7 @@ from qshard.kernels.movement.records import COUNT, INIT, UPDATE, protect
 from qshard.kernels.team import Team
 from qshard.state.ownership import Ownership
 from qshard.wire.errors import AuthenticationError
+from qshard.wire.handshake import Credentials, as_caller, as_listener
 from tests.support.meshes import (
     CALLER_HANDSHAKE_BYTES,
     LISTENER_HANDSHAKE_BYTES,
@@ -104,7 +104,7 @@ def test_untouched_chunks_pass(encrypt):
 def test_a_forgery_that_passes_every_checksum_is_refused(forge, monkeypatch):
     """The forger knows where the count of records starts, which any record gives away."""
     monkeypatch.setattr(
-        handshake, "checksummed_direction", lambda _: checksummed_direction(bytes(32))
+        records, "checksummed_direction", lambda _: checksummed_direction(bytes(32))
     )
     assert intercept(forge, encrypt=False) in ({1.0, 2.0, FORGED}, {2.0})
     assert isinstance(intercept(forge, encrypt=True), CorruptionError)

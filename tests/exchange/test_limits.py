@@ -34,7 +34,7 @@ def test_large_numbers_and_poisoned_buffers(transport, start):
     def work(mesh):
         shared, peer = mesh.exchanger.shared, 1 - mesh.rank
         if transport == "tcp":
-            session = mesh.exchanger.tcp._links.to(peer).session
+            session = mesh.exchanger.tcp._links.to(peer).directions
             session.outgoing[COUNT] = session.incoming[COUNT] = start
             for buffer in mesh.exchanger.tcp._workers[0]._buffers:
                 buffer[:] = 255
@@ -192,7 +192,8 @@ def test_a_peer_with_a_large_share_gets_several_links(bounds, swaps, links):
     def work(mesh):
         remap_and_check(mesh, Ownership(21, bounds), swaps, density=0.8)
         return sum(
-            link.session.outgoing[COUNT] > 0 for link in mesh.exchanger.tcp._links._links.values()
+            link.directions.outgoing[COUNT] > 0
+            for link in mesh.exchanger.tcp._links._links.values()
         )
 
     assert min(run_on_mesh(work, [1] * (len(bounds) - 1))) >= links

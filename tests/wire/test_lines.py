@@ -9,9 +9,14 @@ import pytest
 from qshard.wire import lines
 from qshard.wire.channel import connect, listen
 from qshard.wire.errors import AuthenticationError, WireError
-from qshard.wire.lines import MARK, MOST_RECORD_BYTES, Line, LineServer, dial_line
+from qshard.wire.handshake import GREETING, LinkSession
+from qshard.wire.lines import MOST_RECORD_BYTES, Line, LineServer, dial_line
 
 SETTINGS = {"key": bytes(32), "label": "test", "timeout_s": 100}
+SESSIONS = {
+    "caller": LinkSession(0, b"one", b"other"),
+    "listener": LinkSession(0, b"other", b"one"),
+}
 
 
 def with_server(use):
@@ -40,7 +45,7 @@ def connected_sockets():
 def on_the_wire(*records):
     """Return the bytes in which a caller sends each record."""
     ours, theirs = connected_sockets()
-    with closing(Line(ours, b"key", "caller")) as line, theirs:
+    with closing(Line(ours, SESSIONS["caller"])) as line, theirs:
         for record in records:
             asyncio.run(line.send(record, 100))
         return [theirs.recv(len(record) + 20, socket.MSG_WAITALL) for record in records]
@@ -76,8 +81,8 @@ def test_a_caller_that_returns_the_server_s_proof_is_not_served():
     async def use(*address):
         reader, writer = await asyncio.open_connection(*address)
         with closing(writer):
-            writer.write(MARK + bytes(32))
-            writer.write((await reader.readexactly(64))[32:])
+            writer.write(GREETING + bytes(40))
+            writer.write((await reader.readexactly(65))[33:])
             assert await reader.read() == b""
 
     assert not with_server(use)
@@ -98,13 +103,13 @@ def test_a_record_that_was_not_sent_so_is_refused(role, change, problem):
     ours, theirs = connected_sockets()
     with theirs:
         theirs.sendall(change(*on_the_wire(b"first", b"other")))
-    with closing(Line(ours, b"key", role)) as line, pytest.raises(WireError, match=problem):
+    with closing(Line(ours, SESSIONS[role])) as line, pytest.raises(WireError, match=problem):
         asyncio.run(line.receive(100))
 
 
 def test_a_silence_ends_a_wait_and_each_arrival_is_noted():
     (ours, theirs), arrivals = connected_sockets(), []
-    with closing(Line(ours, b"key", "listener")) as line, theirs:
+    with closing(Line(ours, SESSIONS["listener"])) as line, theirs:
         theirs.sendall(on_the_wire(b"first")[0][:6])
         with pytest.raises(TimeoutError):
             asyncio.run(line.receive(0.05, lambda: arrivals.append(None)))

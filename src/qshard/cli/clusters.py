@@ -59,8 +59,6 @@ def init(
     ] = None,
 ) -> None:
     """Write a cluster file with a fresh secret."""
-    from qshard.wire.cluster_file import SharedDirectory
-
     made = qshard.cluster_init(
         path := file or cluster,
         store=store,
@@ -76,11 +74,11 @@ def init(
     say(f"Wrote {path}. Whoever can read it can use the cluster.")
     if made.store:
         say(f"The cluster lives in {made.store.location}, which each node and client must reach.")
-    elif not isinstance(made.ledger, SharedDirectory):
+    elif not (folder := made.shared_directory):
         say("The ledger is replicated by etcd, which each coordinator's machine must have.")
         say("If every node and client uses a copy of the file, give once: qshard cluster found")
     elif len({each.host for each in made.coordinators}) > 1:
-        say(f"The ledger is {made.ledger.path}, which the coordinators' machines must share.")
+        say(f"The ledger is {folder.path}, which the coordinators' machines must share.")
 
 
 def up(

@@ -89,7 +89,7 @@ class LinkWorker:
         return self._buffers[0]
 
     def _finish(self, link: Link, exchange: Exchange, spec: Ints, *, only_posts: bool) -> None:
-        _, outgoing, incoming = link.session
+        outgoing, incoming = link.directions
         arguments = self._cipher, outgoing, incoming, spec, exchange.sources, exchange.targets
         while outcome := loop.advance(self._state, *arguments, only_posts):
             if outcome > 0:

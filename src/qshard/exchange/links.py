@@ -13,9 +13,10 @@ import time
 from collections.abc import Sequence
 
 from qshard.exchange.fabric import Address
-from qshard.exchange.handshake import Credentials, Handshake, LinkSession, as_caller, as_listener
 from qshard.exchange.monitor import WaitMonitor
+from qshard.exchange.records import Directions, directions_of
 from qshard.kernels.movement.sockets import POLL_MS
+from qshard.wire.handshake import Credentials, Handshake, LinkSession, as_caller, as_listener
 from qshard.wire.timeouts import LONGEST_TIMEOUT_S, scaled_timeout_s, timeout_among_s
 
 _SILENCE_S = 7
@@ -36,7 +37,7 @@ def _silence_timeout_s(monitor: WaitMonitor, since: float) -> float:
 class Link:
     """A non-blocking TCP connection to a peer. Every failure is an `OSError`."""
 
-    session: LinkSession
+    directions: Directions
     """Set at the end of the handshake, before `Links` hands the link out."""
 
     def __init__(self, connection: socket.socket, peer: int, monitor: WaitMonitor) -> None:
@@ -150,7 +151,7 @@ class Links:
         handshake = Handshake(connection, as_caller(self._credentials_for(peer), caller))
         while not (session := handshake.advance()):
             link.wait(select.POLLIN)
-        link.session = session
+        link.directions = directions_of(session, self._credentials_for(peer).encrypt)
         return link
 
     def _answer(self) -> None:
@@ -203,5 +204,6 @@ class Links:
                 connection.close()
                 return
             link = Link(connection, peer, self._monitor)
-            link.session, self._links[key] = session, link
+            link.directions = directions_of(session, self._credentials_for(peer).encrypt)
+            self._links[key] = link
             self._arrival.notify_all()

@@ -13,7 +13,6 @@ from qshard.exchange.collectives import Hypercube
 from qshard.exchange.exchanger import OPENING_ROWS, Exchanger
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.fault_hook import FaultHook
-from qshard.exchange.handshake import Credentials
 from qshard.exchange.metered_links import MeteredLinks
 from qshard.exchange.monitor import WaitMonitor
 from qshard.exchange.numa import pin_rank
@@ -26,6 +25,7 @@ from qshard.kernels.movement.chunks import REMAP, STEP
 from qshard.kernels.team import Team, allocate
 from qshard.state.ownership import Ownership
 from qshard.state.slices import EVERYTHING, Piece
+from qshard.wire.handshake import Credentials
 
 
 class Mesh:

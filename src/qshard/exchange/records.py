@@ -12,6 +12,7 @@ import ctypes
 import ctypes.util
 import weakref
 from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from qshard.arrays import Ints
 from qshard.errors import RefusedError
 from qshard.kernels.movement import records
 from qshard.kernels.movement.records import DIRECTION_WORDS, KEY, KEY_WORDS, RECORDS_PER_KEY
+from qshard.wire.handshake import LinkSession
 
 TAG_BYTES = 8 * records.TAG_WORDS
 
@@ -30,6 +32,18 @@ _FUNCTIONS = {
     records.FINAL: "EVP_CipherFinal_ex",
     records.CONTROL: "EVP_CIPHER_CTX_ctrl",
 }
+
+
+class Directions(NamedTuple):
+    """Those of one end of a link; see `kernels.movement.records`."""
+
+    outgoing: Ints
+    incoming: Ints
+
+
+def directions_of(session: LinkSession, encrypt: bool) -> Directions:
+    direction = encrypted_direction if encrypt else checksummed_direction
+    return Directions(direction(session.outgoing), direction(session.incoming))
 
 
 def encrypted_direction(key: bytes) -> Ints:

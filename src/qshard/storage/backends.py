@@ -16,8 +16,7 @@ def require_reachable(cluster: ClusterFile) -> None:
     """Refuse a ledger that is a folder which this machine does not have, or a wrong store."""
     if cluster.store:
         require_store(cluster.store, open_store(cluster.store, cluster.timeouts))
-    place = cluster.ledger
-    if isinstance(place, SharedDirectory) and not Path(place.path).is_dir():
+    if (place := cluster.shared_directory) and not Path(place.path).is_dir():
         raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
 
 

@@ -15,7 +15,7 @@ from qshard import codec
 from qshard.storage.disk import disk_access
 from qshard.storage.ledger import WitnessedLedger
 from qshard.storage.tally import read_signed_tally, write_signed_tally
-from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
+from qshard.wire.cluster_file import ClusterFile
 
 if TYPE_CHECKING:  # TLS takes long to import.
     from qshard.storage.etcd.generation_record import GenerationRecord
@@ -78,17 +78,16 @@ def find_owner(
     cluster: ClusterFile, ledger: WitnessedLedger, record: "GenerationRecord | None"
 ) -> ShardOwner:
     """Work out a cluster's marks. `record` is that of its own etcd, if it runs one."""
-    choice = cluster.ledger
     if cluster.shard_folder is None:
         return UNSHARED
-    if isinstance(choice, SharedDirectory):
-        with disk_access("read", choice.path):
-            places = {f"{choice.path!a} {Path(choice.path).stat().st_ino}"}
+    if folder := cluster.shared_directory:
+        with disk_access("read", folder.path):
+            places = {f"{folder.path!a} {Path(folder.path).stat().st_ino}"}
         # A clone of the file system keeps the fingerprint, but not the path if both are mounted.
-        return ShardOwner(_token_of(choice.path, ledger), frozenset(places))
-    if isinstance(choice, SiteEtcd):
-        places = {endpoint + choice.prefix for endpoint in choice.endpoints}
-        return ShardOwner(_token_of(choice.prefix, ledger), frozenset(places))
+        return ShardOwner(_token_of(folder.path, ledger), frozenset(places))
+    if site := cluster.site_etcd:
+        places = {endpoint + site.prefix for endpoint in site.endpoints}
+        return ShardOwner(_token_of(site.prefix, ledger), frozenset(places))
     assert record
     members = cluster.coordinators if record.has_former_mark else ()
     places = {f"{one.host}:{one.etcd_peer_port} {cluster.data_folder!a}" for one in members}

@@ -206,7 +206,7 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
         ports = list(self._ports())
         if len(set(ports)) < len(ports):
             raise InputError("two of the coordinators' ports are the same on one host")
-        if not isinstance(self.ledger, OwnEtcd):
+        if not self.members:
             return
         if len(self.coordinators) not in (1, 3, 5):
             raise InputError(f"etcd needs 1, 3 or 5 coordinators, not {len(self.coordinators)}")
@@ -228,6 +228,19 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
         return self.ledger if isinstance(self.ledger, Store) else None
 
     @property
+    def members(self) -> tuple[Coordinator, ...]:
+        """The coordinators whose nodes run a member of etcd: all of them, or none."""
+        return self.coordinators if isinstance(self.ledger, OwnEtcd) else ()
+
+    @property
+    def shared_directory(self) -> SharedDirectory | None:
+        return self.ledger if isinstance(self.ledger, SharedDirectory) else None
+
+    @property
+    def site_etcd(self) -> SiteEtcd | None:
+        return self.ledger if isinstance(self.ledger, SiteEtcd) else None
+
+    @property
     def shares_shards(self) -> bool:
         """Whether every machine reaches the amplitudes that any has saved."""
         return self.shard_folder is not None or bool(self.store and self.store.has_shards_in_bucket)
@@ -235,8 +248,7 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     @property
     def etcd_members(self) -> str:
         """The members of the cluster's own etcd, to compare two files by. Empty if it runs none."""
-        members = self.coordinators if isinstance(self.ledger, OwnEtcd) else ()
-        return ", ".join(sorted(f"{one.host}:{one.etcd_peer_port}" for one in members))
+        return ", ".join(sorted(f"{one.host}:{one.etcd_peer_port}" for one in self.members))
 
     def _ports(self) -> Iterator[tuple[str, int]]:
         for one in self.coordinators:

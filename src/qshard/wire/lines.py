@@ -2,64 +2,61 @@
 
 TLS in Python passes every 16 KiB through the interpreter, on the event loop's one thread. A line
 encrypts and sends megabytes at a time without the interpreter's lock, so lines work side by side.
-They share the port of a `Channel`'s server, and begin with a handshake that proves the secret:
-
-    caller   -> MARK, nonce
-    listener -> nonce, proof
-    caller   -> proof
+They share the port of a `Channel`'s server, and begin with the handshake of the ranks' links.
 
 A record is its size in 4 bytes, and then its bytes under AES-256-GCM, with a count as the nonce.
+Ranks seal theirs in compiled code, which an agent does not load.
 """
 
 import asyncio
-import hmac
-import secrets
 import socket
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from typing import Literal
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from qshard.wire.errors import AuthenticationError, WireError
+from qshard.wire.errors import WireError
+from qshard.wire.handshake import (
+    GREETING,
+    Credentials,
+    LinkSession,
+    as_caller,
+    as_listener,
+    shake_hands,
+)
 from qshard.wire.keys import derive
 from qshard.wire.lookups import dial_in_turn
 
-MARK = b"q"
-"""No TLS handshake begins with it."""
+MARK = GREETING[:1]
 MOST_RECORD_BYTES = 4 << 20
 _RECORDS_PER_KEY = 4096
 """A key so encrypts at most 16 GiB."""
-_NONCE_BYTES, _PROOF_BYTES, _SIZE_BYTES, _TAG_BYTES = 32, 32, 4, 16
-_CLOSED = "the other end closed the connection"
-
-_Role = Literal["caller", "listener"]
+_SIZE_BYTES, _TAG_BYTES = 4, 16
 
 
 class _Direction:
     """The keys and nonces of the records that one end sends."""
 
-    def __init__(self, key: bytes, sender: _Role) -> None:
-        self._key, self._sender, self._count = key, sender, 0
+    def __init__(self, key: bytes) -> None:
+        self._key, self._count = key, 0
 
     def next_record(self) -> tuple[AESGCM, bytes]:
         generation, number = divmod(self._count, _RECORDS_PER_KEY)
         self._count += 1
-        key = derive(self._key, f"records of the {self._sender} {generation}")
+        key = derive(self._key, f"records {generation}")
         return AESGCM(key), number.to_bytes(12, "little")
 
 
 class Line:
     """One end, for one task at a time. Each timeout limits a silence, and not a whole record."""
 
-    def __init__(self, connection: socket.socket, key: bytes, role: _Role) -> None:
+    def __init__(self, connection: socket.socket, session: LinkSession) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket, self._thread = connection, ThreadPoolExecutor(1)
-        self._sent = _Direction(key, role)
-        self._received = _Direction(key, "caller" if role == "listener" else "listener")
+        self._sent, self._received = _Direction(session.outgoing), _Direction(session.incoming)
         self._sealed, self._opened = bytearray(), bytearray()
 
     async def send(self, data: bytes | memoryview, timeout_s: float) -> None:
@@ -107,7 +104,7 @@ class Line:
         rest = whole = self._sealed_room(size)
         while rest:
             if not (count := self._socket.recv_into(rest)):
-                raise WireError(_CLOSED)
+                raise WireError("the other end closed the connection")
             rest = rest[count:]
             on_bytes()
         return whole
@@ -126,11 +123,8 @@ async def dial_line(host: str, port: int, *, key: bytes, label: str, timeout_s: 
         try:
             connection.setblocking(False)
             await loop.sock_connect(connection, (address, port))
-            await loop.sock_sendall(connection, MARK + (ours := secrets.token_bytes(_NONCE_BYTES)))
-            own_key = _key_of_line(key, label, ours, await _read(connection, _NONCE_BYTES))
-            await _require_proof(connection, own_key, "listener")
-            await loop.sock_sendall(connection, _proof(own_key, "caller"))
-            return Line(connection, own_key, "caller")
+            steps = as_caller(_credentials(key, label), 0)
+            return Line(connection, await shake_hands(connection, steps))
         except BaseException:
             connection.close()
             raise
@@ -143,18 +137,13 @@ class LineServer:
     """Calls `serve` for each caller that proves the secret, and closes its line afterwards."""
 
     def __init__(self, serve: Callable[[Line], Awaitable[None]], key: bytes, label: str) -> None:
-        self._serve, self._key, self._label = serve, key, label
+        self._serve, self._credentials = serve, _credentials(key, label)
         self._serving: set[asyncio.Task[None]] = set()
 
     async def admit(self, connection: socket.socket) -> None:
         """Take over a socket whose first byte is `MARK`. The caller limits the time."""
-        theirs = (await _read(connection, len(MARK) + _NONCE_BYTES)).removeprefix(MARK)
-        ours = secrets.token_bytes(_NONCE_BYTES)
-        own_key = _key_of_line(self._key, self._label, theirs, ours)
-        answer = ours + _proof(own_key, "listener")
-        await asyncio.get_running_loop().sock_sendall(connection, answer)
-        await _require_proof(connection, own_key, "caller")
-        self.start(Line(socket.socket(fileno=connection.detach()), own_key, "listener"))
+        session = await shake_hands(connection, as_listener(self._credentials))
+        self.start(Line(socket.socket(fileno=connection.detach()), session))
 
     def start(self, line: Line) -> None:
         async def serve() -> None:
@@ -168,23 +157,5 @@ class LineServer:
         task.add_done_callback(self._serving.remove)
 
 
-def _key_of_line(key: bytes, label: str, callers_nonce: bytes, listeners_nonce: bytes) -> bytes:
-    return derive(key, f"line {label} {callers_nonce.hex()} {listeners_nonce.hex()}")
-
-
-def _proof(key: bytes, role: _Role) -> bytes:
-    return derive(key, f"proof of the {role}")
-
-
-async def _require_proof(connection: socket.socket, key: bytes, role: _Role) -> None:
-    if not hmac.compare_digest(await _read(connection, _PROOF_BYTES), _proof(key, role)):
-        raise AuthenticationError
-
-
-async def _read(connection: socket.socket, size: int) -> bytes:
-    data = b""
-    while len(data) < size:
-        if not (more := await asyncio.get_running_loop().sock_recv(connection, size - len(data))):
-            raise WireError(_CLOSED)
-        data += more
-    return data
+def _credentials(key: bytes, label: str) -> Credentials:
+    return Credentials(key, f"line {label}", encrypt=True)

@@ -16,18 +16,18 @@ from qshard.storage.etcd.gate import GatedClient, serving_key
 from qshard.storage.etcd.generation_record import GenerationRecord, read_record, update_record
 from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.ledger import UnavailableError
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd, SharedDirectory
+from qshard.wire.cluster_file import ClusterFile
 
 
 def require_clusters_ledger(cluster: ClusterFile) -> None:
     """Refuse a ledger folder that is not the coordinators', such as an empty mount point."""
     require_reachable(cluster)
-    if not isinstance(cluster.ledger, SharedDirectory):
+    if not (folder := cluster.shared_directory):
         return
     ledger = open_ledger(cluster)
     if not ledger.cluster_log("leader").entries() or is_unshared(cluster, ledger):
         raise InputError(
-            f"{cluster.ledger.path} on this machine is not a ledger that the cluster uses. Check "
+            f"{folder.path} on this machine is not a ledger that the cluster uses. Check "
             "that it is mounted and that the cluster runs, or import on a coordinator's machine"
         )
 
@@ -67,7 +67,7 @@ def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger
     """Import one generation. The cluster's own etcd records that, for the nodes that miss it."""
     with closing(open_any_ledger(cluster)) as ledger:
         ledger.forget_lost_names(old.names())
-        if not isinstance(cluster.ledger, OwnEtcd):
+        if not cluster.members:
             return import_ledger(ledger, old, deletions="undone")
 
         def extended(record: GenerationRecord | None) -> GenerationRecord:

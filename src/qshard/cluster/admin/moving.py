@@ -20,7 +20,7 @@ from qshard.storage.run_import import RunImport
 from qshard.storage.shard_files import verify_shards
 from qshard.storage.state import StoredState
 from qshard.storage.view import NoSuchRunError
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd, read_cluster_file
+from qshard.wire.cluster_file import ClusterFile, read_cluster_file
 
 _CHUNK_BYTES = 4 << 20
 
@@ -41,7 +41,7 @@ def import_cluster(cluster: ClusterFile, old_path: Path) -> ImportReport:
             names = sorted(source.run_logs())
         except UnavailableError as error:
             advice = f". If that cluster is down, import its data folder, {old.data_folder}"
-            raise InputError(f"{error}{advice * isinstance(old.ledger, OwnEtcd)}") from error
+            raise InputError(f"{error}{advice * bool(old.members)}") from error
         runs = RunImport(target, f"the cluster of {old_path}", deletions="undone")
         for name in names:
             try:

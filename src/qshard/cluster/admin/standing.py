@@ -191,7 +191,7 @@ def cluster_found(path: Path) -> ClusterStatus:
 @contextmanager
 def asking_members(path: Path) -> Iterator[None]:
     """Surround work that goes to etcd past the coordinators, who alone take a permit."""
-    is_own_etcd = isinstance(read_cluster_file(path).ledger, OwnEtcd)
+    is_own_etcd = bool(read_cluster_file(path).members)
     if is_own_etcd and Permit.beside(path).is_given():
         with suppress(QshardError):  # The work may be what a leader waits for.
             cluster_found(path)

@@ -12,7 +12,7 @@ from qshard.cluster.protocol import calls, records
 from qshard.errors import InputError
 from qshard.storage.backends import open_any_ledger, require_reachable
 from qshard.storage.ledger import Log, checked_name
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.cluster_file import ClusterFile
 
 R = TypeVar("R")
 
@@ -29,7 +29,7 @@ class OfflineBackend(StandingBackend):
         """Why what was read may lack confirmed steps."""
         self._file, self._held = cluster, ExitStack()
         self._find: Callable[[str], tuple[Log, str]]
-        if isinstance(cluster.ledger, OwnEtcd):
+        if cluster.members:
             from qshard.cluster.etcd.offline_copy import StoppedLedger
 
             with ExitStack() as stack:

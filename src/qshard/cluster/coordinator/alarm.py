@@ -30,7 +30,6 @@ from qshard.storage.ledger import NOWHERE, DamagedError, Ledger, Log, Unavailabl
 from qshard.storage.register import Register
 from qshard.storage.spare_room import has_spare_room
 from qshard.wire import clock
-from qshard.wire.cluster_file import OwnEtcd
 
 OVERRIDE_LOG = "alarm"
 _OBJECTION_FILE = "ledger.objection"
@@ -65,7 +64,7 @@ class Alarm:
         self._checked = GenerationRecord(""), Testimony(), NOWHERE
         """The last reading of the ledger that no witness contradicted."""
         self._timeouts, self._word = settings.cluster.timeouts, witnesses.word
-        if isinstance(settings.cluster.ledger, OwnEtcd):  # Its member obeys first.
+        if settings.cluster.members:  # Its member obeys first.
             self._word = self._word.with_name(OBEYED_FILE)
         self._ledger, self._positions, self._witnesses = ledger, positions, witnesses
         self._objection_file = Path(settings.folder, _OBJECTION_FILE)

@@ -61,7 +61,7 @@ from qshard.storage.shard_owner import UNSHARED, find_owner
 from qshard.storage.store.opening import open_store, require_store
 from qshard.wire import clock
 from qshard.wire.channel import Channel, listen
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd, Store, Timeouts
+from qshard.wire.cluster_file import ClusterFile, Store, Timeouts
 from qshard.wire.errors import WireError
 from qshard.wire.many_connections import run_collecting, run_with_many_connections
 
@@ -185,7 +185,7 @@ class CoordinatorProcess:
         leases = ledger.cluster_log(LEASE_LOG)
         self._election = LedgerElection(leases, index, rivals, reach, self._timeouts)
         node = self._settings
-        if isinstance(cluster.ledger, OwnEtcd):
+        if cluster.members:
             await self._lead_own_etcd(ledger)
         proof = self._proof = SharingProof(cluster, index, ledger, Path(node.folder))
         positions = CountedPositions(ledger)

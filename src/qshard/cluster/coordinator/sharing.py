@@ -28,7 +28,7 @@ from qshard.storage.disk import disk_access, mount_of
 from qshard.storage.ledger import LEASE_LOG, UnavailableError, WitnessedLedger
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.channel import Channel, connect
-from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
+from qshard.wire.cluster_file import ClusterFile
 
 _RETRIES_PER_HEARTBEAT = 4
 _MARK_FILE = "ledger-mark/name"
@@ -100,7 +100,7 @@ class SharingProof:
         """For each coordinator that has answered, whether it saw this ledger."""
         self._objections: dict[int, tuple[str, str]] = {}
         """Of those that knew another ledger: the fingerprint of the one rejected, and why."""
-        self._is_folder = isinstance(cluster.ledger, SharedDirectory)
+        self._is_folder = bool(cluster.shared_directory)
         self._etcd = ""
         """The cluster ID of a site's etcd, once it has answered."""
         self._is_misled = False
@@ -168,8 +168,7 @@ class SharingProof:
 
     def _require_mount(self) -> None:
         """If all coordinators are new, only the file tells a missing disk from a first start."""
-        choice = self._cluster.ledger
-        if not (isinstance(choice, SharedDirectory) and choice.mount):
+        if not ((choice := self._cluster.shared_directory) and choice.mount):
             return
         folder, mount = Path(choice.path).resolve(), Path(choice.mount)
         is_missing = folder.is_relative_to(mount) and mount_of(folder) in mount.parents
@@ -207,8 +206,7 @@ class SharingProof:
         return mark if mark and mark.place == self._marked_place() else None
 
     def _marked_place(self) -> str:
-        choice = self._cluster.ledger
-        return f"etcd {choice.prefix}" if isinstance(choice, SiteEtcd) else self._place()
+        return f"etcd {site.prefix}" if (site := self._cluster.site_etcd) else self._place()
 
     def _leave_mark(self) -> None:
         mark = _Mark(self._marked_place(), f"mark-{secrets.token_hex(16)}", self._etcd)
@@ -297,8 +295,7 @@ class SharingProof:
         return f"seen-by-{codec.content_hash(subject.encode())}"
 
     def _place(self) -> str:
-        choice = self._cluster.ledger
-        return choice.path if isinstance(choice, SharedDirectory) else "the site's etcd"
+        return folder.path if (folder := self._cluster.shared_directory) else "the site's etcd"
 
     def _describe(self, indices: list[int]) -> str:
         return ", ".join(

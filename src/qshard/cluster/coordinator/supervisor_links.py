@@ -12,7 +12,7 @@ from qshard.cluster.etcd.member_status import (
     connect_to_supervisor,
     folders_of,
 )
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.cluster_file import ClusterFile
 
 log = logging.getLogger(__name__)
 
@@ -35,8 +35,7 @@ class SupervisorLinks:
         states = {number: status.state for number, status in self._statuses.items()}
         return {
             f"{member.host}:{member.etcd_client_port}": states.get(number, "unreachable")
-            for number, member in enumerate(self._cluster.coordinators)
-            if isinstance(self._cluster.ledger, OwnEtcd)
+            for number, member in enumerate(self._cluster.members)
         }
 
     async def run(self) -> None:

@@ -10,7 +10,7 @@ from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.settings import NodeSettings
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import NOWHERE
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.cluster_file import ClusterFile
 from qshard.wire.keys import derive
 
 _MOST_NAMES = 4
@@ -20,7 +20,7 @@ _RANKINGS = attrgetter("position", "stamp"), attrgetter("stamp", "position")
 
 def mark_of(cluster: ClusterFile) -> str:
     """Derive the digits by which testimony shows that it is about this cluster."""
-    subject = "ledger position" if isinstance(cluster.ledger, OwnEtcd) else "ledger count"
+    subject = "ledger position" if cluster.members else "ledger count"
     return derive(cluster.key, subject).hex()[:8]
 
 
@@ -29,9 +29,8 @@ class Witnesses:
 
     def __init__(self, settings: NodeSettings) -> None:
         self._settings = settings
-        is_raft = isinstance(settings.cluster.ledger, OwnEtcd)
         self.cluster = mark_of(settings.cluster)
-        folder = settings.etcd_folder if is_raft else Path(settings.folder)
+        folder = settings.etcd_folder if settings.cluster.members else Path(settings.folder)
         self.word = folder.absolute() / SOLE_SURVIVOR_FILE
         """The file by which an operator discards what the witnesses know of."""
         self.silenced_before = 0
@@ -69,7 +68,7 @@ class Witnesses:
     def advice(self, names: str) -> str:
         """Tell an operator that these witnesses object, and what to do."""
         cluster = self._settings.cluster
-        holder = "any member here" if isinstance(cluster.ledger, OwnEtcd) else "the ledger here"
+        holder = "any member here" if cluster.members else "the ledger here"
         remedy = "Check each coordinator's --name, --data-folder and cluster file"
         if cluster.store:
             holder, remedy = cluster.store.location, "Put the store's latest copy in its place"

@@ -15,7 +15,7 @@ from qshard.cluster.etcd.witness import POSITION_FILE, recall
 from qshard.errors import InputError
 from qshard.storage.disk import make_folder, sync_ancestors
 from qshard.wire.addresses import own_address
-from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd
+from qshard.wire.cluster_file import ClusterFile, Coordinator
 from qshard.wire.keys import derive
 
 _LOCK_FILE = "node.lock"
@@ -141,7 +141,7 @@ def _unclaimed(cluster: ClusterFile, data_folder: Path) -> list[int]:
 
 
 def _seat_in(folder: Path, cluster: ClusterFile) -> int | None:
-    seat = read_seat(folder / MEMBER_FOLDER) if isinstance(cluster.ledger, OwnEtcd) else None
+    seat = read_seat(folder / MEMBER_FOLDER) if cluster.members else None
     if seat is None:
         return None
     from qshard.storage.etcd.access import peer_urls  # TLS takes long to import.

@@ -26,7 +26,7 @@ from qshard.faults import fault_point
 from qshard.storage.ledger import UnavailableError, checked_name
 from qshard.storage.store.opening import open_store, require_store
 from qshard.wire.addresses import exchange_address
-from qshard.wire.cluster_file import OwnEtcd, Store, Timeouts, read_cluster_file
+from qshard.wire.cluster_file import Store, Timeouts, read_cluster_file
 
 _STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 _SIGNAL_POLL_S = 0.05
@@ -102,7 +102,7 @@ def run_node(
                 settings = replace(
                     settings, down_stamp=_await_store(cluster.store, cluster.timeouts)
                 )
-            if index is not None and isinstance(cluster.ledger, OwnEtcd):
+            if index is not None and cluster.members:
                 from qshard.cluster.etcd.former_folder import FormerFolder
                 from qshard.cluster.etcd.member import EtcdMember
 

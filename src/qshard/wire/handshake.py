@@ -1,14 +1,15 @@
-"""The handshake of a link between ranks. It proves the secret and gives the link its keys.
+"""The handshake of a ranks' link or of a line. It proves the secret and gives the link its keys.
 
     caller   -> greeting, caller's number, nonce
     listener -> nonce, whether it encrypts, proof
     caller   -> proof
 
-The proofs and the key for each direction are HMACs of all of that and of a *purpose*, which names
-the run, the epoch and the listening rank. Both nonces are random, so no two links share a key,
-and a recorded link is of no use. It costs far less than TLS, and 512 ranks open 130,000 links.
+The proofs and the key for each direction are HMACs of all of that and of a *purpose*, such as the
+run, the epoch and the listening rank. Both nonces are random, so no two links share a key, and a
+recorded link is of no use. It costs far less than TLS, and 512 ranks open 130,000 links.
 """
 
+import asyncio
 import hmac
 import secrets
 import socket
@@ -16,15 +17,14 @@ import struct
 from collections.abc import Generator
 from typing import NamedTuple, TypeAlias
 
-from qshard.arrays import Ints
 from qshard.errors import InputError
-from qshard.exchange.records import checksummed_direction, encrypted_direction
 from qshard.wire.errors import AuthenticationError, WireError
 from qshard.wire.keys import derive
 
-_GREETING = b"qshard\x00\x04"
+GREETING = b"qshard\x00\x04"
+"""No TLS handshake begins with its first byte."""
 _NONCE_BYTES = _PROOF_BYTES = 32
-_OPENING = struct.Struct(f"<{len(_GREETING)}sQ{_NONCE_BYTES}s")
+_OPENING = struct.Struct(f"<{len(GREETING)}sQ{_NONCE_BYTES}s")
 _ANSWER = struct.Struct(f"<{_NONCE_BYTES}s?")
 
 
@@ -41,9 +41,9 @@ class LinkSession(NamedTuple):
 
     caller: int
     """The number that the caller gave for itself."""
-    outgoing: Ints
-    incoming: Ints
-    """Each is a direction; see `kernels.movement.records`."""
+    outgoing: bytes
+    incoming: bytes
+    """The key of each direction."""
 
 
 Steps: TypeAlias = Generator[tuple[bytes, int], bytes, LinkSession]
@@ -51,7 +51,7 @@ Steps: TypeAlias = Generator[tuple[bytes, int], bytes, LinkSession]
 
 
 def as_caller(credentials: Credentials, caller: int) -> Steps:
-    opening = _OPENING.pack(_GREETING, caller, secrets.token_bytes(_NONCE_BYTES))
+    opening = _OPENING.pack(GREETING, caller, secrets.token_bytes(_NONCE_BYTES))
     received = yield opening, _ANSWER.size + _PROOF_BYTES
     answer, proof = received[: _ANSWER.size], received[_ANSWER.size :]
     key = _link_key(credentials, opening + answer)
@@ -61,20 +61,19 @@ def as_caller(credentials: Credentials, caller: int) -> Steps:
             "the machines' cluster files differ in encrypt_chunks. Use the same file everywhere"
         )
     yield derive(key, "caller proof"), 0
-    return LinkSession(caller, *_directions(credentials, key))
+    return LinkSession(caller, derive(key, "caller"), derive(key, "listener"))
 
 
 def as_listener(credentials: Credentials) -> Steps:
     opening = yield b"", _OPENING.size
     greeting, caller, _ = _OPENING.unpack(opening)
-    if greeting != _GREETING:
+    if greeting != GREETING:
         raise AuthenticationError("the other end does not speak this version of qshard's protocol")
     answer = _ANSWER.pack(secrets.token_bytes(_NONCE_BYTES), credentials.encrypt)
     key = _link_key(credentials, opening + answer)
     proof = yield answer + derive(key, "listener proof"), _PROOF_BYTES
     _check(proof, derive(key, "caller proof"))
-    from_caller, from_listener = _directions(credentials, key)
-    return LinkSession(caller, from_listener, from_caller)
+    return LinkSession(caller, derive(key, "listener"), derive(key, "caller"))
 
 
 class Handshake:
@@ -105,15 +104,21 @@ class Handshake:
             return session
 
 
+async def shake_hands(connection: socket.socket, steps: Steps) -> LinkSession:
+    """Run one side's steps on the event loop."""
+    loop, handshake = asyncio.get_running_loop(), Handshake(connection, steps)
+    while not (session := handshake.advance()):
+        loop.add_reader(connection, (readable := asyncio.Event()).set)
+        try:
+            await readable.wait()
+        finally:
+            loop.remove_reader(connection)
+    return session
+
+
 def _link_key(credentials: Credentials, transcript: bytes) -> bytes:
     key = derive(credentials.secret, f"handshake {credentials.purpose}")
     return hmac.digest(key, transcript, "sha256")
-
-
-def _directions(credentials: Credentials, key: bytes) -> tuple[Ints, Ints]:
-    """What the caller sends, and what the listener sends."""
-    direction = encrypted_direction if credentials.encrypt else checksummed_direction
-    return direction(derive(key, "caller")), direction(derive(key, "listener"))
 
 
 def _check(proof: bytes, expected: bytes) -> None:
