@@ -140,7 +140,7 @@ def test_a_node_refuses_a_store_that_has_gone_back_until_the_latest_copy_is_ther
         eventually(lambda: is_turned_away(stranger) and "known to node n0" in stranger.trouble)
     cluster.kill(0, 1)
     put_latest_back()
-    cluster.start(0, 1)
+    cluster.start(0, 2)  # Node 1 has been a witness of the other copy.
     assert cluster.client.status("a").step == 4
 
 
