@@ -391,8 +391,8 @@ def test_a_save_that_takes_the_ledgers_room_is_given_up(cluster, location):
     events = list(train(cluster.client, "a", 1, ranks=1))
     (failure,) = said(events, "failed")
     assert "room for the ledger" in failure and "without amplitudes" in failure
-    assert len(steps_in(events)) == 1 and not attempts_of(cluster, "a")
-    list(cluster.client.resume("a"))
+    (attempt,) = attempts_of(cluster, "a")  # The last try, since the link has gone.
+    assert len(steps_in(events)) == 1 and attempt.startswith("epoch2")
     assert saved_step(cluster, "a") == 1 and reserve.stat().st_size == RESERVE_BYTES
 
 

@@ -14,7 +14,7 @@ from collections.abc import Sequence
 
 from qshard.exchange.fabric import Address
 from qshard.exchange.monitor import WaitMonitor
-from qshard.exchange.records import Directions, directions_of
+from qshard.exchange.records import LinkDirections, directions_of
 from qshard.kernels.movement.sockets import POLL_MS
 from qshard.wire.handshake import Credentials, Handshake, LinkSession, as_caller, as_listener
 from qshard.wire.timeouts import LONGEST_TIMEOUT_S, scaled_timeout_s, timeout_among_s
@@ -37,7 +37,7 @@ def _silence_timeout_s(monitor: WaitMonitor, since: float) -> float:
 class Link:
     """A non-blocking TCP connection to a peer. Every failure is an `OSError`."""
 
-    directions: Directions
+    directions: LinkDirections
     """Set at the end of the handshake, before `Links` hands the link out."""
 
     def __init__(self, connection: socket.socket, peer: int, monitor: WaitMonitor) -> None:

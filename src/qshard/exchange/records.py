@@ -34,16 +34,16 @@ _FUNCTIONS = {
 }
 
 
-class Directions(NamedTuple):
+class LinkDirections(NamedTuple):
     """Those of one end of a link; see `kernels.movement.records`."""
 
     outgoing: Ints
     incoming: Ints
 
 
-def directions_of(session: LinkSession, encrypt: bool) -> Directions:
+def directions_of(session: LinkSession, encrypt: bool) -> LinkDirections:
     direction = encrypted_direction if encrypt else checksummed_direction
-    return Directions(direction(session.outgoing), direction(session.incoming))
+    return LinkDirections(direction(session.outgoing), direction(session.incoming))
 
 
 def encrypted_direction(key: bytes) -> Ints:
