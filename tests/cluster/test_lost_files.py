@@ -30,6 +30,7 @@ from tests.support import commands
 from tests.support.clusters import (
     ADAM,
     ENDLESS,
+    LENIENT,
     PLANNED_RANKS,
     QUICK,
     are_gone,
@@ -354,3 +355,20 @@ def test_a_returning_node_removes_the_states_that_were_replaced_meanwhile(standi
     cluster.start(1)
     eventually(lambda: not found_in(folder, "a/*"))
     assert not any(cluster.client.verify(run).problems for run in "ab")
+
+
+@pytest.mark.parametrize(
+    ("is_shared", "fault"), [(True, "disk_full"), (True, "io_error"), (False, "disk_full")]
+)
+def test_a_shard_folder_that_takes_no_file_fails_no_run(standing, arm, tmp_path, is_shared, fault):
+    folder = {"shard_folder": str(tmp_path / "shards")} if is_shared else {}
+    cluster = standing(timeouts=replace(LENIENT, settle_s=0.02), **folder)
+    cluster.start(0, slots=4)
+    refusal = arm("shard.writing", fault, times=ENDLESS)
+    events = list(train(cluster.client, "a", 3, save_state=1))
+    assert "Steps are committed without amplitudes" in said(events, "failed")[-1]
+    assert cluster.client.status("a").state == "done" and not cluster.client.look_up("a")[1].saved
+    refusal.disarm()
+    list(cluster.client.resume("a"))
+    assert cluster.client.look_up("a")[1].saved.step == 3
+    assert_matches_reference_run(cluster.client, "a", events)

@@ -47,8 +47,9 @@ _FRESH_HEARTBEATS = 3
 """A machine that was heard within so many is alive, though it may not have joined yet."""
 _SCALE_UP_SETTLES = 30
 """A few more ranks are taken on once the rank group is this many times `settle_s` old."""
+_TRIES_OF_A_FOLDER, _TRIES_OF_OWN_DISKS = 3, 10
 _WITHOUT_SAVES = (
-    "Steps are committed without amplitudes until there is room. If the run ends first, "
+    "Steps are committed without amplitudes until {}. If the run ends first, "
     "qshard resume saves them"
 )
 
@@ -78,6 +79,7 @@ class JobRunner:
         self.group: RankGroup | None = None
         self._private, self._timeouts = shared.settings.private, shared.settings.cluster.timeouts
         self._cluster, self._store_failures = shared.settings.cluster, 0
+        self._has_lacked_files = False
         self._membership, self._health, self._sizer = shared.membership, shared.health, shared.sizer
         self.reservation = Reservation(
             key,
@@ -479,7 +481,7 @@ class JobRunner:
         if isinstance(error, Failure) and cause == "limit":
             self._exclude_limited(job, error)
             return 0.0
-        if self._is_of_store(error):
+        if self._is_of_store(job, error):
             return self._wait_for_store(job, error, names, worked_at)
         job.failed(cause, str(error))
         retries = len(job.causes)
@@ -514,13 +516,23 @@ class JobRunner:
         longest_s = self._timeouts.settle_s * (1 if self._private else 30)
         return min(0.05 * 2.0**slow, longest_s) if cause != "crash" and slow > 1 else 0.0
 
-    def _is_of_store(self, error: AttemptError) -> bool:
-        """Tell whether an attempt has failed because a cluster's store is full or out of reach."""
-        if not self._cluster.store:
-            return False
+    def _is_of_store(self, job: Job, error: AttemptError) -> bool:
+        """Tell whether an attempt has failed because its files' place is full or out of reach.
+
+        Outside a store that counts only once some attempts in a row have met it, and on the nodes'
+        own disks once copies have made way and spares have been tried.
+        """
+        cluster = self._cluster
         if isinstance(error, UnavailableError):
-            return is_full_disk(error.__cause__) or not is_of_one_file(error)
-        return isinstance(error, Failure) and bool(error.files) and self._cluster.shares_shards
+            is_of_all = is_full_disk(error.__cause__) or not is_of_one_file(error)
+            return bool(cluster.store) and is_of_all
+        if self._private or not (isinstance(error, Failure) and error.files):
+            return False
+        if cluster.store and cluster.shares_shards:
+            return True
+        tries = _TRIES_OF_A_FOLDER if cluster.shares_shards else _TRIES_OF_OWN_DISKS
+        self._has_lacked_files |= job.causes.count("resource") >= tries
+        return self._has_lacked_files
 
     def _wait_for_store(
         self, job: Job, error: AttemptError, names: set[str], worked_at: float
@@ -530,12 +542,15 @@ class JobRunner:
         settle_s = self._timeouts.settle_s
         self._store_failures = self._store_failures + 1 if job.causes else 1
         is_full = failure is not None and failure.files == "full"
-        if is_full and job.go_without_saves(max(now - worked_at, settle_s / 2)):
-            job.failed("resource", f"{error}. {_WITHOUT_SAVES}")
+        has_ledger = is_full or not self._cluster.store
+        if has_ledger and job.go_without_saves(max(now - worked_at, settle_s / 2)):
+            until = "there is room" if is_full else "their folder is back"
+            job.failed("resource", f"{error}. {_WITHOUT_SAVES.format(until)}")
             self._store_failures = 0  # If the ledger has no room either, that is news.
             return 0.0
         if self._store_failures == 1:
-            job.failed("resource", f"{error}. The job waits for the store")
+            place = "store" if self._cluster.store else "shard folder"
+            job.failed("resource", f"{error}. The job waits for the {place}")
         if failure and not (is_full or self._membership.is_lease_overdue):  # Others may reach it.
             for message in self._health.failed(failure, names, now, job.key, worked_at):
                 job.announce("set_aside", message)
