@@ -87,6 +87,8 @@ class Homes:
             await self.copies.drop_damaged(run, lone)
         if not problem and (others := self._crowded.keys() - {run}):
             problem = f"to the disks whose room {min(others)} needs"
+        if not problem and len({*files.values()}) > 1:  # On one machine that is no news.
+            problem = "to another: none that stays can take it"
         is_settled = not lone and self._are_at_home(holders)
         return Safety(not lone, is_settled, problem if lone else "", lost_on())
 
