@@ -58,6 +58,8 @@ def _new_sockets(pid, seen):
             if (name := str(path.readlink())).startswith("socket:") and name not in seen:
                 seen.add(name)
                 copy = ctypes.CDLL(None).syscall(_PIDFD_GETFD, handle, int(path.name), 0)
+                if copy < 0:  # It has been closed since.
+                    continue
                 if (connection := socket.socket(fileno=copy)).family == socket.AF_INET:
                     yield connection
                 else:

@@ -236,10 +236,10 @@ def test_versioning_and_rules_that_expire_the_store_are_warned_of(minio, tmp_pat
     qshard.cluster_init(tmp_path / "first.toml", store="s3://careless/first")
     assert not caplog.text
     ask("put_bucket_versioning", VersioningConfiguration={"Status": "Enabled"})
-    rules = {"Rules": [rule("logs/"), rule("work/")]}
+    rules = {"Rules": [rule("logs/"), rule("runs/")]}
     ask("put_bucket_lifecycle_configuration", LifecycleConfiguration=rules)
     qshard.cluster_init(tmp_path / "second.toml", store="s3://careless/runs/second")
-    assert "old versions" in caplog.text and "clean work/" in caplog.text
+    assert "old versions" in caplog.text and "clean runs/" in caplog.text
     assert "clean logs/" not in caplog.text
 
 
