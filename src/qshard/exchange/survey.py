@@ -11,7 +11,7 @@ import numpy as np
 from qshard.arrays import Ints
 from qshard.placement.costs import most_links
 
-_SLOW_SHARE = 0.5
+_SLOW_SHARE = 0.4
 """Of the rate that a quarter of the rank's pairs exceed."""
 _LEAST_BYTES, _LEAST_US = 256 << 10, 50_000
 """Less sending says nothing about a path, and costs a step nothing."""
