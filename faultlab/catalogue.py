@@ -18,6 +18,7 @@ from faultlab.trials import (
     growing,
     guards,
     handovers,
+    lending,
     long_steps,
     orbitals,
     positions,
@@ -237,6 +238,7 @@ LONG: dict[str, Trial] = {
         faults=(stores.ALL_AT_ONCE, stores.COORDINATORS, *machines.LOSSES, *machines.FREEZES) * 2,
         setup=Setup("flaky-bucket", nodes=4),
     ),
+    "lent-psi": lending.while_psi_is_lent,
     "crowd/local": timings.crowd,
     "crowd/etcd": partial(timings.crowd, setup=Setup("etcd", 4, 64, _DEFAULTS)),
 }

@@ -92,6 +92,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [rotated-kernel.md](rotated-kernel.md) | Their kernel: its roofline, and each change's gain |
 | | [rotated-tours.md](rotated-tours.md) | A sector's tours through them, and the checks on a turned psi |
 | | [rotated-full-vector.md](rotated-full-vector.md) | Three tours for the full vector |
+| | [lent-psi.md](lent-psi.md) | Home as a stop, lending psi in rounds, and a second home |
 | | [rotated-traffic.md](rotated-traffic.md) | Their traffic through memory at 38 qubits, and an order of cores for the cache |
 | | [rotated-measured.md](rotated-measured.md) | Whole steps against release 0.3.0: every run, and the misses |
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |

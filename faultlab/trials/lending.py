@@ -106,6 +106,7 @@ FAULTS = (
 
 def while_psi_is_lent(lab: Lab) -> None:
     """Strike a run of 24 qubits."""
+    lab.storage = "full"
     compile_kernels(lab)
     cluster = Cluster(lab, _SETUP)
     job = _LendingJob("run", "rotated", ranks=_RANKS, save_state="final", cluster=cluster.file)

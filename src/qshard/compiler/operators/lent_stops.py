@@ -27,8 +27,8 @@ from qshard.state.layout import Shape, members_of
 
 _MOST_SHARE = 0.36
 """Of a rank's vector, in the largest block. A run needs two such blocks beside its vectors."""
-_BUFFERS = 4
-"""Spare memory must hold so many largest blocks. A run goes on with half as many."""
+_BUFFERS = 5
+"""Spare memory must hold so many largest blocks: two pairs, and one for tables and margins."""
 _TAIL_SHARE = 1 / 3
 """The lowest counts share their blocks, up to this part of the strings of the commonest count."""
 _FURTHER_HIDDEN = 0.4

@@ -9,12 +9,15 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.team import finish, take
+from qshard.kernels.vector import LANES, prefetch
 from qshard.numerics.jit import entry
 
 CORNER, FIRST_ROW, HEIGHT, FIRST_COLUMN, WIDTH, START, STRIDE = range(7)
 """The words of a piece. The last two place it in the buffers."""
 FIRST_TICKET, FIRST_PIECE, LINES_A_TICKET = range(3)
 """The rows of the table of groups. A last column closes the first two."""
+_AHEAD = 2
+"""Rows. The processor cannot foresee where they lie."""
 
 
 @entry("void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[::1], b1, b1)")
@@ -52,10 +55,13 @@ def move_pieces(
             for row in range(top, bottom):
                 scattered = vector[piece[CORNER] + rows[piece[FIRST_ROW] + row] :]
                 line = buffers[start + row * piece[STRIDE] :]
-                if adds:
-                    for column in range(len(offsets)):
+                later = piece[CORNER] + rows[min(piece[FIRST_ROW] + row + _AHEAD, len(rows) - 1)]
+                for column in range(0, len(offsets), LANES):
+                    prefetch(line, _AHEAD * piece[STRIDE] + column)
+                for column in range(len(offsets)):
+                    prefetch(vector, later + offsets[column])
+                    if adds:
                         scattered[np.uint64(offsets[column])] += line[column]
-                else:
-                    for column in range(len(offsets)):
+                    else:
                         line[column] = scattered[np.uint64(offsets[column])]
         finish(tickets)

@@ -24,12 +24,13 @@ from qshard.placement.rotated_scratch import stop_doubles
 from qshard.placement.routes import Routes, Transmission
 from qshard.state.ownership import Ownership
 
-_MOVES_TO_LEND, _MOVES_TO_ADD, _MOVES_TO_CHECK = 1.5, 2.0, 1.5
+_MOVES_TO_LEND, _MOVES_TO_ADD, _MOVES_TO_CHECK = 2.7, 3.2, 2.0
 """For a double: to gather it, to add its result, and for its copy's checksum and projection."""
 MOVES_A_BLOCK = 250e3
 """Starting the kernels on a block takes as long as moving so many doubles."""
-_PIECE_DOUBLES = 14
-"""Of tables, for a piece that a rank lends and one that it borrows."""
+_PIECE_DOUBLES, _ROW_DOUBLES, _COLUMN_DOUBLES = 17, 20, 45
+"""Of tables: for a piece that a rank lends and one that it borrows, for each row of a block that it
+computes, and for each column string of all stops together."""
 
 
 def _stop_counts(stop: LentStop, vectors: int) -> WorkOfADouble:
@@ -115,13 +116,16 @@ def _scratch(stored: LentPass, setting: PassSetting) -> int:
 
 
 def _held(stored: LentPass, setting: PassSetting) -> int:
-    """Count the least buffers, and a rank's tables: of its pieces, and of the sides' strings."""
-    ownership, tables = setting.ownership, 0
+    """Count the least buffers, and a rank's tables."""
+    ownership = setting.ownership
+    tables = _COLUMN_DOUBLES << stored.stops[-1].columns.modes.bit_count()
     for stop in stored.stops:
         moving = (stop.rows.modes | stop.columns.modes).bit_count()
         groups = (len(stop.rows.bounds) - 1) * (len(stop.columns.bounds) - 1)
         shards = ownership.most_doubles >> ownership.shard_bits
-        tables += _PIECE_DOUBLES * groups * shards << setting.shape.axes - moving
+        rows = (len(stop.columns.bounds) - 1) << stop.rows.modes.bit_count()
+        pieces = groups * shards << (setting.shape.axes - moving)
+        tables += _PIECE_DOUBLES * pieces + (_ROW_DOUBLES * rows * ownership.most_doubles >> moving)
     return least_loan(stored.stops, ownership).bytes // 8 + tables
 
 

@@ -15,8 +15,9 @@ from qshard.placement.lending.blocks import NEAR_BITS, BlockList, StopBlocks
 from qshard.placement.lending.rounds import DealtRound
 from qshard.state.ownership import Ownership
 
-_TICKET_DOUBLES = 1 << 15
-_FEWEST_COLUMNS_A_TICKET = 16
+_DOUBLES_BY_ROWS = 1 << 12
+"""In a ticket. Each count of the columns goes through the same lines, which then stay in L1."""
+_DOUBLES_BY_COLUMNS, _FEWEST_COLUMNS = 1 << 15, 16
 
 
 class RoundTables(NamedTuple):
@@ -94,6 +95,7 @@ def _grouped(pieces: Ints, by_rows: bool) -> tuple[Ints, Ints]:
     pieces, keys = pieces[order], keys[:, order]
     bounds = np.append(np.flatnonzero(np.diff(keys, prepend=-1).any(axis=0)), len(pieces))
     totals = np.diff(np.append(0, pieces[:, across].cumsum())[bounds])
-    lines = np.maximum(_TICKET_DOUBLES // totals, 1 if by_rows else _FEWEST_COLUMNS_A_TICKET)
+    doubles, fewest = (_DOUBLES_BY_ROWS, 1) if by_rows else (_DOUBLES_BY_COLUMNS, _FEWEST_COLUMNS)
+    lines = np.maximum(doubles // totals, fewest)
     tickets = -(-pieces[bounds[:-1], length] // lines)
     return pieces, np.stack([np.append(0, tickets.cumsum()), bounds, np.append(lines, 0)])
