@@ -30,7 +30,6 @@ def test_a_gradient_sends_less_than_on_a_tour_and_has_its_values(tmp_path):
             nodes = cluster.client.cluster_status().nodes
             reserved = max(reserved, *(node.reserved_bytes for node in nodes))
     lent = lending.result()
-    print(peak >> 20, reserved >> 20, lent.bytes_sent, toured.bytes_sent)
     assert_allclose([lent.energy, *lent.gradient], [toured.energy, *toured.gradient], 0, 1e-10)
     assert lent.bytes_sent < 0.8 * toured.bytes_sent
     assert 0 < peak <= reserved

@@ -39,17 +39,17 @@ def plan_on(sizes):
     ("sizes", "stops"),
     [
         ([MachineSize(1, 4, 8 * GIB)] * 16, 1),
-        ([MachineSize(1, 4, 3 * GIB)] * 16, 4),
-        ([MachineSize(1, 4, int(2.42 * GIB))] * 16, 0),
+        ([MachineSize(1, 4, int(1.2 * GIB))] * 64, 4),
+        ([MachineSize(1, 4, int(0.92 * GIB))] * 64, 0),
         ([MachineSize(16, 64, 128 * GIB)], 0),
     ],
-    ids=["ample", "smaller blocks", "two vectors", "one machine"],
+    ids=["ample", "more ranks", "two vectors", "one machine"],
 )
 def test_the_size_of_the_machines_decides_on_the_stops(sizes, stops):
-    """A rank's two vectors take 2 GiB."""
+    """The two vectors take 32 GiB."""
     plan = plan_on(sizes)
     assert len(plan.phases["hamiltonian"].lent_stops) == stops
-    needs = Memory(plan, place(plan, 16).ownership, 4)
+    needs = Memory(plan, place(plan, sum(size.slots for size in sizes)).ownership, 4)
     assert needs.fullest_machine(sizes[0].slots) <= sizes[0].memory_bytes
 
 
