@@ -128,6 +128,10 @@ def test_a_node_that_was_down_removes_the_files_of_deleted_runs_only(standing, l
     list(train(client, "reused", 2, ranks=2))
     reused = fingerprint(client, "reused")
     cluster.kill(0)
+    (attempt,) = cluster.folder.glob("nodes/n0/shards/reused/*")
+    for shard in attempt.iterdir():  # The new run's files get their second home.
+        copy = shards / "reused" / attempt.name / shard.name
+        spared |= {copy, copy.with_suffix(".shard.copied")}
     cluster.start(0, 1, slots=2)
     eventually(lambda: {*found_in(shards, "*/*/*")} == spared)
     assert not client.verify("kept").problems and not client.verify("reused").problems
