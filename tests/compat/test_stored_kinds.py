@@ -49,6 +49,7 @@ SINCE_THE_LAST_RELEASE = """
     SectorShearPass
     RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even
     Plan.doubles_own_terms Plan.product ProductStart SpinFactor
+    Screening.level Screening.takes_even
 """
 """Only a release stores runs, so the next one must store some with these."""
 

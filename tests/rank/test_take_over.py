@@ -25,6 +25,7 @@ from qshard.rank.queries import Amplitudes, DensityMatrices
 from qshard.rank.requests import Evaluate, Grow, Operate, Outcome, Prepare, Step
 from qshard.rank.worker import Worker
 from tests.compiler.pinned import PROBLEMS, excitations
+from tests.rank import test_even_growth as even_growth
 from tests.rank import test_even_tour as even_tour
 from tests.rank import test_late_terms as late_terms
 from tests.rank import test_overlap as overlapping
@@ -84,6 +85,9 @@ def planned(name):
         return None, plan, rotated_sectors.PARAMS
     if name == "bridged":
         return None, *overlapping.planned("rotated rows")
+    if name == "grown evenly":
+        (plan, _), request = even_growth.planned()
+        return None, plan, request.params
     if name == "even":
         return None, even_tour.planned("closed", 2), even_tour.problem_of("closed")[1]
     if name == "late terms":
@@ -162,6 +166,7 @@ def operations(_, params):
         ("tapered", steps),
         *itertools.product(["half", "even"], [steps]),
         ("grown sector", growth),
+        ("grown evenly", lambda *_: [even_growth.planned()[1]]),
         *itertools.product(["several starts"], [steps, energies, growth]),
         ("sector densities", readings),
         ("full densities", readings),

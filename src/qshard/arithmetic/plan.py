@@ -36,8 +36,8 @@ ARITHMETIC_VERSION = 1
 STEP_PHASES = ("forward", "basis", "singles", "hamiltonian", "backward")
 """`basis` takes the state to the basis in which the Hamiltonian is quickest. Often it is empty.
 `singles` measures density matrices: for half storage's last singles, or for orbitals that relax."""
-BRANCH_POINTS = (None, "forward", "hamiltonian")
-"""For each of a plan's `chains`, the phase that it follows."""
+LAST_SINGLES, WHOLE_HAMILTONIAN = "last singles", "whole hamiltonian"
+"""With even storage, these phases give a pool the whole circuit's state, and all of H psi."""
 _SWEEPS_A_PRODUCT = 5
 """The forward sweeps of a product with the metric, at the natural gradient's usual tolerance."""
 
@@ -108,7 +108,8 @@ class Screening(Struct, frozen=True, omit_defaults=True):
     """How the plan of a circuit that grows measures its pool's gradient."""
 
     phases: tuple[str, ...] = field(name="phases")
-    """They can follow "hamiltonian" instead of "backward". The last one measures."""
+    """They can follow "hamiltonian" instead of "backward", or with even storage "forward". The last
+    one measures."""
     gates: int = field(name="gates")
     """Of the pool. If the last phase is an adjoint sweep, its angles are their numbers."""
     conserved: tuple[int, ...] = field(name="charges")
@@ -119,6 +120,10 @@ class Screening(Struct, frozen=True, omit_defaults=True):
     """The gates whose rotations turn the other way on the qubits that tapering leaves."""
     parameters: int = field(name="parameters", default=0)
     """How many the circuit had when its storage was chosen. Up to them it is lowered as one."""
+    level: int = field(name="level", default=0)
+    """If not 0, rounds prefer doubles that keep the parity of these qubits, and put singles last."""
+    takes_even: bool = field(name="takes_even", default=False)
+    """Whether each round's plan has even storage, if its circuit allows that."""
 
 
 class PlannedLoss(Struct, frozen=True):
@@ -210,7 +215,7 @@ class Plan(Struct, frozen=True):
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:
-        """The orders in which phases run. The others branch off the first, at `BRANCH_POINTS`."""
+        """The orders in which phases run. The others branch off the first, at `branch_points`."""
         step = tuple(name for name in STEP_PHASES if name in self.phases)
         if self.rests:
             return step, (), tuple(name for name in self.phases if name not in step)
@@ -230,6 +235,11 @@ class Plan(Struct, frozen=True):
     @property
     def has_marks(self) -> bool:
         return "backward" in self.phases and bool(self.phases["backward"].marks)
+
+    @property
+    def branch_points(self) -> tuple[str | None, ...]:
+        """For each of the `chains`, the phase that it follows."""
+        return None, "forward", "forward" if self.shape.is_even else "hamiltonian"
 
     @property
     def has_late_terms(self) -> bool:

@@ -140,6 +140,10 @@ class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
         return True
 
     @property
+    def is_rotated(self) -> bool:
+        return True
+
+    @property
     def measures(self) -> bool:
         return self.first_table is not UNSET
 

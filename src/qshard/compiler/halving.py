@@ -14,7 +14,7 @@ from qshard.arithmetic.integrals import LastSingles, SpinIntegrals
 from qshard.arithmetic.operations import Condition, LoweredCircuit
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.arithmetic.sector_molecular import MolecularPass, SameSpinPass
+from qshard.arithmetic.sector_molecular import MolecularPass
 from qshard.arithmetic.terms import Terms, is_real, terms_of
 from qshard.bases.budget import is_within_budget
 from qshard.compiler.gates.footprints import flipped_qubits
@@ -24,10 +24,14 @@ from qshard.compiler.operators.integrals import integrals_in, integrals_of
 from qshard.compiler.parities import circuit_parities, flips_of
 from qshard.compiler.sector.density import LOCAL_ORBITALS, step_density
 from qshard.compiler.sector.gates import plan_gates, sign_passes
-from qshard.compiler.sector.last_singles import split_last_singles
+from qshard.compiler.sector.last_singles import split_last_singles, taken_from
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
-from qshard.compiler.sector.molecular.even_tour import of_real_orbitals, plan_even_tour
+from qshard.compiler.sector.molecular.even_tour import (
+    is_all_rotated,
+    of_real_orbitals,
+    plan_even_tour,
+)
 from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.molecular.turned import by_spin, mixed_orbitals, plan_turned
 from qshard.compiler.sector.paulis import can_stay
@@ -52,6 +56,7 @@ NO_VARIANCE = (
     "half storage cannot give the variance of a Hamiltonian that changes a spin's electrons. "
     "Use --storage sector"
 )
+_NO_PARITY = "the gates before its last singles keep no further parity"
 
 
 class CannotHalveError(InputError):
@@ -71,8 +76,6 @@ class Halving:
         """Prove the split. The Hamiltonian may use this `share` of the budget for rounding."""
         if problem.hamiltonian is None:
             raise CannotHalveError("there is no Hamiltonian for its last singles to act on")
-        if problem.adaptation:
-            raise CannotHalveError("ADAPT-VQE adds gates to it")
         if not (circuit.real and is_real(problem.hamiltonian)):
             raise CannotHalveError("its state or its Hamiltonian is complex")
         full = replace(full, real=True)  # Other observables meet only the whole circuit's state.
@@ -89,8 +92,7 @@ class Halving:
         self._body, self.singles = split_last_singles(circuit, counted, self._exchanged)
         if not self.singles:
             raise CannotHalveError("it does not end with fermionic single excitations")
-        self.sector = self._find_sector(counted, problem)
-        self.whole_sector = with_group(counted, problem, circuit, "auto")
+        self._problem, self._circuit, self._counted = problem, circuit, counted
         self.leaving: Terms | None = None
         """The Hamiltonian's terms that change a spin's count enough to show in the variance."""
         self._integrals, self._cleanup = self._find_integrals(counted)
@@ -101,6 +103,24 @@ class Halving:
     def body(self) -> LoweredCircuit:
         """The operations that the sweeps apply. It keeps the angles of the singles."""
         return with_loaded_start(self._body)
+
+    @cached_property
+    def sector(self) -> Sector:
+        """That of half storage. It takes the body's parities while they pay, and until the singles
+        break one of them."""
+        sector, flips = self._counted, measured_flips(self._problem)
+        for smaller in subgroups(sector, self._body, flips, MOST_PARITIES + 1):
+            pays = padded_size(sector) >= LEAST_GAIN_OF_A_PARITY * padded_size(smaller)
+            if not pays and self._leaves(sector):
+                break
+            sector = smaller
+        if not self._leaves(sector):
+            raise CannotHalveError(_NO_PARITY)
+        return sector
+
+    @cached_property
+    def whole_sector(self) -> Sector:
+        return with_group(self._counted, self._problem, self._circuit, "auto")
 
     @property
     def saving(self) -> float:
@@ -118,12 +138,14 @@ class Halving:
     @cached_property
     def parity(self) -> Condition:
         """That of the body's parities which most hops change. It needs the fewest bases."""
-        sides = self.sector.row_axes, self.sector.column_axes
+        sides = self._counted.row_axes, self._counted.column_axes
 
         def odd_hops(mask: int) -> int:
             return sum((side & mask).bit_count() * (side & ~mask).bit_count() for side in sides)
 
-        mask = max(sorted(sums_of(circuit_parities(self._body))), key=odd_hops)
+        mask = max(sorted(sums_of(circuit_parities(self._body))), key=odd_hops, default=0)
+        if not odd_hops(mask):
+            raise CannotHalveError(_NO_PARITY)
         return mask, dot(mask, self._body.initial)
 
     def judge_even_tour(self, shape: Shape) -> bool:
@@ -132,11 +154,11 @@ class Halving:
         It is if that would take the same kinds of pass, since it then computes no more and sends
         less. Raises `CannotHalveError` if that would not even take rotated bases.
         """
-        terms = conjugated(self._terms, self._exchanged)
+        _, terms = self.parity, conjugated(self._terms, self._exchanged)
         usual = plan_molecular(terms, shape, 0, self._flips, unit=self._unit)
         if self.leaving or not any(stored.turns_psi for stored in usual.passes):
             raise CannotHalveError("its Hamiltonian does not suit rotated bases")
-        return shape.global_bits > 0 and SameSpinPass not in map(type, usual.passes)
+        return shape.global_bits > 0 and is_all_rotated(usual.passes)
 
     def with_phases(self, plan: Plan, circuit: LoweredCircuit, gradient: bool) -> Plan:
         """Add a step's phases to a plan that has everything else."""
@@ -146,7 +168,7 @@ class Halving:
         signs = sign_passes(self._exchanged, shape, home)
         passes: tuple[MolecularPass | ClearPass, ...]
         if shape.is_even:
-            integrals, removed = of_real_orbitals(integrals, self.sector)
+            integrals, removed = of_real_orbitals(integrals, self._counted)
             passes, missed = plan_even_tour(integrals, self.parity, shape, home)
             if not is_within_budget(cleanup := cleanup + removed + missed, self._unit):
                 raise CannotHalveError("rotated bases cannot apply its Hamiltonian")
@@ -173,17 +195,13 @@ class Halving:
             last_singles=LastSingles(np.array(self.singles), integrals),
         )
 
-    def _find_sector(self, counted: Sector, problem: Problem) -> Sector:
-        """Take the body's parities while they pay, and until the singles break one of them."""
-        sector = counted
-        for smaller in subgroups(counted, self._body, measured_flips(problem), MOST_PARITIES + 1):
-            pays = padded_size(sector) >= LEAST_GAIN_OF_A_PARITY * padded_size(smaller)
-            if not pays and self._leaves(sector):
-                break
-            sector = smaller
-        if not self._leaves(sector):
-            raise CannotHalveError("the gates before its last singles keep no further parity")
-        return sector
+    def singles_phase(self, shape: Shape, entry_global_mask: int | None) -> Phase:
+        """Return the passes that apply the singles as gates, to the body's state on this split."""
+        if any(self._exchanged) or shape.sector != self._counted:
+            raise CannotHalveError("its qubits are not in the order of the sector's modes")
+        singles = taken_from(self._circuit, self._body)
+        gates = plan_gates(singles, shape, entry_global_mask, is_pool=True, is_trained=False)
+        return Phase("gates", gates.forward)
 
     def _find_integrals(self, counted: Sector) -> tuple[SpinIntegrals, float]:
         """Return the Hamiltonian's, and the weight of the rounding residue that they leave out."""
@@ -199,7 +217,7 @@ class Halving:
             over_axes = integrals_in(projected, full, unit)
         if len(over_axes.rest):
             raise CannotHalveError("its Hamiltonian has terms of more than two electrons")
-        return by_spin(over_axes, self.sector), over_axes.cleanup
+        return by_spin(over_axes, counted), over_axes.cleanup
 
     def _leaves(self, sector: Sector) -> bool:
         return any(map(sector.label_of, self._flips))

@@ -37,7 +37,7 @@ _MOST_STEP_NS, _MOST_GATE_NS = 2000, 5
 many ranks that alone rules half storage out, and the other plan need not be placed."""
 
 
-def even_may_pay(shape: Shape, ranks: int) -> bool:
+def even_may_pay(shape: Shape, ranks: int = _FEWEST_LINKED_RANKS) -> bool:
     """Tell whether the split allows an even tour, and is large enough to repay its fits.
 
     More ranks never need a larger sector, since they would then send the odd half again.

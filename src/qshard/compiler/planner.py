@@ -11,7 +11,14 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
-from qshard.arithmetic.plan import ARITHMETIC_VERSION, Phase, Plan, Screening
+from qshard.arithmetic.plan import (
+    ARITHMETIC_VERSION,
+    LAST_SINGLES,
+    WHOLE_HAMILTONIAN,
+    Phase,
+    Plan,
+    Screening,
+)
 from qshard.arithmetic.planner_version import PLANNER_VERSION, require_planner
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
@@ -31,7 +38,7 @@ from qshard.compiler.pool import (
     with_open_pool,
     with_pool,
 )
-from qshard.compiler.screening import plan_pool
+from qshard.compiler.screening import plan_pool, with_level
 from qshard.compiler.sector.molecular.even_tour import allows_even_tour
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.sector.subgroups import padded_size
@@ -135,6 +142,8 @@ class Planner:
     @cached_property
     def halving(self) -> Halving:
         """The circuit as half storage takes it. Raises `CannotHalveError` if there is no way."""
+        if self.problem.adaptation:
+            raise CannotHalveError("ADAPT-VQE adds gates to it")
         share = self._rules.for_angles(self._own.angles if self._gradient else ()).share
         return Halving(self.problem, self._own, self.full_shape(1), share)
 
@@ -255,10 +264,16 @@ class Planner:
         try:
             if self.problem.relaxation:
                 raise CannotHalveError("its orbitals are optimised")
-            _ = self.halving
+            if not self.problem.adaptation:
+                _ = self.halving.parity
             if not (shapes := list(filter(allows_even_tour, self.shapes(ranks)))):
                 raise CannotHalveError("its sector is too small for rotated bases on these ranks")
-            return self._plan(replace(self._splits_to_plan(shapes, ranks)[0], is_even=True))
+            shape = self._splits_to_plan(shapes, ranks)[0]
+            if not self.problem.adaptation:
+                return self._plan(replace(shape, is_even=True))
+            if not ((plan := self._plan(shape)).screening and plan.screening.takes_even):
+                raise CannotHalveError("its start, pool, batch or Hamiltonian does not suit it")
+            return plan
         except CannotHalveError as error:
             raise CannotHalveError(error.reason, "even") from None
 
@@ -289,7 +304,11 @@ class Planner:
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
         parameters = len(problem.circuit.parameters)
         screening = Screening((), len(self._pool), circuit.conserved, bound, negated, parameters)
-        return _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
+        plan = _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
+        if not (self._must_be_even or (self.storage == "auto" and even_may_pay(shape))):
+            return plan
+        pays = shape.global_bits > 0 and even_may_pay(shape, 1 << shape.global_bits)
+        return with_level(plan, problem, circuit, self._must_be_even or pays)
 
     def _half_plan(self, shape: Shape) -> Plan:
         problem, halving, rules = self.problem, self.halving, self._rules
@@ -299,8 +318,7 @@ class Planner:
         )
         sector = halving.whole_sector if shape.is_half else shape.sector
         shape = replace(shape, real=self._real, sector=sector, is_half=False, is_even=False)
-        reading, layout = replace(problem, hamiltonian=None), self._layout_for(self.loaded, shape)
-        return replace(half, whole=plan_for(reading, self.loaded, shape, layout, False, rules))
+        return _with_whole(half, problem, self.loaded, shape, self._layout_for(self.loaded, shape))
 
     def _layout_for(self, circuit: LoweredCircuit, shape: Shape) -> Layout | None:
         return None if self._layout is None else _start_layout(self._layout, circuit, shape)
@@ -357,12 +375,42 @@ def grown_plan(
             "this release does not compile the run's starting circuit as its plan has it, so the "
             "circuit cannot grow. Go on with qshard resume --replan"
         )
-    longer = plan_for(problem, circuit, plan.shape, plan.start_layout, True, rules)
-    longer = _with_screening(longer, screening, plan.phases["pool"])
+    shape, longer = replace(plan.shape, is_even=False), None
+    if screening.takes_even:
+        with suppress(CannotHalveError):
+            longer = _grown_evenly(plan, problem, circuit, shape)
+    if longer is None:
+        longer = plan_for(problem, circuit, shape, plan.start_layout, True, rules)
+        longer = _with_screening(longer, screening, plan.phases["pool"])
     if plan.spare_bytes is UNSET:
         return longer
     placed = PlacedPlan(longer, 1 << plan.shape.global_bits)
     return with_marks(longer, placed.placement, plan.spare_bytes)
+
+
+def _grown_evenly(before: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape) -> Plan:
+    """Plan a round with even storage. Its pool keeps the passes of H psi that it had `before`."""
+    assert before.screening
+    rules, layout = Rules(strict=before.strict), before.start_layout
+    full = Shape(shape.qubits, True, 0)
+    halving = Halving(problem, circuit, full, rules.for_angles(circuit.angles).share)
+    _, even = halving.parity, replace(shape, is_even=True)
+    plan = plan_for(problem, halving.body, even, layout, True, rules, halving=halving)
+    home = next((stored.global_axes for stored in reversed(plan.phases["forward"].passes)), None)
+    phases = plan.phases | {
+        LAST_SINGLES: halving.singles_phase(shape, home),
+        WHOLE_HAMILTONIAN: before.phases.get(WHOLE_HAMILTONIAN, before.phases["hamiltonian"]),
+    }
+    plan = _with_screening(replace(plan, phases=phases), before.screening, before.phases["pool"])
+    return _with_whole(plan, problem, circuit, shape, layout)
+
+
+def _with_whole(
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape, layout: Layout | None
+) -> Plan:
+    """Give a plan that lacks the last singles the one by which the circuit's state is read."""
+    reading, rules = replace(problem, hamiltonian=None), Rules(strict=plan.strict)
+    return replace(plan, whole=plan_for(reading, circuit, shape, layout, False, rules))
 
 
 def _continues(plan: Plan, circuit: LoweredCircuit) -> bool:
@@ -450,7 +498,8 @@ def _with_tapered_phases(
 
 def _with_screening(plan: Plan, screening: Screening, pool: Phase) -> Plan:
     phases = plan.phases | {"pool": pool}
-    names = tuple(name for name in ("basis undone", "pool") if name in phases)
+    every = LAST_SINGLES, WHOLE_HAMILTONIAN, "basis undone", "pool"
+    names = tuple(name for name in every if name in phases)
     return replace(plan, phases=phases, screening=replace(screening, phases=names))
 
 

@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.marks import counterparts
-from qshard.arithmetic.plan import BRANCH_POINTS, Plan
+from qshard.arithmetic.plan import Plan
 from qshard.placement.costs import PLANNED, Costs, Rates
 from qshard.placement.dealing import (
     finest_split,
@@ -313,7 +313,7 @@ def _place(
     """
     plan, start_layout = plan.on(ownership), plan.start_layout
     phases: dict[str, PlacedPhase] = {}
-    chains = list(zip(plan.chains, BRANCH_POINTS, strict=False))
+    chains = list(zip(plan.chains, plan.branch_points, strict=False))
     if plan.rests:
         first = "forward", "basis", "hamiltonian"
         chains = [(first, None), *(((name,), "basis") for name in plan.phases if name not in first)]

@@ -5,7 +5,7 @@ All of it is a function of the committed run alone, and takes effect only once t
 
 import math
 from collections.abc import Sequence
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,14 +30,14 @@ from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.stationary import is_stationary, nudge
 from qshard.optimizers.update import begun_at
 from qshard.rank.idle_orbitals import for_idle_orbitals
-from qshard.rank.insertion import appended, inserted
+from qshard.rank.insertion import appended, has_singles_last, inserted, inserted_before_singles
 from qshard.rank.lone_work import lone_work
 from qshard.rank.pool_model import PoolModel
 from qshard.rank.queries import States
 from qshard.rank.requests import Grow, Grown
 from qshard.rank.screening import Screened
 from qshard.rank.sector_density import SpinDensities
-from qshard.rank.selection import likely_exits, select
+from qshard.rank.selection import likely_exits, select, without_odd_doubles
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
 from qshard.state.strings import strings
@@ -62,7 +62,8 @@ def grow(
     slopes = mean_over_starts([model.slopes(one.slopes(gates, plan.shape)) for one in screenings])
     energy, is_estimated = mean_over_starts(energies), screenings[0].is_estimated
     present = replace(problem, hamiltonian=in_orbitals(problem, request.orbitals).hamiltonian)
-    answer = next_round(request, present, model, energy, slopes, is_estimated)
+    level = plan.screening.level if plan.screening else 0
+    answer = next_round(request, present, model, energy, slopes, is_estimated, level)
     custody.keep("results", answer)
     if answer.optimizer is None:
         return answer
@@ -77,8 +78,12 @@ def next_round(
     energy: float,
     slopes: Floats,
     is_estimated: bool = False,
+    level: int = 0,
 ) -> Grown:
-    """Work out all of the answer but its plan, from the energy's derivative by each generator."""
+    """Work out all of the answer but its plan, from the energy's derivative by each generator.
+
+    With the `level` of a plan's screening, a circuit that suits even storage tries to stay so.
+    """
     require_answer("the choice from a pool", _test_answer(), _TEST_ANSWER)
     adaptation, chosen = problem.adaptation, len(request.chosen)
     assert adaptation and problem.hamiltonian
@@ -86,7 +91,13 @@ def next_round(
     if request.state.drops_noise:  # All that is dropped stays below the pool's limit together.
         slopes = without_noise(slopes, weight, 1.0, limits.pool_gradient / max(len(slopes), 1))
     curvatures = model.curvatures(problem.hamiltonian, energy, slopes)
-    answer = Grown(*select(model, slopes, curvatures, limits, chosen))
+    choose = partial(select, model, curvatures=curvatures, limits=limits, chosen=chosen)
+    selection, is_odd, insert = choose(slopes), model.odd_doubles(level), inserted
+    is_even = level and request.layers is not None and not is_odd[request.chosen].any()
+    if is_even and has_singles_last(request.layers or (), request.chosen, model):
+        selection = without_odd_doubles(selection, choose, slopes, is_odd)
+        insert = inserted if is_odd[selection.generators].any() else inserted_before_singles
+    answer = Grown(*selection)
     answer = replace(answer, weight=weight, least_gain=limits.pool_gain, is_estimated=is_estimated)
     if (space := problem.relaxation) and not len(answer.generators):
         added = for_idle_orbitals(adaptation, space, request.chosen, slopes)
@@ -103,7 +114,7 @@ def next_round(
         promised = math.fsum(slopes[added] * slopes[added] / curvatures[added]) / 2
         is_stuck = request.last_gain < _LEAST_GAIN_SHARE * min(promised, answer.pool_gain)
         generators = np.concatenate([request.chosen, added])
-        layers = (appended if is_stuck else inserted)(request.layers, generators, model)
+        layers = (appended if is_stuck else insert)(request.layers, generators, model)
         has_inserted = bool(np.concatenate(layers)[chosen:].min() < chosen)
         answer = replace(answer, layers=layers, has_inserted=has_inserted)
     positions = len(request.params) + np.arange(len(added))

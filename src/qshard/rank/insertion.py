@@ -23,17 +23,43 @@ def inserted(layers: Layers, generators: Ints, model: PoolModel) -> Layers:
     doubles then fill only half of the state. A generator that is chosen again goes into the layer
     after its last, since next to itself it could add nothing.
     """
-    flips, new = model.flips[generators], _unplaced(layers, generators)
-    earliest = np.zeros(len(model.flips), np.int64)
+    return _with(_unplaced(layers, generators), layers, generators, model)
+
+
+def inserted_before_singles(layers: Layers, generators: Ints, model: PoolModel) -> Layers:
+    """Do the same, but keep all singles in layers of their own, after those of the doubles."""
+    new, count = _unplaced(layers, generators), _layers_of_doubles(layers, generators, model)
+    is_single = model.is_single[generators[new]]
+    doubles = _with(new[~is_single], layers[:count], generators, model)
+    return *doubles, *_with(new[is_single], layers[count:], generators, model, are_last=True)
+
+
+def has_singles_last(layers: Layers, generators: Ints, model: PoolModel) -> bool:
+    doubles = layers[: _layers_of_doubles(layers, generators, model)]
+    return not any(model.is_single[generators[layer]].any() for layer in doubles)
+
+
+def _layers_of_doubles(layers: Layers, generators: Ints, model: PoolModel) -> int:
+    """Count the layers up to the last one that has more than singles."""
+    only_singles = [bool(model.is_single[generators[layer]].all()) for layer in layers]
+    return max((number for number, flag in enumerate(only_singles, 1) if not flag), default=0)
+
+
+def _with(
+    new: Ints, layers: Layers, generators: Ints, model: PoolModel, are_last: bool = False
+) -> Layers:
+    """Put the generators at the places `new` into layers, which open the circuit or `are_last`."""
+    flips, earliest = model.flips[generators], np.zeros(len(model.flips), np.int64)
     for number, layer in enumerate(layers):
         earliest[generators[layer]] = number + 1
     added = generators[new]
     is_late = model.is_single[added] | (model.acting_shares(added) < _LEAST_EARLY_SHARE)
-    targets = np.maximum(earliest[added], is_late)
-    grown = [*layers, *[new[:0]] * (int(targets.max()) + 1 - len(layers))]
+    targets = np.maximum(earliest[added], is_late & (not are_last))
+    grown = [*layers, *[new[:0]] * (int(targets.max(initial=-1)) + 1 - len(layers))]
     for number in np.unique(targets).tolist():
         members = np.concatenate([grown[number], new[targets == number]])
-        grown[number] = members[insertion_order(flips[members], len(grown[number]), number == 0)]
+        is_opening = number == 0 and not are_last
+        grown[number] = members[insertion_order(flips[members], len(grown[number]), is_opening)]
     return tuple(grown)
 
 

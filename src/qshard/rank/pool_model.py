@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.compiler.pool import excitation_table
@@ -86,6 +87,12 @@ class PoolModel:
                 acts = (ones == source) | (ones == source ^ flip)
             shares.append(math.fsum(self._weights[acts].tolist()))
         return np.array(shares)
+
+    def odd_doubles(self, level: int) -> NDArray[np.bool_]:
+        """Flag the generators, other than singles, that change the parity of these qubits."""
+        is_odd = np.zeros(self._count, bool)
+        is_odd[self._owners[np.bitwise_count(self._gates[:, 0] & level) % 2 == 1]] = True
+        return is_odd & ~self.is_single
 
     def slopes(self, gate_slopes: Floats) -> Floats:
         return self._by_generator(self._factors * gate_slopes)

@@ -7,14 +7,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from qshard.arithmetic.plan import Plan
+from qshard.arithmetic.plan import LAST_SINGLES, Plan
 from qshard.arrays import Floats
 from qshard.compiler.pool import rotation_sign
 from qshard.model.circuit import Gate
 from qshard.model.gates import IMAGINARY
 from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.rank.evaluation import total
-from qshard.rank.health import Discrepancy
+from qshard.rank.health import Discrepancy, expect
 from qshard.rank.measuring import measuring
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.queries import States
@@ -71,16 +71,29 @@ def neglected_share_after(last_gain: float, plan: Plan, is_sparse: bool) -> floa
     return min(share, _MOST_NEGLECTED_SHARE) if share > _LEAST_NEGLECTED_SHARE else 0.0
 
 
+def complete_state(state: LocalState, prepared: Digest) -> Digest:
+    """Apply the singles that the forward sweep of even storage leaves out, and digest the state."""
+    if not state.program.plan.shape.is_even:
+        return prepared
+    state.run(LAST_SINGLES, "forward")
+    digest = state.digest_after_gates()
+    expect(state.program.plan, "its norm", digest.norm, prepared.norm)
+    return digest
+
+
 def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) -> Screened:
-    """Measure the pool after the forward sweep, and check both vectors for damage."""
+    """Measure the pool on the circuit's complete state, and check both vectors for damage."""
     plan, work = state.program.plan, state.work
     assert plan.screening and work.lam is not None
-    with measuring(state, prepared, ["hamiltonian"]):
+    operator, phases = "hamiltonian", list(plan.screening.phases)
+    if plan.shape.is_even:
+        _, operator, *phases = phases
+    with measuring(state, prepared, [operator]):
         state.run("basis", "hamiltonian")
         state.skip("singles")
-        state.run("hamiltonian")
+        state.run(operator, "hamiltonian")
         lam_before = state.moments(work.lam)
-        *earlier, last = plan.screening.phases
+        *earlier, last = phases
         for name in earlier:
             state.run(name, "hamiltonian")
         has_new_signs = earlier and plan.shape.sector  # A full vector is only permuted.

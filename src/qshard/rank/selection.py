@@ -6,9 +6,11 @@ correct the same amplitudes, so each is scored by the slope that better ones lea
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.ansatz.ordering import locality_order
@@ -19,6 +21,8 @@ _SHARE_OF_SCORES = 0.75
 """A round takes generators until they hold this share of the whole pool's scores."""
 _SMALLEST_CAP = 32
 _MOST_GROWTH = 2
+_LEAST_EVEN_SHARE = 0.6
+"""Of the energy that the whole pool promises."""
 _NEGLIGIBLE_SCORE = 1e-8
 """Of the largest. Such a slope may be only rounding."""
 
@@ -50,6 +54,23 @@ def select(
     best = ranked[: size if norm > limits.pool_gradient and gain > limits.pool_gain else 0]
     best = best[scores[best] > _NEGLIGIBLE_SCORE * scores[ranked[0]]]
     return Selection(best[locality_order(model.flips[best])], norm, gain)
+
+
+def without_odd_doubles(
+    best: Selection,
+    choose: Callable[[Floats], Selection],
+    slopes: Floats,
+    is_odd: NDArray[np.bool_],
+) -> Selection:
+    """Replace the `best` generators by some that are not odd, unless those promise far less.
+
+    An even circuit sends far less, and one odd double would end that for good.
+    """
+    if not is_odd[best.generators].any():
+        return best
+    even = choose(np.where(is_odd, 0.0, slopes))
+    is_enough = len(even.generators) and even.pool_gain >= _LEAST_EVEN_SHARE * best.pool_gain
+    return best._replace(generators=even.generators) if is_enough else best
 
 
 def likely_exits(curvatures: Floats, from_below: Floats, limits: AdaptLimits) -> Ints:

@@ -74,7 +74,13 @@ from qshard.rank.requests import (
     points_of,
 )
 from qshard.rank.saving import load_state, run_forward_between, shard_records
-from qshard.rank.screening import Screened, has_few_amplitudes, neglected_share_after, screen
+from qshard.rank.screening import (
+    Screened,
+    complete_state,
+    has_few_amplitudes,
+    neglected_share_after,
+    screen,
+)
 from qshard.rank.state import Digest, LocalState
 from qshard.rank.transition import answer_between
 from qshard.rank.trial_stage import run_trial_stage
@@ -520,14 +526,18 @@ class Worker:
 
     def _screen(self, request: Grow, point: Floats) -> tuple[Outcome, Screened, States]:
         state, outcome = self._state, self._forward(point, with_lam=True)
-        queries = (Largest(LARGEST_AMPLITUDES),)
+        prepared, queries = complete_state(state, self._prepared), (Largest(LARGEST_AMPLITUDES),)
+
+        def prepare_again() -> None:
+            self._run_circuit(point, True)
+            complete_state(state, prepared)
+
         (largest,) = self._replay.result_of(tuple[States], answer_all, state, outcome.norm, queries)
         assert isinstance(largest, States)
         is_sparse = has_few_amplitudes(state, largest)
         share = neglected_share_after(request.last_gain, self._plan, is_sparse)
         screened = confirmed(
-            partial(screen, state, self._prepared, share if request.may_estimate else 0.0),
-            partial(self._run_circuit, point, True),
+            partial(screen, state, prepared, share if request.may_estimate else 0.0), prepare_again
         )
         return outcome, screened, largest
 

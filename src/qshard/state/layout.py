@@ -203,6 +203,11 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
         return False
 
     @property
+    def is_rotated(self) -> bool:
+        """Whether an operator's pass applies its terms through rotated bases."""
+        return self.turns_psi
+
+    @property
     def start_state(self) -> int | None:
         """The basis state that the pass needs the forward sweep to start from, if it needs one."""
         return None

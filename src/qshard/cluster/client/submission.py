@@ -189,6 +189,8 @@ def require_storage(entry: RunEntry | None, given: Options) -> None:
         shape = known.state.shape
         is_irrep = given.storage == "irrep" and shape.group_order > 1 and not shape.is_half
         planned = "irrep" if is_irrep else shape.storage_option
+        if entry.spec.grows and {planned, given.storage} == {"sector", "even"}:
+            return  # Only some of its rounds have even storage.
     if planned != given.storage:
         remedy = f"Use resume --replan --storage {given.storage}"
         raise InputError(

@@ -40,6 +40,17 @@ def split_last_singles(
     return replace(circuit, operations=tuple(reversed(staying))), tuple(reversed(singles))
 
 
+def taken_from(circuit: LoweredCircuit, body: LoweredCircuit) -> LoweredCircuit:
+    """Return the last singles as a circuit, given the `body` that `split_last_singles` has left."""
+    staying, taken = list(body.operations), []
+    for operation in reversed(circuit.operations):
+        if staying and operation is staying[-1]:
+            staying.pop()
+        else:
+            taken.append(operation)
+    return replace(circuit, operations=tuple(reversed(taken)), start=None)
+
+
 def _factors_of(operation: Operation) -> list[int]:
     """List Pauli strings of which the operation is a function."""
     if isinstance(operation, Rotation):

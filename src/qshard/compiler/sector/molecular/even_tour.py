@@ -5,6 +5,7 @@ measure what the singles' derivatives need. See journal/even-tour.md.
 """
 
 import math
+from collections.abc import Sequence
 from itertools import accumulate
 from math import comb
 
@@ -23,13 +24,18 @@ from qshard.compiler.recent import remembered
 from qshard.compiler.sector.molecular.rotated import blocks_for, can_rotate
 from qshard.compiler.sector.molecular.rotated_stops import row_layouts, turned_orbitals, with_room
 from qshard.compiler.sector.molecular.stops import home_of
-from qshard.state.layout import Shape
+from qshard.state.layout import Pass, Shape
 from qshard.state.sector import Sector
 
 
 def allows_even_tour(shape: Shape) -> bool:
     sector = shape.sector
     return bool(sector and sector.has_two_spins and min(sector.counts[0]) > 1 and can_rotate(shape))
+
+
+def is_all_rotated(passes: Sequence[Pass]) -> bool:
+    """Tell whether an operator has passes, and all go through rotated bases."""
+    return bool(passes) and all(stored.is_rotated for stored in passes)
 
 
 def of_real_orbitals(integrals: SpinIntegrals, sector: Sector) -> tuple[SpinIntegrals, float]:
