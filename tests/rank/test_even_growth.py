@@ -130,7 +130,8 @@ def test_a_first_round_may_have_only_singles(monkeypatch):
     force_rotated_sectors(monkeypatch)
     chosen, layers = chosen_in_rounds(pool()[1][:12])
     params, found = np.linspace(0.1, 0.5, len(chosen)), []
-    request = Grow(params, codec.encode(start()), chosen, LBFGS, initial_state(LBFGS, params))
+    state = initial_state(LBFGS, params)
+    request = Grow(params, codec.encode(start()), chosen, LBFGS, state, layers=layers)
     for storage in "even", "sector":
         plan = grown_plan(make_plan(start(), 2, storage=storage), start(), chosen, layers)
         assert plan.shape.storage_option == storage

@@ -20,6 +20,8 @@ _LINKS_IN_FLIGHT = 8
 """Larger ones go to about so many peers at once."""
 _COLLECTIVES = 5
 _COORDINATION_S, _COORDINATION_PER_RANK_S = 0.003, 0.00024
+_REFILL_S = 2.5e-6
+"""With even storage one thread makes each step's tables, in this times the orbitals' 4th power."""
 
 
 class StepTime(NamedTuple):
@@ -44,8 +46,10 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
         once = exchange_nanoseconds(schedule, phase, scheduler.workload, traffic, wire)
         exchange += plan.runs_of(name) * once
     rounds = _COLLECTIVES * machines[-1].bit_length()
+    computing_s = 1e-9 * scheduler.workload.step_nanoseconds(placed) / wire.cores
+    refill_s = plan.shape.is_even * _REFILL_S * (plan.qubits // 2) ** 4 / hardware.core_speed
     return StepTime(
-        plan.state_count * 1e-9 * scheduler.workload.step_nanoseconds(placed) / wire.cores,
+        plan.state_count * (computing_s + refill_s),
         plan.state_count * exchange * wire.nanosecond_s,
         _COORDINATION_S
         + _COORDINATION_PER_RANK_S * (ownership.ranks - 1)

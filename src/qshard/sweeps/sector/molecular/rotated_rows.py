@@ -1,5 +1,7 @@
 """The sweep that applies the rows' own terms through rotated bases, on borrowed panels."""
 
+from functools import partial
+
 import numpy as np
 
 from qshard.arithmetic.rotated import RotatedRowsPass
@@ -11,7 +13,7 @@ from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.sector.molecular.same_tables import END_PANEL, FIRST_PANEL, PANEL_LIVE, STRING
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.numerics.seals import unchanged
+from qshard.numerics.seals import sealed_cache, unchanged
 from qshard.placement.rotated_scratch import borrower_doubles, panel_batch
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
@@ -38,6 +40,12 @@ def bind_rotated_rows(stored: RotatedRowsPass, binding: Binding) -> Sweep:
     return SameSpinSweep(products, True, binding)
 
 
+@sealed_cache(4)
+def _schedule_of(binding: Binding, electrons: int, rank: int, panels_a_round: int) -> PanelSchedule:
+    """Deal out the panels. This outlasts the sweeps that are made for one step's weights."""
+    return PanelDealer(binding, True, electrons).schedule(rank, panels_a_round)
+
+
 def _fewest_threads(work: Workspace, ranks: int) -> int:
     """Agree on the size of the smallest team, which every round waits for."""
     own, sizes = np.full(1, float(work.team.size)), np.zeros((ranks, 1))
@@ -61,6 +69,7 @@ class _RotatedProduct(PanelProduct):
             header, tables, *no_cores, PanelDealer(binding, True, electrons), electrons
         )
         self._planes = binding.format.planes
+        self._schedule = partial(_schedule_of, binding, electrons)
         for_blocks = borrower_doubles(stored, orbitals, electrons)
         self.scratch_doubles = max(self.scratch_doubles, for_blocks)
         panel, self._programs = strings(orbitals, electrons), []
