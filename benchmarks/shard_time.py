@@ -76,8 +76,8 @@ def planned(workload: Path, ranks: int, kept: Path | None) -> Plan:
 class AbsentPeers:
     """Stands in for the `Mesh` of a rank."""
 
-    def __init__(self, rank: int) -> None:
-        self.rank, self.bytes_sent, self.machines = rank, 0, [0]
+    def __init__(self, rank: int, ranks: int) -> None:
+        self.rank, self.ranks, self.bytes_sent, self.machines = rank, ranks, 0, [0]
 
     def allocate(self, ownership: Ownership, count: int, _: Team) -> list[np.ndarray]:
         return [_made_up(allocate(ownership.doubles_of(self.rank))) for _ in range(count)]
@@ -112,7 +112,8 @@ class LoneRank:
         self._phases = self.placement.in_a_step(plan)
         work = (each for _, work in self._workload.of_step(self._phases) for each in work)
         self.rank = int(np.argmax(sum(NANOSECONDS[kind] * counts for kind, counts in work)))
-        self._state = LocalState(Program(plan, self.placement), AbsentPeers(self.rank), threads)
+        peers = AbsentPeers(self.rank, ranks)
+        self._state = LocalState(Program(plan, self.placement), peers, threads)
         self._state.begin(np.linspace(0.1, 1, plan.parameter_count), with_lam=True)
 
     def step(self) -> Iterator[Timed]:
