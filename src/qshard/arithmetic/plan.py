@@ -121,7 +121,7 @@ class Screening(Struct, frozen=True, omit_defaults=True):
     parameters: int = field(name="parameters", default=0)
     """How many the circuit had when its storage was chosen. Up to them it is lowered as one."""
     level: int = field(name="level", default=0)
-    """If not 0, rounds prefer doubles that keep the parity of these qubits, and put singles last."""
+    """If not 0, rounds prefer doubles that keep these qubits' parity, and put singles last."""
     takes_even: bool = field(name="takes_even", default=False)
     """Whether each round's plan has even storage, if its circuit allows that."""
 
