@@ -12,6 +12,7 @@ from .api.clusters import cluster_init as cluster_init
 from .api.clusters import cluster_lift as cluster_lift
 from .api.clusters import cluster_status as cluster_status
 from .api.clusters import cluster_up as cluster_up
+from .api.clusters import compile_kernels as compile_kernels
 from .api.connection import Connection as Connection
 from .api.correlations import Correlations as Correlations
 from .api.evaluation import Evaluation as Evaluation

@@ -5,9 +5,13 @@ import subprocess
 import sys
 
 import psutil
+import pytest
 
+import qshard
+from qshard.cluster.node.prebuilt import TARGETS
+from qshard.kernels.registers import WIDE
 from tests.support import commands
-from tests.support.clusters import are_gone, said, steps_in, train
+from tests.support.clusters import are_gone, descendant, logged, said, steps_in, train
 from tests.support.etcd import eventually
 from tests.support.linked_cache import use_linked_cache
 
@@ -22,6 +26,50 @@ def test_a_run_that_waits_for_a_compiling_node_is_told_so(standing, tmp_path, mo
     [message] = said(events, "compiling")
     assert "on n0" in message and len(steps_in(events)) == 2
     assert not said(cluster.client.history("a"), "compiling")
+
+
+def test_a_node_compiles_first_what_the_waiting_job_needs(standing, tmp_path, monkeypatch, arm):
+    absent = "*.molecular.pairs.*", "*.cycle_rows-*"
+    cache = use_linked_cache(tmp_path, monkeypatch, absent)
+    cluster = standing()
+    cluster.start(0, slots=0)
+    held = arm("fork_server.loading", "pause")
+    cluster.start(1)
+    events = train(cluster.client, "a", 1, ranks=1)
+    eventually(lambda: logged("a job is waiting"))
+    loader = descendant(eventually(lambda: held.firings)[0].pid)
+    eventually(lambda: loader.status() == "stopped")
+    loader.resume()
+    assert len(steps_in(events)) == 1
+    (later,) = loader.children()  # It would compile the other kernels.
+    assert later.is_running() and list(cache.rglob(absent[0]))
+
+
+def test_a_built_cache_is_used_on_every_processor_of_its_instruction_set(tmp_path):
+    def platform(**variables):
+        program = (
+            "from qshard.cluster.node.prebuilt import use_prebuilt; use_prebuilt(); "
+            "from qshard.numerics.cache import imported_code_set as files; print(files().platform)"
+        )
+        environment = os.environ | {"XDG_CACHE_HOME": str(tmp_path), "NUMBA_CACHE_DIR": ""}
+        return subprocess.check_output([sys.executable, "-c", program], env=environment | variables)
+
+    native, (root,) = platform(), tmp_path.glob("qshard/*")
+    for target in TARGETS:
+        (root / f"prebuilt-{qshard.__version__}-{target}").touch()
+    assert native != platform() == platform(**TARGETS["avx512" if WIDE else "avx2"])
+
+
+@pytest.mark.slow
+def test_nothing_is_compiled_after_the_command_that_builds_the_cache(
+    standing, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    built = set(qshard.compile_kernels().rglob("qshard.kernels.*"))
+    cluster = standing()
+    cluster.start(0, slots=4)
+    assert not said(list(train(cluster.client, "a", 2)), "compiling")
+    assert set(tmp_path.rglob("qshard.kernels.*")) == built
 
 
 def test_a_private_cluster_compiles_only_what_its_job_needs(tmp_path, monkeypatch):

@@ -1,6 +1,7 @@
 """The `qshard cluster` commands. `cluster` is a cluster file, or an open connection to one."""
 
 import math
+import platform
 import time
 from collections.abc import Sequence
 from functools import partial
@@ -8,7 +9,7 @@ from os import PathLike, fspath
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
-from qshard.api.connection import Connection, connected
+from qshard.api.connection import Connection, connected, log
 from qshard.cluster.admin import standing
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError, RefusedError
@@ -168,6 +169,22 @@ def cluster_import(
         return import_cluster(file, paths[0])
     with standing.asking_members(path):
         return import_folders(file, paths)
+
+
+def compile_kernels() -> Path:
+    """Fill the kernel cache for all processors with AVX2 or AVX-512, and return its folder.
+
+    Nodes that find it there compile nothing. `XDG_CACHE_HOME` chooses another place.
+    """
+    from qshard.cluster.node import prebuilt
+    from qshard.numerics.cache import cache_root
+
+    if platform.machine() != "x86_64":
+        raise InputError(f"kernels can be built only on x86-64, and this is {platform.machine()}")
+    for target in prebuilt.TARGETS:
+        log.info("Compiling the kernels for %s. That takes some minutes of processor time.", target)
+        prebuilt.build(target)
+    return cache_root()
 
 
 def _time_until(deadline: float) -> float:

@@ -57,7 +57,7 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         runs.verify,
         runs.stop,
     ),
-    "Clusters": (clusters.node, runs.delete),
+    "Clusters": (clusters.node, clusters.compile, runs.delete),
 }
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _REPEAT_S = 1.0

@@ -1,4 +1,4 @@
-"""`cluster init|up|found|status|probe|drain|lift|clear|down|import` and `node`."""
+"""`cluster init|up|found|status|probe|drain|lift|clear|down|import`, `node` and `compile`."""
 
 import itertools
 import shlex
@@ -222,6 +222,11 @@ def node(
     run_node(
         cluster, name, slots, coordinator, data_folder, advertise, rank_port, cores, memory, notice
     )
+
+
+def compile() -> None:
+    """Build the kernel cache for AVX2 and AVX-512, as for a machine's image."""
+    say(f"The kernels are in {qshard.compile_kernels()}, for this user and this release.")
 
 
 def _show(cluster: "ClusterStatus", as_json: bool, every_run: bool = False) -> None:

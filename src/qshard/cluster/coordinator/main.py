@@ -316,7 +316,9 @@ class CoordinatorProcess:
             word = self._keep_alive
             messages = dict.fromkeys([*self._agents, *self._callers], codec.encode(word))
             # The leader's machines are the ledger's witnesses.
-            position = codec.encode(replace(word, seen=self._alarm and self._alarm.testimony))
+            seen = self._alarm.testimony if self._alarm else None
+            is_awaited = bool(self._leading and self._leading[1].scheduler.has_waiting_job)
+            position = codec.encode(replace(word, seen=seen, has_waiting_job=is_awaited))
             for machine in self._leading[0].machines.values() if self._leading else ():
                 messages[machine.channel] = position
                 if machine.is_cadence_halved != is_halved:

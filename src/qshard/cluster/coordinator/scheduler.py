@@ -85,6 +85,10 @@ class Scheduler:
     def all_runners(self) -> list[JobRunner]:
         return [*self.runners.values(), *self.idle]
 
+    @property
+    def has_waiting_job(self) -> bool:
+        return any(runner.group is None for runner in self.runners.values())
+
     def job_of(self, run: str) -> Job | None:
         return next((job for job in self.runners if job.run == run), None)
 

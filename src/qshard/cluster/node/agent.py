@@ -354,6 +354,8 @@ class Agent:
             self._is_cadence_halved = order.is_halved
         elif isinstance(order, orders.KeepAlive) and order.seen:
             self._obey(orders.Record(order.seen), leader)
+            if order.has_waiting_job:
+                self._fork_server.hurry()
         elif isinstance(order, orders.Record):
             if order.ticket or order.seen != self._seen:
                 self._seen, self._record_ticket = order.seen, order.ticket or self._record_ticket

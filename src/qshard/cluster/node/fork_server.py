@@ -21,33 +21,38 @@ from qshard.cluster.node.limits import ForkError, KilledForkerError
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
-from qshard.cluster.protocol.kernels import KernelsLoaded
+from qshard.cluster.protocol.kernels import HURRY, KernelsLoaded
 from qshard.faults import fault_point
 from qshard.lifeline import die_with
 from qshard.numerics.cache import imported_code_set
 from qshard.numerics.jit import lacks_entries, load_a_cached_entry, load_entries
 from qshard.storage.backends import shards_in_bucket
 
+_HEAD_START_S, _TURN_S = 30, 1
+"""For which a job's server may take the cache's lock: before the first kernel, and after each."""
+
 
 def main(settings: NodeSettings, agent: socket.socket) -> None:
-    """The agent sends one byte with a socket for each job server that it wants."""
+    """The agent sends one byte with a socket for each job server that it wants, or `HURRY`."""
     fault_point("fork_server.loading")
     replies: Pipe[None] = Pipe(agent, None)
     tell_once = cache(partial(replies.send, orders.Compiling()))
-    if settings.private or not settings.cluster.share_kernels:
-        load_entries(LARGE_KERNELS if settings.private else (), tell_once, settings.most_compilers)
-    else:
-        files = imported_code_set()
-        if lacks_entries():
-            from qshard.cluster.node.kernel_sharing import fetch_kernels  # Ranks need no TLS.
-
-            fetch_kernels(settings.cluster, files, lacks_entries)
-        load_entries((), tell_once, settings.most_compilers)
-        replies.send(KernelsLoaded(files))
-    shards_in_bucket(settings.cluster, "")  # Its library is then imported once for all ranks.
-    agent.settimeout(settings.cluster.timeouts.heartbeat_s / 2)
     requests = select.poll()
     requests.register(agent, select.POLLIN)
+    shares = settings.cluster.share_kernels and not settings.private
+    if shares and lacks_entries():
+        from qshard.cluster.node.kernel_sharing import fetch_kernels  # Ranks need no TLS.
+
+        fetch_kernels(settings.cluster, imported_code_set(), lacks_entries)
+    load_entries(LARGE_KERNELS, tell_once, settings.most_compilers)
+    if not settings.private and requests.poll(0) and lacks_entries():
+        _compile_the_rest_later(agent)
+    elif not settings.private:
+        load_entries((), tell_once, settings.most_compilers)
+    if shares:
+        replies.send(KernelsLoaded(imported_code_set()))
+    shards_in_bucket(settings.cluster, "")  # Its library is then imported once for all ranks.
+    agent.settimeout(settings.cluster.timeouts.heartbeat_s / 2)
     try:
         while True:
             replies.send(orders.KeepAlive())
@@ -61,10 +66,28 @@ def main(settings: NodeSettings, agent: socket.socket) -> None:
                 continue
             if not asked:
                 break
+            if asked == HURRY:
+                continue
             try:
                 replies.send(orders.Forked(_fork_job_server(settings, agent, descriptors)))
             except (OSError, MemoryError, KilledForkerError) as error:
                 replies.send(failure_of(error, 0, "the fork server"))
+    finally:
+        os._exit(0)
+
+
+def _compile_the_rest_later(agent: socket.socket) -> None:
+    """Fork a process that fills the cache on one core, behind the job that is waiting."""
+    parent = os.getpid()
+    if os.fork():
+        return
+    try:
+        agent.close()
+        die_with(parent)
+        time.sleep(_HEAD_START_S)
+        for place in range(1, len(LARGE_KERNELS) + 1):
+            load_entries(LARGE_KERNELS[place:], most_compilers=lambda: 1)
+            time.sleep(_TURN_S)
     finally:
         os._exit(0)
 

@@ -17,7 +17,7 @@ from qshard.cluster.node.pipe import open_pipe
 from qshard.cluster.node.resources import available_memory_bytes, memory_size_bytes, usable_cores
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
-from qshard.cluster.protocol.kernels import KernelsLoaded
+from qshard.cluster.protocol.kernels import HURRY, KernelsLoaded
 from qshard.forecast.machines import share_for_jobs
 from qshard.lifeline import adopt_orphans
 from qshard.numerics.code_files import CodeSet
@@ -56,6 +56,8 @@ class ForkServerMonitor:
         self._pid = 0
         self._line: socket.socket | None = None
         """To the fork server, while it is ready."""
+        self._loading_line: socket.socket | None = None
+        """To one that is not ready, and has not been hurried."""
         self._forking: deque[asyncio.Future[_ForkResult]] = deque()
         self._false_starts = 0
         self._is_compiling = False
@@ -122,6 +124,14 @@ class ForkServerMonitor:
         for job in [each for each in self._jobs if each not in but]:
             self.order(orders.Halt(job=job))
 
+    def hurry(self) -> None:
+        """Have a fork server that is still loading compile only what jobs ask for."""
+        if self._loading_line and not self._line:
+            log.info("a job is waiting, so the kernels that it needs come first")
+            with suppress(OSError):
+                self._loading_line.send(HURRY)
+        self._loading_line = None
+
     def heartbeat(self) -> orders.Heartbeat:
         """Says what happened since the last call."""
         self._share_cores()
@@ -152,7 +162,7 @@ class ForkServerMonitor:
 
     async def _run_fork_server(self) -> tuple[str, int]:
         process, line = spawn("node.fork_server", self._settings)
-        self._pid = process.pid
+        self._pid, self._loading_line = process.pid, line
 
         def hear(message: _FromForkServer) -> None:
             self._is_compiling = isinstance(message, orders.Compiling)

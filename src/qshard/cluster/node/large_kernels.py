@@ -1,7 +1,8 @@
 """The kernels that take longest to compile, and the jobs that need them.
 
 A node of a standing cluster compiles them all at its start, so that it can take over any job at
-once. A private cluster starts without them, and compiles each when a job first needs it.
+once. A private cluster starts without them, and compiles each when a job first needs it. So does a
+node for which a job is already waiting.
 """
 
 from pkgutil import resolve_name

@@ -28,6 +28,8 @@ def main() -> None:
     settings = import_module("qshard.cluster.node.children").receive_settings(parent)
     exceeded_limit = import_module("qshard.cluster.node.limits").exceeded_limit
     try:
+        if sys.argv[1] == "node.fork_server":
+            import_module("qshard.cluster.node.prebuilt").use_prebuilt()
         program = import_module(f"qshard.cluster.{sys.argv[1]}")
         gc.freeze()
         gc.enable()

@@ -5,6 +5,9 @@ from msgspec import Struct
 from qshard.cluster.protocol.orders import Endpoint
 from qshard.numerics.code_files import CodeSet
 
+HURRY = b"!"
+"""From an agent to a fork server that is loading: a job waits, so leave out the large kernels."""
+
 
 class KernelRequest(Struct, frozen=True, tag=True):
     """From a machine that lacks compiled kernels. The leader names peers, and those send files."""

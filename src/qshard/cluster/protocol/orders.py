@@ -65,7 +65,7 @@ class KeepAlive(_NodeMessage, frozen=True):
     dead_term: int = 0
     """From an agent to a standby: this term's leader hung up, and its port is closed."""
     seen: Testimony | None = None
-    """How far the ledger has got: from the leader to a client, or from an agent to a standby."""
+    """How far the ledger has got: from the leader, or from an agent to a standby."""
     trouble: str = ""
     """From a coordinator: what is wrong with the ledger."""
     name: str = ""
@@ -84,6 +84,8 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From an agent to its own node's coordinator: read the store's lease."""
     coordinator: int | None = None
     """From an agent: the coordinator that its node runs."""
+    has_waiting_job: bool = False
+    """From the leader: a machine that is compiling should be ready as soon as it can."""
 
 
 class Cadence(_NodeMessage, frozen=True):
