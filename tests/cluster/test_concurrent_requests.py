@@ -42,7 +42,7 @@ class Leader:
             data_folder="", coordinators=coordinators, ledger=place, timeouts=timeouts
         )
         settings = NodeSettings(cluster=file, name="n", instance="", slots=0, coordinator=0)
-        ledger = DirectoryLedger(folder)
+        ledger = self.ledger = DirectoryLedger(folder)
         self.log = ledger.run_log("a")
         run = create_run(self.log)
         self.ref, self.creation = calls.RunRef("a", run.identity), calls.Creation(run.spec)
@@ -461,7 +461,7 @@ def test_a_stop_that_waits_for_a_disk_holds_up_no_other_run(play, monkeypatch):
         await leader.submit(10)
         stopping = asyncio.create_task(leader.ask(stop := calls.Stop(leader.ref)))
         await concluded.wait()
-        assert not leader.scheduler.changing.locked()
+        assert not leader.scheduler.changing("a").locked()
         await leader.ask(calls.Delete(calls.RunRef("b")))
         for call in stop, leader.submission(), calls.Delete(leader.ref):
             with pytest.raises(NotYetError, match="still ending"):
@@ -497,4 +497,44 @@ def test_a_run_that_is_being_deleted_is_not_listed_as_failed(play, monkeypatch, 
         assert await listed(leader) == [("a", "failed")] * is_interrupted
 
     monkeypatch.setattr("qshard.cluster.coordinator.membership.Round.wait", wait)
+    play(story)
+
+
+def queue_runs(leader, *names):
+    for name in names:
+        run, goal = create_run(leader.ledger.run_log(name)), calls.Goal(1, "final", DEFAULTS)
+        run.begin_epoch(Activity(state="queued", total_steps=1, job=codec.encode(goal)))
+
+
+def test_a_submission_that_waits_for_the_ledger_holds_up_no_other_run(play, monkeypatch):
+    async def story(leader):
+        other = create_run(leader.ledger.run_log("b"))
+        accepted, go = hold_after(monkeypatch, "accept")
+        first = asyncio.create_task(leader.submit(10))
+        await accepted.wait()
+        accepted.clear()
+        call = calls.RunRef("b", other.identity), calls.GivenGoal(10), calls.Creation(other.spec)
+        second = asyncio.create_task(leader.ask(calls.Submit(*call)))
+        await accepted.wait()
+        go.set()
+        await asyncio.gather(first, second)
+        assert {job.run for job in leader.scheduler.jobs} == {"a", "b"}
+
+    play(story)
+
+
+def test_a_new_leader_starts_running_jobs_before_it_reads_those_that_wait(play):
+    async def story(leader):
+        queue_runs(leader, *"bcd")
+        lease = replace(leader.election.lease, queue=("b", "c", "d"), waiting=("b", "d"))
+        leader.election.lease, early, asked = lease, [], []
+
+        def on_adopting():
+            early.extend(job.run for job in leader.scheduler.jobs)
+            asked.append(asyncio.create_task(leader.ask(calls.ListQueue())))
+
+        await leader.handler.inherit_queue(on_adopting)
+        assert early == ["c"]
+        assert [run.name for run in (await asked[0]).runs] == ["b", "c", "d"]
+
     play(story)

@@ -1,4 +1,5 @@
 import asyncio
+import threading
 
 import pytest
 
@@ -54,3 +55,18 @@ def test_a_leader_that_renews_its_lease_gives_way_only_if_most_of_its_nodes_miss
         return winning.done()
 
     assert asyncio.run(stand_by()) == takes_over
+
+
+def test_calls_that_wait_together_share_one_write_of_the_queue(tmp_path):
+    async def story():
+        log = DirectoryLog(tmp_path)
+        election, is_free = LedgerElection(log, 0, 0, lambda: 1, Timeouts()), threading.Event()
+        await election.win()
+        election._thread.submit(is_free.wait)
+        calls = [asyncio.create_task(election.set_queue(tuple("abc"[:n]))) for n in (1, 2, 3)]
+        await asyncio.sleep(0)
+        is_free.set()
+        await asyncio.gather(*calls)
+        assert election.entry_number == 1 and Register(log, Lease).load().queue == ("a", "b", "c")
+
+    asyncio.run(story())

@@ -65,8 +65,8 @@ class CallHandler:
         self._questions = RunQuestions(runs, Process(settings.name, os.getpid()), members)
         self.keep_warning = partial(keep_warning, members, scheduler.runners, timeouts)
 
-    async def inherit_queue(self) -> None:
-        await self._queue.start()
+    async def inherit_queue(self, on_adopting: Callable[[], object] = lambda: None) -> None:
+        await self._queue.start(on_adopting)
 
     async def keep_trying_unreadable(self) -> NoReturn:
         await self._queue.keep_trying_unreadable()
@@ -83,6 +83,10 @@ class CallHandler:
 
     async def answer(self, call: calls.Call, tell: Tell) -> calls.Reply:
         """It is cancelled if the client leaves. A change to the queue is then still completed."""
+        if not (
+            isinstance(call, calls.Describe | calls.Watch) and self.scheduler.job_of(call.run.name)
+        ):
+            await self.scheduler.has_whole_queue.wait()
         try:
             with limits_as_refusals():
                 return await self._answer(call, tell)

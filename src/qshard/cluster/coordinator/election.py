@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Collection, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from msgspec import field
@@ -57,6 +58,8 @@ class Lease(LeaseSeats, frozen=True):
     """For how long each absent machine with a drain, a lift or a quarantine has been away."""
     holder: str = field(name="holder", default="")
     """In a store, the instance of the leader's node."""
+    waiting: tuple[str, ...] = field(name="waiting", default=())
+    """The runs of the `queue` that lately had no ranks. A new leader reads the others first."""
 
     def without_drains_of(self, names: Set[str]) -> "Lease":
         """Return the lease with no trace of these machines' drains and lifts."""
@@ -193,6 +196,8 @@ class LedgerElection(Election):
         self._register = Register(ledger_log, Lease)
         self._index, self._rivals, self._reach, self._timeouts = index, rivals, reach, timeouts
         self._thread = ThreadPoolExecutor(1)
+        self._wanted, self._stored_call = (0, self.lease), 0
+        """The number and lease of the last call of `set_queue`, and the last that is stored."""
 
     async def win(
         self,
@@ -243,8 +248,9 @@ class LedgerElection(Election):
         )
 
     async def set_queue(self, queue: tuple[str, ...]) -> None:
-        lease = self.lease = replace(self.lease, reach=self._reach(), queue=queue)
-        await self._in_thread(lambda: self._store(lease))
+        self.lease = replace(self.lease, reach=self._reach(), queue=queue)
+        self._wanted = (number := self._wanted[0] + 1), self.lease
+        await self._in_thread(partial(self._store_up_to, number))
 
     async def _take(self, seen: Lease, require_ledger: Callable[[], None]) -> bool:
         """Try to write the entry after `seen`, and so begin a term."""
@@ -285,6 +291,13 @@ class LedgerElection(Election):
             machines=health.speeds.stored(now),
             away_s=absences.away_s(named, now),
         )
+
+    def _store_up_to(self, call: int) -> None:
+        """Write the latest lease, so that all calls that have waited together share one write."""
+        if self._stored_call < call:
+            latest, lease = self._wanted
+            self._store(lease)
+            self._stored_call = latest
 
     def _store(self, lease: Lease) -> None:
         """Only ever follows this coordinator's own entry, so one that has lost stays out.

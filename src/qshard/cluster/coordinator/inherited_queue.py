@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
+from qshard.cluster.coordinator.claim import sequence
 from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.leader_runs import LeaderRuns
@@ -13,6 +15,9 @@ from qshard.cluster.protocol import records
 from qshard.errors import InputError
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
 from qshard.storage.run import Run
+
+_READ_AT_ONCE = 4
+"""More threads would keep the interpreter from the leader's heartbeats."""
 
 log = logging.getLogger(__name__)
 
@@ -24,17 +29,33 @@ class InheritedQueue:
         self._runs, self._scheduler, self._context = runs, runs.scheduler, runs.context
         self._election, self._settle_s = election, settle_s
 
-    async def start(self) -> None:
-        for job in [await self._inherited(name) for name in self._election.lease.queue]:
-            if job:
-                self._scheduler.start(job)
+    async def start(self, on_adopting: Callable[[], object]) -> None:
+        """Start the jobs that may have ranks, call `on_adopting`, and then start the others."""
+        lease, scheduler = self._election.lease, self._scheduler
+        places, waiting = {name: next(sequence) for name in lease.queue}, set(lease.waiting)
+        reading = asyncio.Semaphore(_READ_AT_ONCE)
+
+        async def read(name: str) -> DurableJob | None:
+            async with reading:
+                return await self._inherited(name)
+
+        async def start_all(names: Iterable[str]) -> None:
+            for job in filter(None, await asyncio.gather(*map(read, names))):
+                scheduler.start(job)
+                scheduler.runners[job].reservation.claim.number = places[job.run]
+
+        scheduler.has_whole_queue.clear()
+        await start_all(name for name in places if name not in waiting)
+        on_adopting()
+        await start_all(name for name in places if name in waiting)
+        scheduler.has_whole_queue.set()
 
     async def keep_trying_unreadable(self) -> NoReturn:
         """Queued runs that could not be read or written keep their place, and hold up no other."""
         while True:
             await asyncio.sleep(self._settle_s)
             for name in sorted(self._scheduler.unreadable):
-                async with self._scheduler.changing:
+                async with self._scheduler.changing(name):
                     with suppress(UnavailableError):
                         if name in self._scheduler.unreadable and (
                             job := await self._inherited(name)

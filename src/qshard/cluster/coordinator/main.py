@@ -275,11 +275,17 @@ class CoordinatorProcess:
 
     async def _schedule(self, term: int, membership: Membership, handler: CallHandler) -> None:
         log.info("leads in term %d", term)
-        await handler.inherit_queue()
-        self._term, self._leading = term, (membership, handler)
-        for agent in self._agents:
-            agent.post(self._welcome)
-        await asyncio.gather(handler.scheduler.run(), handler.keep_trying_unreadable())
+
+        def welcome() -> None:
+            self._term, self._leading = term, (membership, handler)
+            for agent in self._agents:
+                agent.post(self._welcome)
+
+        async def inherit() -> None:
+            await handler.inherit_queue(welcome)
+            await handler.keep_trying_unreadable()
+
+        await asyncio.gather(inherit(), handler.scheduler.run())
 
     @property
     def _welcome(self) -> orders.Welcome:

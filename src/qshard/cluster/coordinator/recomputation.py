@@ -58,7 +58,7 @@ async def recompute(
         await _require_room(runs, plan, options)
     except RefusedError:
         await _require_room(runs, plan, options := replace(options, ranks=None))
-    async with scheduler.changing:
+    async with scheduler.changing(ref.name):
         job = other = runs.job_of(ref.name, ref.identity)
         if job is None:
             run = await runs.existing(Run, ref)
@@ -94,7 +94,7 @@ def _options_in_a_hurry(job: Job, priority: int) -> JobOptions:
 
 async def _hurry(runs: LeaderRuns, job: Job, priority: int) -> None:
     """Queue a waiting job again for a request. The run's stored options stay."""
-    async with runs.scheduler.changing:
+    async with runs.scheduler.changing(job.run):
         if (options := _options_in_a_hurry(job, priority)) != job.options:
             await runs.scheduler.suspend(job)
             job.options = options

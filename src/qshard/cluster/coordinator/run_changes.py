@@ -1,4 +1,4 @@
-"""The calls that change a run or the queue. Each takes effect once, and one after the other."""
+"""The calls that change a run or the queue. Each takes effect once, those on one run in turn."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -52,7 +52,7 @@ class RunChanges:
                 await self._require_room_for(call, plan)
 
     async def submit(self, call: calls.Submit) -> calls.Accepted:
-        async with self._scheduler.changing:
+        async with self._scheduler.changing(call.run.name):
             name, jobs_before = call.run.name, {job.key for job in self._scheduler.runners}
             run = await self._runs.open(call.run, call.creation)
             if not call.goal.repair_only:
@@ -82,7 +82,7 @@ class RunChanges:
         """
         name = call.run.name
         while True:
-            async with self._scheduler.changing:  # The run may be being deleted.
+            async with self._scheduler.changing(call.run.name):  # The run may be being deleted.
                 run = await self._runs.open(call.run, call.creation)
                 receipts = await asyncio.to_thread(run.receipts)
                 if has_receipt(receipts[:-1], call.request) and run.activity.state == "stopped":
@@ -174,7 +174,7 @@ class RunChanges:
 
     async def stop(self, call: calls.Stop) -> calls.Done:
         """A repeat completes the first try, unless a later request has taken effect since."""
-        async with self._scheduler.changing:
+        async with self._scheduler.changing(call.run.name):
             name, run, receipts = call.run.name, None, []
             if name in self._scheduler.unreadable and not call.run.identity:
                 self._scheduler.unreadable.discard(name)  # Its log may take no write.
@@ -198,7 +198,7 @@ class RunChanges:
             await self._scheduler.suspend(job)
             await job.acknowledge(call.request)
             job.is_ending = True
-        # Commands on other runs need not wait for a node's disk.
+        # Other commands need not wait for a node's disk.
         await self._end_stopped(job, call.request)
         return calls.Done()
 
@@ -227,7 +227,7 @@ class RunChanges:
             await write()
 
     async def remark(self, call: calls.Remark) -> calls.Done:
-        async with self._scheduler.changing:
+        async with self._scheduler.changing(call.run.name):
             run = await self._runs.existing(Run, call.run)
             if any(call.message == each.message for each in await asyncio.to_thread(run.events)):
                 return calls.Done()
@@ -253,7 +253,7 @@ class RunChanges:
 
     async def _delete(self, run: RunRef) -> calls.Done:
         name, store, saved = RunName(self._runs.log_of(run.name)), self._context.store, None
-        async with self._scheduler.changing:
+        async with self._scheduler.changing(run.name):
             if store.is_shared:
                 with suppress(InputError, DamagedError):
                     saved = (await self._runs.existing(RunView, run)).saved
@@ -279,7 +279,7 @@ class RunChanges:
         await pruning.wait(self._context.ledger_s)
         if pruning.failures:
             raise NotYetError("a node was lost while it removed the run's files")
-        async with self._scheduler.changing:
+        async with self._scheduler.changing(run.name):
             await asyncio.to_thread(name.tidy)
         answers = filter(None, pruning.answers.values())
         return calls.Done(tuple(sorted({path for answer in answers for path in answer.spared})))

@@ -37,7 +37,7 @@ class RunQuestions:
         found = await self._look_at(call)
         seems_interrupted = not job and found.entry and records.is_unfinished(found.entry)
         if seems_interrupted or job is not self._scheduler.job_of(call.run.name):
-            async with self._scheduler.changing:
+            async with self._scheduler.changing(call.run.name):
                 return await self._look_at(call)
         return found
 
@@ -72,7 +72,7 @@ class RunQuestions:
     async def watch(self, call: calls.Watch, tell: Tell) -> calls.Description:
         """Replays what the client has missed, then follows the run. The client drops repeats."""
         while True:
-            async with self._scheduler.changing:
+            async with self._scheduler.changing(call.run.name):
                 job = self._runs.job_of(call.run.name, call.run.identity)
             live: list[Event | Progress] = [*job.notices] if job else []
             listeners = job.listeners if job else []
@@ -108,7 +108,7 @@ class RunQuestions:
 
     async def _was_resumed(self, run: RunRef) -> bool:
         """For a run that had no job, and was then read as unfinished."""
-        async with self._scheduler.changing:
+        async with self._scheduler.changing(run.name):
             if self._runs.job_of(run.name, run.identity):
                 return True
             view = await self._runs.existing(RunView, run)

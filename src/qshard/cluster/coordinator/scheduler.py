@@ -6,6 +6,7 @@ import secrets
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -66,8 +67,10 @@ class Scheduler:
         """Runners that keep their ranks for another request like their last."""
         self.unreadable: set[str] = set()
         """Queued runs that have no job, because their disk reports errors."""
-        self.changing = asyncio.Lock()
-        """Held while a run is submitted, stopped or deleted."""
+        self.has_whole_queue = asyncio.Event()
+        """Clear while a new leader still reads runs of the last one's queue."""
+        self.has_whole_queue.set()
+        self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._allocator = Allocator(membership, self.health)
         sizer = Sizer(settings, membership, self.health, ClusterSpeeds(election))
         self._shared = SharedByJobs(settings, membership, self.health, sizer, self._allocator)
@@ -88,6 +91,10 @@ class Scheduler:
     @property
     def has_waiting_job(self) -> bool:
         return any(runner.group is None for runner in self.runners.values())
+
+    def changing(self, run: str) -> asyncio.Lock:
+        """Find the lock that is held while a run of this name is submitted, stopped or deleted."""
+        return self._locks.setdefault(run, asyncio.Lock())
 
     def job_of(self, run: str) -> Job | None:
         return next((job for job in self.runners if job.run == run), None)
@@ -248,9 +255,10 @@ class Scheduler:
     async def run(self) -> None:
         """Raises when another leader has taken over, or the ledger stays out of reach."""
         allocating = self._allocator.keep_updating(self._timeouts.heartbeat_s)
-        await asyncio.gather(self._fatal, allocating, self._keep_publishing_progress())
+        await asyncio.gather(self._fatal, allocating, self._keep_publishing())
 
     async def store_queue(self) -> None:
+        await self.has_whole_queue.wait()
         durable = [job for job in self.runners if job.run]
         durable.sort(key=lambda job: self.runners[job].reservation.claim.number)
         names = *(job.run for job in durable), *sorted(self.unreadable)
@@ -263,9 +271,13 @@ class Scheduler:
             return False
         return True
 
-    async def _keep_publishing_progress(self) -> None:
+    async def _keep_publishing(self) -> None:
+        """Give clients their jobs' progress, and the next leader the runs that can wait."""
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
+            await self.has_whole_queue.wait()
+            idle = tuple(job.run for job in self.runners if job.run and job.state == "queued")
+            self._election.lease = replace(self._election.lease, waiting=idle)
             for job in self.runners:
                 if job.listeners and (progress := self.progress_of(job)):
                     job.publish(progress)

@@ -41,7 +41,7 @@ class Surveyor:
         self._settings, self._ledger_news = settings, ledger_news
         self._membership, self._election, self._scheduler = membership, election, scheduler
         self._ledger, self.runs = ledger, RunList(ledger) if ledger else None
-        self._submitted = ""
+        self._submitted: set[str] = set()
 
     def mark_changed(self, run: str) -> None:
         if self.runs and run:
@@ -50,11 +50,11 @@ class Surveyor:
     @contextmanager
     def showing_as_queued(self, run: str) -> Iterator[None]:
         """Between a submission's write and its job's start, the run would look stopped."""
-        self._submitted = run
+        self._submitted.add(run)
         try:
             yield
         finally:
-            self._submitted = ""
+            self._submitted.remove(run)
 
     async def survey(self, call: calls.Survey) -> ClusterStatus:
         if call.settled:
@@ -67,7 +67,7 @@ class Surveyor:
         queued = {job.run for job in queue}
         resting = [
             replace(each, state="queued")
-            if (each.run, each.state) == (self._submitted, "stopped")
+            if each.run in self._submitted and each.state == "stopped"
             else each
             for each in runs
             if call.with_runs and each.run not in queued
