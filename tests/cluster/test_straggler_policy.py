@@ -19,6 +19,7 @@ from qshard.wire import clock
 class Machine:
     def __init__(self, name):
         self.name, self.mendings, self.mended_at = name, 0, -np.inf
+        self.outages = []
 
 
 def group_of(machines):
@@ -141,3 +142,33 @@ def test_a_rank_that_waits_for_fuller_ones_has_no_slow_link(monkeypatch, bounds,
         group.gauges = [Gauge(1, Totals(*step * totals[at]), times[at]) for at in range(3)].copy
         steps.policy.should_move(steps.job, group)
     assert steps.health.quarantined(steps.now).keys() == (set() if stays else {"a"})
+
+
+def steps_until_flapping_ends(monkeypatch, silent, stalled_s=6.0, ranks_left=3):
+    """Every tenth step these machines are silent for 6 s. Return the step that sets one aside."""
+    steps, machines = Steps(monkeypatch), [*map(Machine, "abc")]
+    policy, group = steps.policy, group_of(machines)
+    policy._possible_ranks, group.gauges = lambda *_: ranks_left, ([None] * 3).copy
+    policy.launched(machines, launch_s=1.0)
+    for step in range(1, 100):
+        group.worked_s = 1.0 + stalled_s * (step % 10 == 0)
+        steps.now += group.worked_s
+        for machine in machines if step % 10 == 0 else ():
+            machine.outages += [(steps.now, 6.0)] * (machine.name in silent)
+        if policy.should_move(steps.job, group):
+            assert list(steps.health.quarantined(steps.now)) == [silent]
+            return step
+    return None
+
+
+def test_a_machine_whose_link_flaps_is_left_out_at_its_second_outage(monkeypatch):
+    assert steps_until_flapping_ends(monkeypatch, "b") == 20
+
+
+@pytest.mark.parametrize(
+    "case",
+    [{"silent": "abc"}, {"silent": "b", "stalled_s": 0.0}, {"silent": "b", "ranks_left": 1}],
+    ids=["the leader is cut off", "no step waits", "too few would be left"],
+)
+def test_outages_that_leaving_out_would_not_mend_set_nobody_aside(monkeypatch, case):
+    assert steps_until_flapping_ends(monkeypatch, **case) is None

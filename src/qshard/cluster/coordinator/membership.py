@@ -32,6 +32,7 @@ _ROOTS, _BRANCHES = 2, 4
 _KERNEL_HOLDERS = 3
 _SURVEYS_PER_HEARTBEAT = 4
 """How often, at most, the evidence about silent machines is gathered from all the others."""
+_LEAST_OUTAGE_S, _OUTAGE_HEARTBEATS, _KEPT_OUTAGES = 2.0, 3, 16
 _VANISHINGS = 2
 """After so many in a row, a machine that falls silent is not expected back."""
 
@@ -55,6 +56,8 @@ class Machine:
         self.is_cadence_halved = False
         self.mendings, self.mended_at = 0, -math.inf
         """The lost copies that it is sending or receiving, and when the last ended."""
+        self.outages: deque[tuple[float, float]] = deque(maxlen=_KEPT_OUTAGES)
+        """When each of its last silences ended, and how long it was."""
         self.lost = ""
         """The reason, once it is lost."""
         self.rounds: WeakValueDictionary[int, Round] = WeakValueDictionary()
@@ -406,6 +409,8 @@ class Membership:
         if (silent_s := machine.heard_at - heard_before) > self._timeouts.silence_s:
             log.warning("%s was silent for %.0f s, and was waited for", machine.name, silent_s)
             self._vanished.clear()
+        if silent_s >= max(_LEAST_OUTAGE_S, _OUTAGE_HEARTBEATS * self._timeouts.heartbeat_s):
+            machine.outages.append((machine.heard_at, silent_s))
         if isinstance(message, orders.Failed):  # Also if its attempt has been given up already.
             log.warning(
                 "%s reports a failure (%s): %s", machine.name, message.cause, message.message

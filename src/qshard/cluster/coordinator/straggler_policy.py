@@ -10,6 +10,7 @@ import numpy as np
 
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.claim import ClaimState
+from qshard.cluster.coordinator.flapping import StallCount
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.node_health import NodeHealth
@@ -64,6 +65,7 @@ class StragglerPolicy:
         self._named_pairs: set[tuple[str, str]] = set()
         self._requests = self._restarts = 0
         self._caution = 1.0
+        self._stalls = StallCount()
         self._healthy_s: float | None = None
         """What the last request would have taken without stragglers."""
         self._ignores_slowness = fault_point("stragglers.ignored")
@@ -86,6 +88,7 @@ class StragglerPolicy:
         self._meter = PaceMeter(len(machines), self._longest_gap_s)
         self._detector, self._sampled_at = StragglerDetector(self._names), clock.now()
         self._suspects: list[Straggler] = []
+        self._outages_until = clock.now()
         self._steps: deque[tuple[float, float]] = deque(maxlen=_REMEMBERED_STEPS)
         """When each ended, and how long it took."""
 
@@ -119,6 +122,8 @@ class StragglerPolicy:
         self._caution **= 0.5 ** (1 / _CAUTION_HALF_LIFE)
         is_new = self._look(job, group, REQUEST_SAMPLE_S)
         self._steps.append((clock.now(), group.worked_s))
+        if self._sets_flapping_aside(job, group):
+            return True
         if not job.is_request and len({each.name for each in self._suspects}) == 1:
             self._suspects = sorted(map(self._as_timed, self._suspects), key=lambda e: -e.delay)
         lost_s = self._suspects[0].lost_s(group.worked_s) if self._suspects else 0.0
@@ -132,6 +137,26 @@ class StragglerPolicy:
         if pays:
             self._set_aside(job, verdict)
         return pays
+
+    def _sets_flapping_aside(self, job: Job, group: RankGroup) -> bool:
+        """Count the last request's stalls, and leave out a machine if that gains more time."""
+        since, self._outages_until = self._outages_until, clock.now()
+        outages = {m.name: [s for ended, s in m.outages if ended > since] for m in group.counts}
+        self._stalls.note_step(group.worked_s, outages)
+        for name, (count, stalled_s, share) in self._stalls.flapping().items():
+            if self._ignores_slowness or name not in outages:
+                self._stalls.forget(name)
+                continue
+            kept = self._possible_ranks(job, {name}) / group.ranks
+            gain_s = (1 / (1 - share) - 1 / kept) * self._stalls.usual_s if kept else 0.0
+            if gain_s * self._steps_left(job) > self._launch_s:
+                reason = f"its link has dropped out {count} times, and stalled steps for"
+                reason, self.left_out = f"{reason} {stalled_s:.0f} s", {name}
+                least_s = _QUARANTINE_STEPS * self._stalls.usual_s
+                job.announce("set_aside", self._health.slowed(name, reason, least_s, clock.now()))
+                self._stalls.forget(name)
+                return True
+        return False
 
     def _as_timed(self, slow: Straggler) -> Straggler:
         """Slow cores also pack and send slowly, which no pass shows. The steps' times do.
