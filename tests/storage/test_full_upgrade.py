@@ -94,7 +94,9 @@ def stop_on_a_full_disk(folder, state):
         lease.store(0)
     fill(disk)
     job = AsyncMock(run="a", is_ending=False) if state == "running" else None
-    scheduler = AsyncMock(changing=lambda _: asyncio.Lock(), unreadable={state == "waiting" and "a"}, end=end)
+    scheduler = AsyncMock(
+        changing=lambda _: asyncio.Lock(), unreadable={state == "waiting" and "a"}, end=end
+    )
     scheduler.store_queue.side_effect = lambda: lease.store(1)
     runs = LeaderRuns(ledger, scheduler, Mock(), Mock(is_private=False, term=1))
     runs.job_of = lambda *_: job
