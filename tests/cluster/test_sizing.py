@@ -21,7 +21,8 @@ STEP_S = {1: 1.0, 2: 1.2, 3: 1.0, 4: 0.6}
 
 
 class Node:
-    def __init__(self, name):
+    def __init__(self, name, zone):
+        self.zone = zone
         self.name, self.hello = name, SimpleNamespace(slots=1, cores=1, instance=name)
         self.heartbeat = SimpleNamespace(memory_bytes=1 << 30)
 
@@ -40,8 +41,8 @@ class PlannedForEight(Sizer):
         return orders.Placed(0, b"", ranks, 1, 1, 1 << 30, shape, None, (), seconds=seconds)
 
 
-def sized(job, machines, kind=SlowNetwork):
-    nodes = [Node(f"n{index}") for index in range(machines)]
+def sized(job, machines, kind=SlowNetwork, zones=1):
+    nodes = [Node(f"n{index}", str(index % zones)) for index in range(machines)]
     membership = SimpleNamespace(
         machines={node.name: node for node in nodes},
         having=lambda state: nodes * (state == "ready"),
@@ -50,6 +51,12 @@ def sized(job, machines, kind=SlowNetwork):
     settings = SimpleNamespace(private=False, cluster=SimpleNamespace(timeouts=Timeouts()))
     sizer = kind(settings, membership, NodeHealth(1), ClusterSpeeds(Election()))
     return asyncio.run(sizer.for_cluster(job))
+
+
+def test_a_job_without_a_number_of_ranks_stays_in_one_zone():
+    chosen = sized(Job("a", replace(DEFAULTS, ranks=None, ranks_by_forecast=True)), 8, zones=2)
+    assert chosen.demand.ranks == 4 and "one zone" in chosen.notice[1]
+    assert sized(Job("a", replace(DEFAULTS, ranks=4)), 4, zones=2).demand.ranks == 4
 
 
 def test_a_new_leader_does_not_settle_a_run_on_the_machines_that_are_left():

@@ -17,6 +17,8 @@ from qshard.wire import clock
 
 
 class Machine:
+    zone = ""
+
     def __init__(self, name):
         self.name, self.mendings, self.mended_at = name, 0, -np.inf
         self.outages = []

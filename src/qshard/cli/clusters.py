@@ -214,14 +214,14 @@ def node(
     notice: Annotated[
         float, Option(min=0, help="Seconds in which jobs leave it, after SIGTERM or a drain.")
     ] = DEFAULT_NOTICE_S,
+    zone: Annotated[str, Option(help="Links to nodes of other zones are slow or dear.")] = "",
 ) -> None:
     """Be one node of a standing cluster. Run it on each machine."""
     from qshard.cluster.node.main import run_node
 
     memory = None if memory_gib is None else int(memory_gib * (1 << 30))
-    run_node(
-        cluster, name, slots, coordinator, data_folder, advertise, rank_port, cores, memory, notice
-    )
+    places = data_folder, advertise, rank_port
+    run_node(cluster, name, slots, coordinator, *places, cores, memory, notice, zone)
 
 
 def compile() -> None:
@@ -285,7 +285,12 @@ def _node_row(node: "NodeStatus") -> tuple[object, ...]:
     trouble = (
         f"set aside: {node.set_aside}" if node.set_aside else node.slow and f"slow: {node.slow}"
     )
-    notes = "drained" * node.drained, "leaving" * node.leaving, trouble
+    notes = (
+        node.zone and f"zone {node.zone}",
+        "drained" * node.drained,
+        "leaving" * node.leaving,
+        trouble,
+    )
     note = "; ".join(filter(None, notes))
     return node.name, node.address, node.pid, ranks, node.cores, memory, *speeds, note
 

@@ -58,6 +58,7 @@ class HardwareOptions:
         float | None, _machines("Of one machine.", "4 a core, or with --ranks enough")
     ] = None
     network_gbit: Annotated[float | None, _machines("Gbit/s that one machine sends.", 25)] = None
+    zones: Annotated[int | None, _machines("They are spread evenly over so many.", 1)] = None
     round_trip_ms: Annotated[float | None, _machines("Between two idle machines.", 0.1)] = None
     core_speed: Annotated[
         float | None, _machines("Relative to the manual's reference core.", 1)
@@ -89,6 +90,7 @@ class HardwareOptions:
             "losses_per_hour": self.losses_per_hour,
             "notice_s": self.notice,
             "burst": self.burst,
+            "zones": self.zones,
             "replacement_s": self.replacement_seconds,
             "slow_machines_per_day": self.slow_machines_per_day,
             "cores_per_machine": self.cores_per_machine,
@@ -242,6 +244,8 @@ def _print_forecast(
             + f", and a slow machine {slow:g} times a day" * (slow > 0),
         ),
     ]
+    if (zones := found.hardware.zones) > 1:
+        rows.append((f"between {zones} zones", f"about {size(found.bytes_between_zones)} a step"))
     if found.spare_machines:
         rows += _churn_rows(found)
     if steps is not None and found.days is not None:

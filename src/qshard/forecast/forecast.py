@@ -88,6 +88,8 @@ class Forecast(Struct, frozen=True):
     """For a machine to leave without the loss of any work."""
     positions_per_step: int = 0
     """How many the run would save inside each step, against losses with too little notice."""
+    bytes_between_zones: int = 0
+    """The part of `bytes_sent` that leaves a zone."""
 
 
 def forecast(
@@ -98,7 +100,8 @@ def forecast(
     sector, tapering = shape.sector, shape.tapering
     saved = place_whole(plan.whole, ownership).ownership if plan.whole else ownership
     rank_bytes = 8 * ownership.most_doubles
-    between_ranks = Traffic(ownership)
+    between_ranks, per_zone = Traffic(ownership), hardware.ranks_per_zone(ownership.ranks)
+    between_zones, far = Traffic(ownership, per_zone) if per_zone < ownership.ranks else None, 0.0
     labels = "forward", "hamiltonian", "backward"
     passes, remaps = dict.fromkeys(labels, 0), dict.fromkeys(labels, 0)
     exchanged = dict.fromkeys(labels, 0.0)
@@ -115,9 +118,10 @@ def forecast(
                 passes[label] += action.stop - action.start
                 if name == "hamiltonian":
                     layouts.add(frozenset(action.layout[ownership.shard_bits :]))
-            volumes = plan.runs_of(name) * between_ranks.sent(action, phase)
-            if name == "forward" and passes[label] < len(early):
-                volumes = volumes * early[passes[label]]
+            is_early = name == "forward" and passes[label] < len(early)
+            share = plan.runs_of(name) * (early[passes[label]] if is_early else 1.0)
+            volumes = between_ranks.sent(action, phase) * share
+            far += float((between_zones.sent(action, phase) * share).sum()) if between_zones else 0
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())
             exchanged[label] += float(volumes.mean()) * unevenness
             sent += volumes
@@ -165,6 +169,7 @@ def forecast(
         spare_machines=churn.spares,
         notice_needed_seconds=churn.notice_needed_s,
         positions_per_step=churn.positions,
+        bytes_between_zones=round(far * rank_bytes),
     )
 
 

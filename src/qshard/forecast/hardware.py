@@ -52,10 +52,12 @@ class Hardware(Struct, frozen=True):
     """So many are withdrawn at once."""
     replacement_s: float = 180.0
     """From a machine's notice, or its failure, until a new one has joined."""
+    zones: int = 1
+    """The machines are in so many, in equal parts. That changes no rate."""
 
     def __post_init__(self) -> None:
         positive = "cores_per_rank", "ranks_per_machine", "cores_per_machine"
-        for name in *positive, "network_bytes_per_s", "core_speed", "burst":
+        for name in *positive, "network_bytes_per_s", "core_speed", "burst", "zones":
             if (value := getattr(self, name)) is not None and not value > 0:
                 raise InputError(f"{name} must be above 0, not {value}")
         costs = "round_trip_s", "core_s_per_byte", "core_s_per_message", "link_s_per_message"
@@ -84,6 +86,14 @@ class Hardware(Struct, frozen=True):
         is_slow, is_short = self.network_bytes_per_s < 5e8, self.round_trip_s < _QUEUE_S / 3
         overflows = self.lost_share > _TOLERATED_LOSS and is_slow and is_short
         return int(_QUEUE_S * self.network_bytes_per_s) if overflows else None
+
+    def ranks_together(self, ranks: int) -> int:
+        """Count the ranks in a row whose traffic a placement treats as cheap: a zone's, if any."""
+        per_zone = self.ranks_per_zone(ranks)
+        return math.gcd(per_zone, ranks) if per_zone < ranks else self.ranks_per_machine
+
+    def ranks_per_zone(self, ranks: int) -> int:
+        return -(-ranks // (self.zones * self.ranks_per_machine)) * self.ranks_per_machine
 
     def cores_for_each(self, ranks: int) -> float:
         """Of so many ranks on one machine."""

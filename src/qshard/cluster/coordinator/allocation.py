@@ -26,6 +26,7 @@ from qshard.cluster.coordinator.claim import (
     Room,
     sequence,
 )
+from qshard.cluster.coordinator.zones import choose_zones, confined, slots_by_zone
 
 _SPEED_STEP = 1.1
 """Machines that differ by less count as equally quick."""
@@ -42,15 +43,16 @@ def allocate(
     capacity: Mapping[str, Offer],
     strikes: Mapping[str, int],
     slowness: Mapping[str, float] = {},
+    zones: Mapping[str, str] = {},
 ) -> None:
     """Grant what can be granted, and mark who must make room.
 
     Spares stand in for machines that have `strikes`, and then for the slowest.
     """
     queue = in_order(claims)
-    _AllocationPass(queue, capacity, strikes, slowness).run()
+    _AllocationPass(queue, capacity, strikes, slowness, zones).run()
     while _extend_loans(queue):
-        _AllocationPass(queue, capacity, strikes, slowness).run()
+        _AllocationPass(queue, capacity, strikes, slowness, zones).run()
 
 
 def _extend_loans(queue: list[Claim]) -> bool:
@@ -79,11 +81,14 @@ class _AllocationPass:
         capacity: Mapping[str, Offer],
         strikes: Mapping[str, int],
         slowness: Mapping[str, float],
+        zones: Mapping[str, str],
     ) -> None:
         self._claims, self._names = claims, list(capacity)
         self._index = {name: index for index, name in enumerate(capacity)}
         self._strikes = np.array([strikes.get(name, 0) for name in capacity], np.int64)
         self._log_slowness = np.log([slowness.get(name, 1.0) for name in capacity])
+        self._zones = np.array([zones.get(name, "") for name in capacity])
+        self._has_zones = len({*zones.values()}) > 1
         self._cores = np.array([offer.cores for offer in capacity.values()], np.int64)
         rows = [(each.slots, each.memory_bytes) for each in capacity.values()]
         self._capacity = np.array(rows, np.int64).reshape(-1, 2).T
@@ -281,7 +286,7 @@ class _AllocationPass:
     def _spread(self, claim: Claim, demand: Demand, room: Ints) -> dict[str, int]:
         """Choose machines with few strikes that are not slow: its own, empty, large or quick ones.
 
-        A job's saved files outweigh all that, and so does its search for a faulty machine.
+        A job's saved files outweigh all that and its zone, and so does its search for a faulty machine.
         """
         if claim.home.total() == demand.ranks and not demand.shares:
             possible = dict(zip(self._names, self._ranks_in(demand, room).tolist(), strict=True))
@@ -296,16 +301,34 @@ class _AllocationPass:
         is_unsuspected = ~np.isin(self._names, list(claim.suspects))
         drawbacks = steps, -self._cores, in_use, is_cold, is_new, slow, self._strikes
         lacks_files = ~np.isin(self._names, list(claim.home))
-        order = np.lexsort((*drawbacks, is_unsuspected, lacks_files, lacks_position))
+        needs = is_unsuspected, lacks_files, lacks_position
+        order = np.lexsort((*drawbacks, *needs))
+        if zones := self._zones_for(claim, demand, room, order):
+            order = np.lexsort((*drawbacks, ~np.isin(self._zones, zones), *needs))
         if demand.shares:
             at_home = sorted(order, key=lambda index: self._names[index] not in claim.home)
             return self._matched(demand, room, np.array(at_home))
         counts = np.zeros(len(order), np.int64)
         capacities = self._ranks_in(demand, room)[order].tolist()
+        if zones and all(each[~np.isin(self._zones, zones)].all() for each in needs):
+            in_order = self._zones[order].tolist()
+            capacities = confined(capacities, in_order, zones, demand.ranks, claim.seating.spares)
         homes = {at for at in np.flatnonzero(~lacks_files[order]).tolist() if capacities[at]}
         can_load = len(claim.home) == len(homes) <= demand.ranks
         counts[order] = claim.seating.deal(capacities, demand.ranks, homes if can_load else ())
         return {self._names[index]: int(counts[index]) for index in np.flatnonzero(counts)}
+
+    def _zones_for(self, claim: Claim, demand: Demand, room: Ints, order: Ints) -> list[str]:
+        """Choose a job's zones, among those of the machines in this `order`. None if all are one."""
+        if not self._has_zones:
+            return []
+        zones, had = self._zones[order].tolist(), self._held.get(claim, self._nothing)[SLOTS]
+        had = had + np.isin(self._names, [*claim.home, *claim.position_holders])
+        free, held = (
+            slots_by_zone(zip(zones, each[order].tolist(), strict=True))
+            for each in (self._ranks_in(demand, room), had)
+        )
+        return choose_zones(free, held, demand.ranks, claim.seating.spares)
 
     def _eligible(self, demand: Demand) -> np.typing.NDArray[np.bool_]:
         eligible = np.ones(len(self._names), np.bool_)

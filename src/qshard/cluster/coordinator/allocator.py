@@ -43,7 +43,8 @@ class Allocator:
         capacity = {each.name: offer_of(each) for each in self._membership.having("ready")}
         strikes = {name: int(self._health.strikes(name)) for name in capacity}
         slowness = dict.fromkeys(capacity, 1.0) | self._health.speeds.slownesses(clock.now())
-        allocate(self.claims, capacity, strikes, slowness)
+        zones = {name: self._membership.machines[name].zone for name in capacity}
+        allocate(self.claims, capacity, strikes, slowness, zones)
         for callback in list(self.claims.values()):
             callback()
 

@@ -187,7 +187,8 @@ class Departures:
             is_cold = spare.name not in claim.ready_spares
             lacking = max(0, leaver.hello.cores - spare.hello.cores)
             size = room_on(spares[spare], group.placed), spare.hello.cores
-            return int(health.strikes(spare.name)), lacking, slowness, is_cold, *size
+            is_far = spare.zone != leaver.zone
+            return is_far, int(health.strikes(spare.name)), lacking, slowness, is_cold, *size
 
         for leaver in leavers:
             if fitting := [

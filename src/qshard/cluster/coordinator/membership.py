@@ -43,7 +43,7 @@ class Machine:
     """One connection of one agent. A machine that comes back is another `Machine`."""
 
     def __init__(self, hello: orders.Hello, channel: Channel[Any]) -> None:
-        self.name, self.hello, self.channel = hello.name, hello, channel
+        self.name, self.zone, self.hello, self.channel = hello.name, hello.zone, hello, channel
         self.heartbeat = hello.heartbeat
         self.plans = dict(hello.plans)
         """The hash of the plan of each job that has a server there."""
@@ -169,11 +169,10 @@ class Membership:
 
     @property
     def machines(self) -> dict[str, Machine]:
-        """The connected machines, in the order of their names."""
+        """The connected machines, in the order of their zones and names."""
         if not self._is_sorted:
-            self._machines = {
-                name: self._machines[name] for name in sorted(self._machines, key=_natural)
-            }
+            found = sorted(self._machines.values(), key=lambda one: (one.zone, _natural(one.name)))
+            self._machines = {machine.name: machine for machine in found}
             self._is_sorted = True
         return self._machines
 
@@ -207,7 +206,7 @@ class Membership:
         return machine.ends_at
 
     def having(self, readiness: orders.Readiness) -> list[Machine]:
-        """List the machines with slots that jobs may stay on, in the order of their names."""
+        """List the machines with slots that jobs may stay on, in order."""
         machines = (each for each in self.machines.values() if self.deadline_of(each) == math.inf)
         return [
             each for each in machines if each.hello.slots and each.heartbeat.readiness == readiness

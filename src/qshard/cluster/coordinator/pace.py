@@ -53,9 +53,11 @@ class PaceMeter:
 
     Each machine is compared with the latest that the others showed, since they are idle while
     they wait for a slow one. A gauge that comes after more than `longest_gap_s` is no sample.
+    Links between `zones` say nothing of the machines at their ends.
     """
 
-    def __init__(self, machines: int, longest_gap_s: float) -> None:
+    def __init__(self, machines: int, longest_gap_s: float, zones: Sequence[str] = ()) -> None:
+        self._zones = np.unique(zones or [""] * machines, return_inverse=True)[1]
         self._longest_gap_s = longest_gap_s
         self._totals = np.zeros((machines, len(Totals._fields)))
         self._stopped_s = np.zeros(machines)
@@ -120,7 +122,8 @@ class PaceMeter:
         self._totals[is_new], self._stopped_s[is_new] = totals[is_new], stopped_s[is_new]
         counted = zip(known, is_sample.tolist(), strict=True)
         times = unpack_figures([gauge.link_times if counts else b"" for gauge, counts in counted])
-        return added, added_stopped_s, times
+        is_near = self._zones[times[0]] == self._zones[times[1]]
+        return added, added_stopped_s, PeerFigures(*(each[is_near] for each in times))
 
     def _arithmetic(self, passes_s: Floats, due_s: Floats) -> Floats:
         per_due = _ratio(passes_s, due_s)

@@ -1,7 +1,7 @@
 """How a job's ranks are dealt to the machines that have room for them."""
 
 from collections.abc import Container, Mapping, Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, pairwise
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 from qshard.forecast.machines import spread
@@ -29,12 +29,17 @@ def has_moved(before: Seats, after: Seats) -> bool:
 
 
 def moved_on(before: Seats, counts: dict["Machine", int]) -> dict["Machine", int]:
-    """Put the machines in their order of `before`, and turn that ring until each has moved."""
+    """Put the machines in their order of `before`, and turn that ring until each has moved.
+
+    If that will do, each zone's machines turn by themselves, and so stay side by side.
+    """
     places = {name: place for place, name in enumerate(before)}
     ring = sorted(counts, key=lambda machine: (places.get(machine.name, len(places)), machine.name))
-    for turn in range(1, len(ring) + 1):
-        turned = {machine: counts[machine] for machine in ring[turn:] + ring[:turn]}
-        if has_moved(before, seats_of(turned)):
+    zones = [[each for each in ring if each.zone == zone] for zone in {m.zone: 0 for m in ring}]
+    within = [machine for first, *others in zones for machine in (*others, first)]
+    turns = (ring[turn:] + ring[:turn] for turn in range(1, len(ring) + 1))
+    for order in chain([within], turns):
+        if has_moved(before, seats_of(turned := {machine: counts[machine] for machine in order})):
             return turned
     return counts
 

@@ -29,6 +29,7 @@ from qshard.cluster.coordinator.rank_group import await_setup, listing
 from qshard.cluster.coordinator.reading import growing_bytes, reading_bytes
 from qshard.cluster.coordinator.seating import moved_on
 from qshard.cluster.coordinator.speeds import ClusterSpeeds
+from qshard.cluster.coordinator.zones import ranks_per_zone, slots_by_zone
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import NoticeKind
@@ -145,7 +146,7 @@ class Sizer:
         counts: dict[Machine, int],
         free_bytes: Callable[[], Counter[str]],
     ) -> tuple[Sizing, dict[Machine, int]] | None:
-        """Share the state out by these machines' cores, or as they have its files.
+        """Share the state out by these machines' cores, or as they have its files, or by zones.
 
         Also returns the machines in rank order. None if the `sizing` stands.
         """
@@ -155,7 +156,7 @@ class Sizer:
         gains = _are_worth_weights(hosts.values(), found.placed)
         gains |= bool(job.former_seats and found.placed.shares)
         if (saved == found.placed.ownership and not found.placed.shares) or not (saved or gains):
-            return None
+            return await self._for_zones(job, sizing, counts, free_bytes, saved)
         most_threads = threads or max(host.cores for host in hosts.values())
         together = math.gcd(*counts.values())
         for _ in "with ample memory", "with what is free":
@@ -174,6 +175,26 @@ class Sizer:
                 return sizing._replace(assignment=found, demand=demand), in_order
             hosts = {m: Host.of(n, m.hello.cores, free[m.name], threads) for m, n in counts.items()}
         return None
+
+    async def _for_zones(
+        self,
+        job: Job,
+        sizing: Sizing,
+        counts: dict[Machine, int],
+        free_bytes: Callable[[], Counter[str]],
+        saved: Ownership | None,
+    ) -> tuple[Sizing, dict[Machine, int]] | None:
+        """Place a job on equal machines again, so that few of its bytes leave a zone."""
+        found, together = sizing.assignment, math.gcd(*counts.values())
+        per_zone = ranks_per_zone((machine.zone, count) for machine, count in counts.items())
+        if per_zone <= together or found.placed.shares:
+            return None
+        fields = found.placed.ranks, found.threads, (), together, saved, per_zone
+        placed = await self._place(job, list(counts), False, *fields)
+        demand, free = Demand.of(placed, sizing.demand.excluded), free_bytes()
+        if any(own > free[each.name] for each, own in demand.bytes_by_machine(counts).items()):
+            return None
+        return sizing._replace(assignment=found._replace(placed=placed), demand=demand), counts
 
     def _is_overdue(self, waited_s: float) -> bool:
         """Whether to stop waiting for machines that load their kernels."""
@@ -235,7 +256,8 @@ class Sizer:
             excluded = frozenset(suspects | limited)
             offers = {each: offer_of(each) for each in ready if each.name not in excluded}
             try:
-                found = await self._assign(job, offers, wanted, forecast)
+                in_zone = await self._within_a_zone(job, offers, wanted, forecast)
+                found = in_zone or await self._assign(job, offers, wanted, forecast)
                 break
             except RefusedError:
                 if not suspects:
@@ -252,6 +274,9 @@ class Sizer:
         if is_held_back:
             reason, most_ranks = "its saved position needs just these", wanted
             notice = "degraded", f"going on with {ranks} of {wanted} ranks: {reason}"
+        elif in_zone:
+            job.most_wanted = ranks
+            notice = "spares", f"it fits {ranks} ranks of one zone. --ranks all uses the others too"
         elif rival := found.rival:
             times = f"{found.placed.seconds:.3g} s, and {rival.seconds:.3g} s on {rival.ranks}"
             reason = f"going on with {ranks} of {wanted} ranks. A step is forecast to take {times}"
@@ -269,6 +294,20 @@ class Sizer:
             limit, most_ranks = ("are healthy", wanted) if is_all else ("fit in memory", ranks)
             notice = "degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}"
         return Sizing(found, Demand.of(found.placed, excluded), most_ranks, notice, usable)
+
+    async def _within_a_zone(
+        self, job: Job, offers: dict[Machine, Offer], wanted: int, forecast: bool
+    ) -> Assignment | None:
+        """Size a job that was given no number of ranks for the largest zone, if it fits there."""
+        slots = slots_by_zone((machine.zone, offer.slots) for machine, offer in offers.items())
+        if len(slots) < 2 or not job.chooses_ranks:
+            return None
+        [(zone, most)] = slots.most_common(1)
+        own = {machine: offer for machine, offer in offers.items() if machine.zone == zone}
+        with suppress(RefusedError):
+            found = await self._assign(job, own, min(wanted, most), forecast)
+            return found._replace(offered=slots.total(), is_enough=True)
+        return None
 
     def _exclusions(self, job: Job, ready: set[str]) -> Iterator[set[str]]:
         """Yield ever fewer machines to leave out. A homebound job first tries its home alone."""
@@ -323,9 +362,10 @@ class Sizer:
         hosts: tuple[Host, ...],
         together: int,
         saved: Ownership | None = None,
+        per_zone: int = 0,
     ) -> orders.Placed:
         """Have the plan placed, and add the memory that the job needs beside its plan."""
-        order = orders.Place(0, ranks, threads, (), together, forecast, job.speeds, saved)
+        order = orders.Place(0, ranks, threads, (), together, forecast, job.speeds, saved, per_zone)
         if hosts:
             shape = next(reversed(job.placements.values())).shape
             rank_bytes, machine_bytes = _extra_bytes(job, shape)

@@ -204,7 +204,7 @@ class StoreElection(LedgerElection):
         )
 
     def _appoint(self, membership: Membership) -> None:
-        """Keep the standbys that are sound and stay, and replace the others."""
+        """Keep the standbys that are sound and stay, and replace the others, in other zones."""
         ranked = [
             (
                 membership.is_overdue(machine),
@@ -212,12 +212,19 @@ class StoreElection(LedgerElection):
                 seat not in self.lease.seats,
                 bool(machine.hello.slots),
                 seat,
+                machine.zone,
             )
             for machine in membership.machines.values()
             if (seat := machine.hello.seat) and seat != self._seat
         ]
-        standbys = sorted(seat for *_, seat in sorted(ranked)[: self._most_standbys])
-        self.lease = replace(self.lease, seats=(self._seat, *standbys))
+        standbys: list[Endpoint] = []
+        taken = {self._settings.zone}
+        while ranked and len(standbys) < self._most_standbys:
+            best = min(ranked, key=lambda row: (*row[:2], row[-1] in taken, *row[2:]))
+            ranked.remove(best)
+            standbys.append(best[-2])
+            taken.add(best[-1])
+        self.lease = replace(self.lease, seats=(self._seat, *sorted(standbys)))
 
     def _pause_s(self, seen: Lease) -> float:
         """Draw the time until the next look. The more nodes may be looking, the longer it is."""

@@ -85,7 +85,7 @@ class StragglerPolicy:
 
     def watch(self, machines: Sequence[Machine]) -> None:
         self._names = [machine.name for machine in machines]
-        self._meter = PaceMeter(len(machines), self._longest_gap_s)
+        self._meter = PaceMeter(len(machines), self._longest_gap_s, [one.zone for one in machines])
         self._detector, self._sampled_at = StragglerDetector(self._names), clock.now()
         self._suspects: list[Straggler] = []
         self._outages_until = clock.now()

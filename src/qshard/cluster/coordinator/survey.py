@@ -168,6 +168,7 @@ class Surveyor:
                 slow=slow.get(each.name, ""),
                 drained=each.name in self._membership.drained,
                 leaving=each.ends_at < math.inf,
+                zone=each.zone,
             )
             for each in self._membership.machines.values()
         )

@@ -337,6 +337,7 @@ class Agent:
             failures=servers.failures,
             seen=self._seen,
             notice_s=node.notice_s,
+            zone=node.zone,
             drained_s=max(0.0, clock.now() - self._drained_at),
         )
         channel.post(hello)

@@ -333,7 +333,7 @@ def _build_program(plan: bytes, placement: bytes) -> Program:
 
 
 def _placement_for(plan: Plan, order: orders.Place, hardware: Hardware) -> Placement:
-    together, costs = order.ranks_per_machine, hardware.costs
+    together, costs = order.ranks_per_zone or order.ranks_per_machine, hardware.costs
     if order.ownership and (kept := place_again(plan, order.ownership, together, costs)):
         return kept
     if order.hosts:

@@ -47,12 +47,14 @@ def run_node(
     cores: int | None = None,
     memory_bytes: int | None = None,
     notice_s: float = DEFAULT_NOTICE_S,
+    zone: str = "",
 ) -> None:
     """Be one node until SIGTERM, SIGINT or `cluster_down`. Call it from the main thread.
 
     It is also the coordinator whose host is its name or this machine, or number `coordinator`
     (-1 for none). In a cluster with a store, any node may lead but one with -1.
     Its ranks listen from `rank_port` upwards. With no slots it runs no ranks.
+    Its links to machines of another `zone` are slow or dear.
     After a first SIGTERM its jobs have `notice_s` to leave it. Any other signal ends it at once.
     Both signals stay ignored afterwards, since `cluster_down` also signals a node that obeys it.
     """
@@ -90,6 +92,7 @@ def run_node(
             cores=cores,
             memory_bytes=memory_bytes,
             notice_s=notice_s,
+            zone=zone,
         )
         start_logging(settings)
         log.info("starts with %d slots%s", slots, role)

@@ -41,6 +41,7 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     memory_bytes: int | None = None
     notice_s: float = DEFAULT_NOTICE_S
     """How long jobs may stay after the node gets SIGTERM, or is drained."""
+    zone: str = ""
     down_stamp: int = 0
     """Of the last `cluster down` that its store held when it started."""
 

@@ -131,6 +131,8 @@ class Place(_JobMessage, frozen=True):
     """None if the cluster was never measured."""
     ownership: Ownership | None = None
     """To be kept, since each rank has the files of these shards."""
+    ranks_per_zone: int = 0
+    """If they are in several. It is then the bytes between zones that count."""
 
 
 class Open(_JobMessage, frozen=True):
@@ -510,6 +512,7 @@ class Hello(_NodeMessage, frozen=True):
     """How long jobs may stay once it is drained."""
     drained_s: float = 0.0
     """How much of that has passed, if a leader has drained it."""
+    zone: str = ""
 
 
 class Placed(_NodeMessage, frozen=True):

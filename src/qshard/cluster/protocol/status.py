@@ -34,6 +34,7 @@ class NodeStatus(Struct, frozen=True):
     drained: bool = False
     leaving: bool = False
     """Whether it has had SIGTERM, and waits for its jobs to leave."""
+    zone: str = ""
 
 
 class JobStatus(Struct, frozen=True):
