@@ -36,7 +36,7 @@ class PlannedForEight(Sizer):
     """A large state, whose step is longer on 5 ranks than on 4, and on 9 than on 8."""
 
     async def _place(self, job, machines, forecast, ranks, *_):
-        seconds = {4: 20, 5: 23, 7: 15, 8: 10, 9: 22, 16: 10.4}[ranks] * forecast
+        seconds = {4: 20, 5: 23, 7: 15, 8: 10, 9: 22, 16: 10.4, 32: 5}[ranks] * forecast
         shape = Shape(30, True, 3)
         return orders.Placed(0, b"", ranks, 1, 1, 1 << 30, shape, None, (), seconds=seconds)
 
@@ -89,3 +89,10 @@ def test_ranks_that_would_clearly_lengthen_a_step_stay_idle(asked, least, machin
     assert sizing.demand.ranks == taken
     assert ("is forecast" in str(sizing.notice)) == (taken < machines or taken == 9)
     assert sized(job, 8, PlannedForEight).demand.ranks == min(asked or 8, 8)
+
+
+def test_a_run_on_several_times_its_planned_ranks_is_told_how_to_plan_for_them():
+    notices = [
+        sized(Job("a", replace(DEFAULTS, ranks=n)), n, PlannedForEight).notice for n in (8, 32)
+    ]
+    assert notices[0] is None and "plan for 8 ranks" in notices[1][1]

@@ -286,7 +286,7 @@ class _AllocationPass:
     def _spread(self, claim: Claim, demand: Demand, room: Ints) -> dict[str, int]:
         """Choose machines with few strikes that are not slow: its own, empty, large or quick ones.
 
-        A job's saved files outweigh all that and its zone, and so does its search for a faulty machine.
+        A job's saved files outweigh that and zones, and so does its search for a faulty machine.
         """
         if claim.home.total() == demand.ranks and not demand.shares:
             possible = dict(zip(self._names, self._ranks_in(demand, room).tolist(), strict=True))
@@ -319,7 +319,7 @@ class _AllocationPass:
         return {self._names[index]: int(counts[index]) for index in np.flatnonzero(counts)}
 
     def _zones_for(self, claim: Claim, demand: Demand, room: Ints, order: Ints) -> list[str]:
-        """Choose a job's zones, among those of the machines in this `order`. None if all are one."""
+        """Choose a job's zones, by the machines in this `order`. None if all are in one."""
         if not self._has_zones:
             return []
         zones, had = self._zones[order].tolist(), self._held.get(claim, self._nothing)[SLOTS]

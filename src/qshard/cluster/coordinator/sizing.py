@@ -49,6 +49,7 @@ from qshard.wire import clock
 _KEPT_PLACEMENTS = 16
 _PLACEMENTS_AT_ONCE = 8
 """For jobs that have not started. Each takes a process on some machine."""
+_OUTGROWN = 4
 _FRESH_PATIENCE = 15
 """A job that has not started can wait this many times longer for machines that are joining."""
 
@@ -293,6 +294,11 @@ class Sizer:
             is_all = ranks == sum(each.slots for each in offers.values())
             limit, most_ranks = ("are healthy", wanted) if is_all else ("fit in memory", ranks)
             notice = "degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}"
+        elif planned := _outgrown_ranks(found.placed):
+            advice = (
+                "resume --replan plans anew, and --ranks N plans a new run for N from its start"
+            )
+            notice = "spares", f"its plan for {planned} ranks may send more than it must. {advice}"
         return Sizing(found, Demand.of(found.placed, excluded), most_ranks, notice, usable)
 
     async def _within_a_zone(
@@ -430,6 +436,14 @@ def _rival_counts(job: Job, placed: orders.Placed) -> list[int]:
         return []
     fewest = min(planned_shards, 1 << ranks.bit_length() - 1)
     return [count for count in halvings(ranks, job.options.min_ranks) if count >= fewest]
+
+
+def _outgrown_ranks(placed: orders.Placed) -> int:
+    """Return the ranks that a large state was planned for, if it has several times as many."""
+    if placed.state_bytes < LARGE_STATE_BYTES:
+        return 0
+    planned = 1 << placed.shape.global_bits
+    return planned if placed.ranks >= _OUTGROWN * planned else 0
 
 
 def _are_worth_weights(hosts: Iterable[Host], placed: orders.Placed) -> bool:
