@@ -12,6 +12,7 @@ import pytest
 from qshard.cluster.coordinator.leader_runs import LeaderRuns
 from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.cluster.coordinator.run_changes import RunChanges
+from qshard.cluster.coordinator.run_job import RunContext
 from qshard.cluster.protocol.calls import RunRef, Stop
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import NOWHERE, UnavailableError
@@ -98,7 +99,7 @@ def stop_on_a_full_disk(folder, state):
         changing=lambda _: asyncio.Lock(), unreadable={state == "waiting" and "a"}, end=end
     )
     scheduler.store_queue.side_effect = lambda: lease.store(1)
-    runs = LeaderRuns(ledger, scheduler, Mock(), Mock(is_private=False, term=1))
+    runs = LeaderRuns(ledger, scheduler, Mock(), RunContext(Mock(), 1, 30, False))
     runs.job_of = lambda *_: job
     copies = {*disk.glob("runs/a/*/objects/*.copy")}
     asyncio.run(RunChanges(runs).stop(Stop(run=RunRef("a"), request="request")))
