@@ -10,7 +10,7 @@ import qshard
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job_runner import MAX_RETRIES
 from qshard.cluster.coordinator.node_health import NodeHealth
-from tests.support.clusters import ENDLESS, QUICK, assert_matches_reference_run, train, until
+from tests.support.clusters import ENDLESS, QUICK, assert_matches_reference_run, said, train, until
 
 MACHINES = {f"n{index}" for index in range(8)}
 
@@ -117,14 +117,14 @@ def test_a_job_with_spares_does_not_keep_failing_on_a_suspect():
 
 @pytest.mark.parametrize("rank", [0, 1])
 def test_a_job_with_spares_goes_back_to_its_suspects(standing, arm, rank):
-    """It could go on without both of its first machines."""
+    """It could go on without both of its first machines. In H psi no rank can place the damage."""
     cluster = standing(timeouts=replace(QUICK, silence_s=600, set_aside_s=3600, settle_s=0.1))
     cluster.start(*range(4))
     qshard.cluster_status(cluster.path, wait_for=4)
     events = train(cluster.client, "a", ENDLESS, ranks=2, min_ranks=2)
     seen = until(events, lambda event: event.step)
     faulty = cluster.client.status("a").ranks[rank].host
-    arm("memory.amplitude", "damage", times=1000, node=faulty)
+    arm("memory.amplitude", "damage", times=1000, node=faulty, phase="hamiltonian")
     seen += until(events, lambda event: "left out in turn" in getattr(event, "message", ""))
     last = seen[-1].step + 100
     seen += until(events, lambda e: "is set aside" in getattr(e, "message", "") or e.step > last)
@@ -152,3 +152,27 @@ def test_a_search_tries_no_group_twice_and_goes_on_after_a_resume(machines, coun
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="28 pairs to try in 21 attempts")
 def test_two_faulty_machines_are_found_if_the_job_can_spare_only_two():
     assert_only_faulty_ones_are_set_aside(2, fewest=6)
+
+
+@pytest.mark.parametrize(
+    ("phase", "vector"), [("forward", "psi"), ("backward", "psi"), ("backward", "lam")]
+)
+def test_ranks_name_the_machine_on_which_damage_keeps_arising(standing, arm, phase, vector):
+    cluster = standing(timeouts=replace(QUICK, silence_s=600, set_aside_s=3600, settle_s=0.1))
+    cluster.start(*range(5))
+    qshard.cluster_status(cluster.path, wait_for=5)
+    arm("memory.amplitude", "damage", times=1000, node="n2", phase=phase, vector=vector)
+    events = list(train(cluster.client, "a", 3, ranks=4, min_ranks=4))
+    failures, (verdict,) = said(events, "failed"), said(events, "set_aside")
+    assert [each.startswith("n2: ") for each in failures] == [False, False, True, True]
+    assert verdict.startswith("n2 is set aside") and "keeps being damaged there" in verdict
+    assert_matches_reference_run(cluster.client, "a", events)
+
+
+def test_a_job_is_watched_only_for_a_while_after_damage_has_come_twice():
+    health, damage = NodeHealth(120), Failure("corruption", "damaged")
+    health.failed(damage, {"a", "b"}, 0, "job")
+    assert not health.is_watching("job", 1)
+    health.failed(damage, {"a", "b"}, 6000, "job")
+    assert health.is_watching("job", 6001) and not health.is_watching("other", 6001)
+    assert health.is_watching("job", 30000) and not health.is_watching("job", 40000)

@@ -91,8 +91,11 @@ class Executor:
                             finish = self._send(actions[at], phase, piece, is_middle)
                         self._travelling.append((number, finish))
                     finished += [actions[at]] * is_last
+            is_alone = len(finished) == 1
             while finished and not self._travelling:
-                self._offer_to_faults(finished.pop(0), phase)
+                self._offer_to_faults(action := finished.pop(0), phase)
+                if self.state.watch:
+                    self.state.watch.note(action, phase, is_alone)
 
     def _send(
         self, action: Action, phase: str, piece: Piece, is_middle: bool

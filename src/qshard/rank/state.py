@@ -1,7 +1,7 @@
 """A rank's part of the state, and the phases that move it forward."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import cache, partial
 from hashlib import sha256
 from pathlib import Path
@@ -38,6 +38,7 @@ from qshard.placement.schedule.phases import PhaseScheduler, one_by_one
 from qshard.placement.schedule.tasks import WorkSchedule
 from qshard.rank.executor import Executor
 from qshard.rank.keeping import Keeper
+from qshard.rank.norm_watch import NormWatch
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
@@ -91,6 +92,7 @@ class LocalState:
         self.team = threads if isinstance(threads, Team) else Team(threads)
         self.replay = mesh.replay = Replay(lambda: self.team.progress)
         self.executor = Executor(self)
+        self.watch: NormWatch | None = None
         self._set_up(program)
 
     def _set_up(self, program: Program) -> None:
@@ -284,8 +286,12 @@ class LocalState:
         in_pieces = True
         if self.mesh.exchanger.tcp:
             self.replay.result_of(None, self._compare_pieces_once)
-            in_pieces = not self.replay.result_of(bool, self._is_busy)
-        with self.stopwatch.timing(label or phase), self.custody.resting():
+            in_pieces = not self.replay.result_of(bool, self._is_busy) and not self.watch
+        with (
+            self.stopwatch.timing(label or phase),
+            self.custody.resting(),
+            self.watch.watching(phase) if self.watch else nullcontext(),
+        ):
             self.executor.run(self.schedule(phase, part, in_pieces), phase)
 
     def skip(self, phase: str) -> None:

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -42,6 +42,7 @@ from qshard.rank.health import confirmed, expect
 from qshard.rank.losses import LossKeeper
 from qshard.rank.measuring import measuring
 from qshard.rank.metric import metric_product
+from qshard.rank.norm_watch import NormWatch
 from qshard.rank.padding import check_padding
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.position import CarriedOver, RankPosition
@@ -110,10 +111,12 @@ class Worker:
         at_pause_point: Callable[[], None] | None = None,
         node: str = "",
         folder_of: Callable[[str], AnyPlace] = Path,
+        is_watched: bool = False,
     ) -> None:
         mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
         self.team, self.timeline = self._state.team, self._state.timeline
+        self._state.watch = NormWatch(self._state) if is_watched else None
         self.stopwatch = self._state.stopwatch
         self._replay, self._node = self._state.replay, node
         self._replay.at_pause_point = at_pause_point
@@ -150,7 +153,8 @@ class Worker:
         self._sent_before = self._mesh.bytes_sent
         try:
             self._begin_request(request, is_recorded)
-            return self._report(request, self._answer(request))
+            with state.watch.naming() if state.watch else nullcontext():
+                return self._report(request, self._answer(request))
         finally:  # Damage can also look like bad input, which would end the run.
             state.program.seal.check()
             check_used_tables()
@@ -165,7 +169,7 @@ class Worker:
         """Hash all that decides which effects a request has, and where its amplitudes lie."""
         state = self._state
         decisive = __version__, state.program.placement, self._mesh.machines, state.hash_of_pieces
-        return codec.content_hash(codec.encode(decisive))
+        return codec.content_hash(codec.encode(decisive) + b"watched" * bool(state.watch))
 
     @property
     def written_attempts(self) -> tuple[str, ...]:

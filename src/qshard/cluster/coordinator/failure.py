@@ -30,6 +30,10 @@ class Failure(AttemptError):
         self.culprits, self.files = culprits, files
 
 
+class LocatedFailure(Failure):
+    """The ranks have seen on which machine the state was damaged."""
+
+
 class DigestMismatchError(Failure):
     """A state was computed again and came out otherwise. The `finding` has both digests."""
 
@@ -54,6 +58,9 @@ def root_cause(reports: Sequence[tuple[str, Failed]]) -> tuple[str, Failed]:
 
 def diagnose(reports: Sequence[tuple[str, Failed]], machine_of: Callable[[int], str]) -> Failure:
     name, first = root_cause(reports)
+    if first.is_located:
+        culprit = machine_of(first.suspects[0])
+        return LocatedFailure("corruption", f"{culprit}: {first.message}", (culprit,))
     votes: Counter[str] = Counter()
     for reporter, report in reports:
         if report.cause == first.cause:

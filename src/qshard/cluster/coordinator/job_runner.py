@@ -411,6 +411,7 @@ class JobRunner:
         roster = orders.Roster(
             by_name, replace(found.placed, placement=b""), goal, may_grow, sizing.notice, job.speeds
         )
+        roster = replace(roster, is_watched=self._health.is_watching(job.key, clock.now()))
         await group.launch(
             job.load, job.run, job.inode, epoch, options, found.threads, links, roster
         )

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping, Set
 
 from msgspec import Struct, field
 
-from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.failure import Failure, LocatedFailure
 from qshard.cluster.coordinator.fault_search import FaultSearch
 from qshard.cluster.coordinator.machine_speeds import MachineSpeeds
 
@@ -16,6 +16,9 @@ _FORGIVEN_PER_SUCCESS = 0.25
 _CORRUPTIONS_OUT = 3
 _CORRUPTION_MEMORY_S = 3600.0
 """Crashes are forgiven by good steps. Corruption is forgiven only by time."""
+_WATCHED_GAP_S, _WATCHED_GAPS, _LEAST_WATCH_S = 6 * 3600.0, 5, 600.0
+"""Damage twice within the first has a job watched, for so many times the gap between the two."""
+_LOCATED_OUT = 2
 _MOST_DOUBLINGS = 9
 _REMEMBERED_LINKS = 8
 
@@ -56,6 +59,10 @@ class NodeHealth:
         """The time and the success count of each recent failure that named no machine."""
         self._search: FaultSearch | None = None
         self._suspected_at = 0.0
+        self._damaged_at: dict[str, tuple[float, float]] = {}
+        """By job, the last two times of damage that its usual checks could not place."""
+        self._located: dict[str, Counter[str]] = {}
+        """By job, how often its watch has named each machine."""
         self._unsearched = 0
         """Other jobs' failures that named no machine, since the search's last attempt."""
 
@@ -82,6 +89,12 @@ class NodeHealth:
         """Set aside a machine that an audit has named. Returns what is to be announced."""
         reason = "it computes otherwise than the other machines"
         return self._quarantine(name, reason, now, _CORRUPTION_MEMORY_S)
+
+    def is_watching(self, job: str, now: float) -> bool:
+        """Tell whether a job's next ranks should find where damage arises, which slows them."""
+        before, last = self._damaged_at.get(job, (-math.inf, 0.0))
+        longest_s = max(_LEAST_WATCH_S, _WATCHED_GAPS * (last - before))
+        return last - before < _WATCHED_GAP_S and now - last < longest_s
 
     def strikes(self, name: str) -> float:
         return self._strikes.get(name, 0.0)
@@ -131,6 +144,11 @@ class NodeHealth:
         One fault fails every job on the machine, so only the first job to notice it counts.
         """
         culprits, blamed = failure.culprits, self._just_blamed
+        is_located = isinstance(failure, LocatedFailure)
+        if failure.cause == "corruption" and len(group) > 1 and (is_located or not culprits):
+            self._damaged_at[job] = self._damaged_at.get(job, (0.0, -math.inf))[1], now
+        if is_located:
+            return self._note_located(culprits[0], now, job)
         if failure.cause == "crash" and set(culprits) & set(blamed):
             # It was dying when its links broke. That is one failure, and not its neighbour's.
             for name in self._strikes.keys() & blamed:
@@ -196,8 +214,8 @@ class NodeHealth:
 
     def forget(self, job: str) -> None:
         """The job has ended. The next one to run goes on with its search."""
-        self._slow.pop(job, None)
-        self._accused.pop(job, None)
+        for record in self._slow, self._accused, self._damaged_at, self._located:
+            record.pop(job, None)
         self._struck_by = {name: by for name, by in self._struck_by.items() if by != job}
         if self._search and self._search.job == job:
             self._search.job = ""
@@ -224,6 +242,17 @@ class NodeHealth:
         self._clear_record(name)
         for record in self._last_failed, self._struck_at, self._struck_by:
             record.pop(name, None)
+
+    def _note_located(self, name: str, now: float, job: str) -> list[str]:
+        (counts := self._located.setdefault(job, Counter()))[name] += 1
+        if counts[name] < _LOCATED_OUT or name in self.quarantined(now):
+            return []
+        del counts[name]
+        self._damaged_at.pop(job, None)
+        self._search, self._unexplained = None, []
+        self._accused.setdefault(job, set()).add(name)
+        reason = "the state keeps being damaged there"
+        return [self._quarantine(name, reason, now, _CORRUPTION_MEMORY_S)]
 
     def _clear_record(self, name: str) -> None:
         for record in self._quarantined, self._times_quarantined, self._strikes, self._corruptions:

@@ -5,6 +5,7 @@ import logging
 from qshard.cluster.node.limits import KilledForkerError, lasting_cause
 from qshard.cluster.protocol import orders
 from qshard.errors import AttemptError, CorruptionError, InputError, RefusedError
+from qshard.rank.damage import LocatedDamageError
 from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import DamagedError, UnavailableError
 
@@ -27,7 +28,8 @@ def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
     if isinstance(error, AttemptError):
         cause: orders.Cause = "link" if error.suspects else "resource"
         cause = "corruption" if isinstance(error, CorruptionError) else cause
-        return orders.Failed(ticket, cause, f"{who}: {error}", error.suspects)
+        is_located = isinstance(error, LocatedDamageError)
+        return orders.Failed(ticket, cause, f"{who}: {error}", error.suspects, "", is_located)
     if isinstance(error, OSError | MemoryError | RefusedError):
         return orders.Failed(ticket, "resource", f"{who}: {str(error) or 'out of memory'}")
     log.error("%s failed", who, exc_info=error)

@@ -260,6 +260,7 @@ class Rank:
             self._at_pause_point if may_move else None,
             settings.name,
             folder_of=settings.shard_place,
+            is_watched=self._launch.roster.is_watched,
         )
         self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
 

@@ -168,6 +168,8 @@ class Roster(Struct, frozen=True):
     """About the rank count. Only the epoch's first commit records it."""
     speeds: Speeds | None = None
     """Those that steered the placement. A position is of use only with the same."""
+    is_watched: bool = False
+    """Whether the ranks take the time to find where any damage arises."""
 
 
 class Launch(_JobMessage, frozen=True):
@@ -628,6 +630,8 @@ class Failed(_NodeMessage, frozen=True):
     suspects: tuple[int, ...] = ()
     """Other ranks that may be at fault."""
     files: FileTrouble = ""
+    is_located: bool = False
+    """Whether all ranks agree that the damage arose on the suspect's machine."""
 
 
 IdleStage: TypeAlias = Rehearse | RestorePosition
