@@ -161,12 +161,18 @@ def test_ranks_name_the_machine_on_which_damage_keeps_arising(standing, arm, pha
     cluster = standing(timeouts=replace(QUICK, silence_s=600, set_aside_s=3600, settle_s=0.1))
     cluster.start(*range(5))
     qshard.cluster_status(cluster.path, wait_for=5)
-    arm("memory.amplitude", "damage", times=1000, node="n2", phase=phase, vector=vector)
-    events = list(train(cluster.client, "a", 3, ranks=4, min_ranks=4))
-    failures, (verdict,) = said(events, "failed"), said(events, "set_aside")
-    assert [each.startswith("n2: ") for each in failures] == [False, False, True, True]
-    assert verdict.startswith("n2 is set aside") and "keeps being damaged there" in verdict
-    assert_matches_reference_run(cluster.client, "a", events)
+    events = train(cluster.client, "a", ENDLESS, ranks=4, min_ranks=4)
+    seen = until(events, lambda event: event.step)
+    faulty = cluster.client.status("a").ranks[2].host
+    arm("memory.amplitude", "damage", times=1000, node=faulty, phase=phase, vector=vector)
+    seen += until(events, lambda event: said([event], "set_aside"))
+    *failures, verdict = (*said(seen, "failed"), seen[-1].message)
+    assert [each.startswith(f"{faulty}: ") for each in failures] == [False, False, True, True]
+    assert verdict.startswith(f"{faulty} is set aside") and "keeps being damaged there" in verdict
+    last = seen[-1].step
+    seen += until(events, lambda event: event.step > last)
+    cluster.client.stop("a")
+    assert_matches_reference_run(cluster.client, "a", [*seen, *events])
 
 
 def test_a_job_is_watched_only_for_a_while_after_damage_has_come_twice():
