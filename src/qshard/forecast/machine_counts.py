@@ -26,7 +26,7 @@ _REFINEMENTS = 3
 
 def fitting_forecast(plan: Plan, ranks: int, hardware: Hardware, steps: int | None) -> Forecast:
     """Forecast a step as a cluster would place it, with more even shares if memory is short."""
-    together = hardware.ranks_per_machine
+    together = hardware.ranks_together(ranks)
     placement = place(plan, ranks, ranks_per_machine=together, costs=hardware.costs)
     if (found := forecast(plan, placement, hardware, steps)).fits is not False:
         return found

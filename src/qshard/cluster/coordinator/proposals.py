@@ -22,7 +22,7 @@ async def answer_proposal(runs: LeaderRuns, call: calls.Propose, tell: Tell) -> 
     while True:
         job = runs.job_of(ref.name, ref.identity) if ref.identity else None
         if not (job and call.step == job.step + 1):
-            async with runs.scheduler.changing:
+            async with runs.scheduler.changing(ref.name):
                 run = await runs.open(ref, call.creation)
                 ref, job = calls.RunRef(ref.name, run.identity), runs.job_of(ref.name, run.identity)
                 if 0 < call.step <= run.step:
