@@ -60,7 +60,9 @@ Our first version lost 1.0 on `lucj-40`: a small tile was padded with a row, whi
 
 [Narrowing](narrowing.md) is all that it gained beside late terms.
 
-## A copy of psi: not built
+## A copy of psi: not built then
+
+[kept-states.md](kept-states.md) has what was built later.
 
 The adjoint sends psi back along the way that it came, so a rank could keep what it had. Each vector of memory saves one vector on the wire. But the copy differs from the undone psi in its last bits, and a
 run must keep its bits when lost ranks leave no memory spare. These were weighed on paper:

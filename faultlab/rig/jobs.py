@@ -37,6 +37,8 @@ class Job:
     """Chooses the first parameters."""
     label: str = ""
     """Tells it from other runs that have had its name."""
+    is_large: bool = False
+    """Whether its plan depends on the cluster's machines, so that only there a run starts alike."""
 
     @property
     def subject(self) -> str:
@@ -87,7 +89,11 @@ class Job:
         return Outcome(status, lab.ask(*history), lab.ask(*history, "--notices"))
 
     def reference_run(self, lab: Lab, steps: int) -> Outcome:
-        """Started alike, on a private cluster, with the other settings at their defaults."""
+        """Started alike, on a private cluster unless it `is_large`, and with default settings."""
+        if self.is_large:
+            twin = replace(self, run=f"{self.run}-reference", label="", save_state="never")
+            lab.start(twin.arguments(lab, steps)).wait()
+            return twin.outcome(lab)
         alike = Job("", self.workload, self.optimizer, self.learning_rate, self.ranks)
         alike = replace(alike, point=self.point)
         return _undisturbed(alike, steps, lab.storage, isinstance(lab.sandbox, NoSandbox))

@@ -1,6 +1,7 @@
 """Small plans with a mark wherever one can be, and their placements with any spare memory."""
 
 from functools import cache
+from random import Random
 
 import numpy as np
 import pytest
@@ -71,4 +72,16 @@ def layers(qubits, depth=4):
             builder.ry(builder.parameter(), qubit)
         for qubit in range(qubits):
             builder.cz(qubit, (qubit + 1 + 2 * layer) % qubits)
+    return builder.build()
+
+
+def scrambled(qubits, depth):
+    """Return a circuit with several remaps of a full state."""
+    builder, rng = CircuitBuilder(qubits), Random(0)
+    for _ in range(depth):
+        order = rng.sample(range(qubits), qubits)
+        for qubit in order:
+            builder.ry(builder.parameter(), qubit)
+        for pair in zip(order[::2], order[1::2], strict=False):
+            builder.cp(builder.parameter(), *pair)
     return builder.build()

@@ -34,7 +34,7 @@ from qshard.forecast.advice import review_storage
 from qshard.forecast.forecast import Forecast
 from qshard.forecast.gate_order import reordered_bytes
 from qshard.forecast.hardware import Hardware
-from qshard.forecast.machine_counts import MachineSearch, forecast_within_memory
+from qshard.forecast.machine_counts import MachineSearch, forecast_within_memory, with_ample_memory
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.numbers import flag
 from qshard.model.problem import Problem
@@ -119,11 +119,12 @@ def plan(
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:
-        planner, found = forecast_within_memory(
+        chosen, found = forecast_within_memory(
             planner, planned_ranks or ranks, ranks, described, steps
         )
-        planned = planner.plan(planned_ranks or ranks)
-        return replace(found, reordered_bytes_sent=reordered_bytes(planner, planned, found))
+        found = found if planned_ranks else with_ample_memory(planner, found, ranks)
+        planned = chosen.plan(planned_ranks or ranks)
+        return replace(found, reordered_bytes_sent=reordered_bytes(chosen, planned, found))
 
     if described.memory_bytes is None:
         cores = (
@@ -137,6 +138,7 @@ def plan(
         machines, is_reached = search.fewest_that_reach(step_seconds, needed)
     for_step = machines if is_reached else None
     found = replace(search.forecast(machines), machines_needed=needed, machines_for_step=for_step)
+    found = with_ample_memory(planner, found, machines * described.ranks_per_machine)
     planner = planner.halved if found.half_storage and planner.halved else planner
     planned = planner.plan(machines * described.ranks_per_machine)
     return replace(found, reordered_bytes_sent=reordered_bytes(planner, planned, found))

@@ -196,6 +196,11 @@ def _churn_rows(found: "Forecast") -> list[tuple[str, str]]:
     return rows
 
 
+def _spare_memory_rows(found: "Forecast") -> list[tuple[str, str]]:
+    taken = found.spare_memory_per_machine_bytes
+    return [("spare memory used", f"{size(taken)} more on each machine")] if taken else []
+
+
 def _print_forecast(
     found: "Forecast", ranks: int | None, steps: int | None, step_seconds: float | None
 ) -> None:
@@ -228,6 +233,7 @@ def _print_forecast(
         ),
         ("memory per rank", size(found.memory_per_rank_bytes)),
         ("memory per machine", size(found.memory_per_machine_bytes)),
+        *_spare_memory_rows(found),
         ("disk per save", size(found.disk_per_save_bytes)),
         ("disk per machine", f"{size(found.disk_per_machine_bytes)}, without a shard folder"),
         ("sent per step", f"about {size(found.bytes_sent)} by all ranks"),
@@ -246,6 +252,9 @@ def _print_forecast(
     ]
     if (zones := found.hardware.zones) > 1:
         rows.append((f"between {zones} zones", f"about {size(found.bytes_between_zones)} a step"))
+    if ample := found.ample_memory:
+        step = f"about {duration(ample.step_seconds)} a step, and {size(ample.bytes_sent)} sent"
+        rows.append(("with more memory", f"{step}, on machines of {size(ample.memory_bytes)}"))
     if found.spare_machines:
         rows += _churn_rows(found)
     if steps is not None and found.days is not None:

@@ -67,7 +67,7 @@ def with_mirrored_sweeps(plan: Plan) -> Plan | None:
 
     A full vector's passes change what its axes mean. So it takes the adjoint's passes both ways.
     """
-    if "backward" not in plan.phases or plan.space or not plan.shape.global_bits:
+    if "backward" not in plan.phases or plan.space or plan.loss or not plan.shape.global_bits:
         return None
     if plan.shape.sector:
         return plan

@@ -12,7 +12,7 @@ from qshard.forecast.early_zeros import early_shares
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import Memory
 from qshard.forecast.step_time import step_time
-from qshard.placement.moves import PassRange, Remap
+from qshard.placement.moves import PassRange, Remap, phase_of
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.traffic import Traffic
 from qshard.units import COMPILING_BYTES
@@ -24,6 +24,15 @@ _SLOW_STEPS, _SLOWDOWN = 0.5, 3
 _DAY_S = 86400
 _SAVES_KEPT = 2
 """The last stays until the next is committed."""
+
+
+class AmpleMemory(Struct, frozen=True):
+    """A step on machines that have all the memory that is of use."""
+
+    memory_bytes: int
+    """Of one machine."""
+    bytes_sent: int
+    step_seconds: float
 
 
 class Forecast(Struct, frozen=True):
@@ -90,6 +99,10 @@ class Forecast(Struct, frozen=True):
     """How many the run would save inside each step, against losses with too little notice."""
     bytes_between_zones: int = 0
     """The part of `bytes_sent` that leaves a zone."""
+    spare_memory_per_machine_bytes: int = 0
+    """What a job takes beyond its need, to send less, if the machines' memory is given."""
+    ample_memory: AmpleMemory | None = None
+    """If more memory would shorten a step by 5% or more."""
 
 
 def forecast(
@@ -112,7 +125,7 @@ def forecast(
         phase = plan.phases[name]
         label = "forward" if name == "forward" else "hamiltonian"
         for action in placement.in_a_step(plan)[name].counted_actions:
-            if isinstance(action, PassRange):
+            if isinstance(action, PassRange) and not action.is_forward:
                 # Until the adjoint's first pass, moves only leave the Hamiltonian's last layout.
                 label = "backward" if name == "backward" else label
                 passes[label] += action.stop - action.start
@@ -120,8 +133,9 @@ def forecast(
                     layouts.add(frozenset(action.layout[ownership.shard_bits :]))
             is_early = name == "forward" and passes[label] < len(early)
             share = plan.runs_of(name) * (early[passes[label]] if is_early else 1.0)
-            volumes = between_ranks.sent(action, phase) * share
-            far += float((between_zones.sent(action, phase) * share).sum()) if between_zones else 0
+            own = phase_of(action, plan, phase)
+            volumes = between_ranks.sent(action, own) * share
+            far += float((between_zones.sent(action, own) * share).sum()) if between_zones else 0
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())
             exchanged[label] += float(volumes.mean()) * unevenness
             sent += volumes
@@ -165,6 +179,7 @@ def forecast(
         steps_per_hour=3600 / committed_s,
         days=None if steps is None else steps * committed_s / _DAY_S,
         hardware=hardware,
+        spare_memory_per_machine_bytes=together * placement.spare_bytes,
         useful_share=step_s / committed_s,
         spare_machines=churn.spares,
         notice_needed_seconds=churn.notice_needed_s,

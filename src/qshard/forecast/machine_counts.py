@@ -10,28 +10,39 @@ from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
 from qshard.errors import RefusedError
 from qshard.forecast.fitting import can_hold, place_on
-from qshard.forecast.forecast import Forecast, forecast
+from qshard.forecast.forecast import AmpleMemory, Forecast, forecast
 from qshard.forecast.hardware import Hardware
-from qshard.forecast.machines import AMPLE_BYTES, Host, share_for_jobs
-from qshard.forecast.memory import MACHINE_BYTES
+from qshard.forecast.machines import AMPLE_BYTES, Host, granted_spare_bytes, share_for_jobs
+from qshard.forecast.memory import MACHINE_BYTES, Memory
 from qshard.forecast.shortage import with_room_of
+from qshard.forecast.spare_memory import FEWEST_MARKED_BYTES, bytes_left, marked_for, size_for
 from qshard.placement.placement import most_ranks, place
-from qshard.units import size
+from qshard.placement.spare import with_spare
+from qshard.units import COMPILING_BYTES, size
 
 _MOST_RANKS = 1 << 13
 _LEAST_SPEED_UP = 1.05
 """If doubling the machines gains less, the search for a step time ends."""
 _REFINEMENTS = 3
+_AMPLE_TIMES = 64
 
 
 def fitting_forecast(plan: Plan, ranks: int, hardware: Hardware, steps: int | None) -> Forecast:
     """Forecast a step as a cluster would place it, with more even shares if memory is short."""
     together = hardware.ranks_together(ranks)
     placement = place(plan, ranks, ranks_per_machine=together, costs=hardware.costs)
-    if (found := forecast(plan, placement, hardware, steps)).fits is not False:
-        return found
     hosts = _like_hosts(placement.ownership.ranks, hardware)
-    return forecast(plan, place_on(plan, hosts, hardware), hardware, steps)
+    needs = Memory(plan, placement.ownership, hardware.cores_per_rank)
+    if max(needs.fullest_machine(together), COMPILING_BYTES) > hosts[0].memory_bytes:
+        placement = place_on(plan, hosts, hardware)
+    left = bytes_left(plan, placement, _job_hosts(placement.ownership.ranks, hardware))
+    return forecast(plan, with_spare(plan, placement, granted_spare_bytes(left)), hardware, steps)
+
+
+def _job_hosts(ranks: int, hardware: Hardware) -> list[Host]:
+    """List the machines with the memory that their jobs get, which is none if it is not given."""
+    memory_bytes = share_for_jobs(hardware.memory_bytes or 0)
+    return [host._replace(memory_bytes=memory_bytes) for host in _like_hosts(ranks, hardware)]
 
 
 def _like_hosts(ranks: int, hardware: Hardware) -> list[Host]:
@@ -41,11 +52,16 @@ def _like_hosts(ranks: int, hardware: Hardware) -> list[Host]:
 
 
 def forecast_within_memory(
-    planner: Planner, planned_ranks: int, ranks: int, hardware: Hardware, steps: int | None
+    planner: Planner,
+    planned_ranks: int,
+    ranks: int,
+    hardware: Hardware,
+    steps: int | None,
+    with_marks: bool = True,
 ) -> tuple[Planner, Forecast]:
     """Forecast the quickest plan, or half storage where a job would take it for lack of memory.
 
-    Also return the planner of the one that was chosen.
+    Also return the planner of the one that was chosen. Marks change no need of memory.
     """
 
     def forecast_by(chosen: Planner, count: int) -> Forecast:
@@ -61,11 +77,27 @@ def forecast_within_memory(
     if memory and planner.may_choose_half and not fits(planner, share_for_jobs(memory)):
         planner = planner.halved if planner.halved and fits(planner.halved, memory) else planner
     if memory:
-        jobs = replace(hardware, memory_bytes=share_for_jobs(memory))
-        roomy = with_room_of(planner, _like_hosts(planned_ranks, jobs))
+        roomy = with_room_of(planner, hosts := _job_hosts(planned_ranks, hardware))
         is_too_large = roomy.plan(planned_ranks).lends_psi and not fits(roomy, memory)
         planner = planner if is_too_large else roomy
+        if with_marks and (plan := marked_for(planner.plan(planned_ranks), hosts)).has_marks:
+            return planner, fitting_forecast(plan, ranks, hardware, steps)
     return planner, known(planner, ranks)
+
+
+def with_ample_memory(planner: Planner, found: Forecast, ranks: int) -> Forecast:
+    """Add to the forecast what all the memory that is of use would give, if that is quicker."""
+    if found.machines < 2 or found.vectors != 2 or found.disk_per_save_bytes < FEWEST_MARKED_BYTES:
+        return found
+    hardware = replace(found.hardware, memory_bytes=_AMPLE_TIMES * found.memory_per_machine_bytes)
+    ample = forecast_within_memory(planner, ranks, ranks, hardware, None)[1]
+    memory_bytes = size_for(ample.memory_per_machine_bytes, ample.spare_memory_per_machine_bytes)
+    is_more = memory_bytes > (found.hardware.memory_bytes or 0)
+    if not is_more or ample.step_seconds * _LEAST_SPEED_UP > found.step_seconds:
+        return found
+    return replace(
+        found, ample_memory=AmpleMemory(memory_bytes, ample.bytes_sent, ample.step_seconds)
+    )
 
 
 class MachineSearch:
@@ -87,13 +119,11 @@ class MachineSearch:
             counts = range(low, high + 1)
             # Shares do not shrink evenly with the count, so each guess is checked.
             low = self._fewest_holding(plan, counts)
-            if low <= high and self.forecast(low).fits:
+            if low <= high and self._fits(low):
                 # Its own plan may be finer than the first, and fit on fewer.
                 own, fewer = leanest.plan(low * self._together), range(counts.start, low)
                 first = low if own.shape == plan.shape else self._fewest_holding(own, fewer)
-                return bisect_left(
-                    range(low), True, first, key=lambda k: bool(self.forecast(k).fits)
-                )
+                return bisect_left(range(low), True, first, key=self._fits)
             if (
                 most_ranks(plan) < low * self._together
                 and low > high
@@ -138,6 +168,11 @@ class MachineSearch:
         hosts = _like_hosts(min(count * self._together, most_ranks(plan)), self._hardware)
         return can_hold(plan, hosts, self._hardware.cores_per_rank)
 
-    def _forecast(self, count: int) -> Forecast:
-        ranks = count * self._together
-        return forecast_within_memory(self._planner, ranks, ranks, self._hardware, self._steps)[1]
+    def _fits(self, count: int) -> bool:
+        return bool(self.forecast(count, with_marks=False).fits)
+
+    def _forecast(self, count: int, with_marks: bool = True) -> Forecast:
+        ranks, hardware = count * self._together, self._hardware
+        return forecast_within_memory(
+            self._planner, ranks, ranks, hardware, self._steps, with_marks
+        )[1]

@@ -11,8 +11,15 @@ from msgspec.structs import replace
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
 from qshard.errors import InputError, RefusedError
+from qshard.forecast import spare_memory
 from qshard.forecast.advice import review_storage
-from qshard.forecast.machines import LARGE_STATE_BYTES, Machines, fewest_as_quick, halvings
+from qshard.forecast.machines import (
+    LARGE_STATE_BYTES,
+    Machines,
+    fewest_as_quick,
+    halvings,
+    roomiest_hosts,
+)
 from qshard.forecast.measured import speeds_at
 from qshard.forecast.memory import Memory
 from qshard.forecast.shortage import plan_with_room, plan_within_memory
@@ -41,7 +48,12 @@ def plan_for_job(
             return _plan_for_any_network(chosen, machines, threads)
         return _plan_for(chosen, machines, threads, machines.most_ranks)
 
-    return plan_within_memory(planner, machines, threads, plan_by)
+    plan = plan_within_memory(planner, machines, threads, plan_by)
+    if not machines.sizes or 8 * plan.shape.stored_doubles < spare_memory.FEWEST_MARKED_BYTES:
+        return plan
+    sizes = machines.sizes()
+    ranks = min(machines.most_ranks, 1 << plan.shape.global_bits, sum(own.slots for own in sizes))
+    return spare_memory.marked_for(plan, [*roomiest_hosts(sizes, ranks, threads).values()])
 
 
 def with_storage_of(shape: Shape, planner_for: Callable[[Storage], Planner]) -> Planner | None:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.faults import fault_context, is_enabled, memory_fault_point
+from qshard.faults import fault_point, memory_fault_point
 from qshard.kernels.sector.direct.halves import add_atomically
 from qshard.kernels.state.projection import PROJECTION_UNIT, PROJECTIONS, project_grid
 from qshard.kernels.state.sums import clear
@@ -73,7 +73,7 @@ class Keeper:
                 work.note_copy(work.psi, 1)
                 add_atomically(work.copies, -work.checksum)
             case Regain(items) if self.is_lost:
-                fault_context(refilled=1)
+                fault_point("keeper.regain")
                 journey = ForwardSweep(state.program.plan, state.program.placement).journey(items)
                 state.executor.interject([*journey, CheckRedone()], "backward")
         state.layout = layout  # It is that of the phase's start, as a successor will have it.
@@ -132,10 +132,8 @@ class Keeper:
 
     def _recall(self, recall: Recall, part: Slice) -> None:
         work, copy = self._state.work, self._kept["copy", recall.position]
-        for kind, position in self._kept if is_enabled() else ():
-            if position in getattr(self._items, "copies" if kind == "copy" else "journals"):
-                for values in self._kept[kind, position].arrays.values():
-                    memory_fault_point("memory.kept", values, vector=kind)
+        for values in filter(len, copy.arrays.values()):
+            memory_fault_point("memory.kept", values)
         if recall.reached or self._state.ownership.sector:
             self._state.scan(clear, work.psi)
         copy.note_reading(work.copies)

@@ -1,0 +1,1 @@
+# Keeping psi for the adjoint
