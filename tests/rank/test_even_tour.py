@@ -63,7 +63,8 @@ def fingerprint(plan, ranks, params, **options):
 
 
 @pytest.mark.parametrize(
-    ("kind", "row_bits"), [("closed", 0), ("closed", 2), ("open", 1), ("in pieces", 2)]
+    ("kind", "row_bits"),
+    [("closed", 0), ("closed", 2), ("closed", 3), ("open", 1), ("in pieces", 2)],
 )
 def test_answers_are_right_and_the_same_on_fewer_ranks_and_on_more(kind, row_bits):
     (problem, params), plan, ranks = problem_of(kind), planned(kind, row_bits), 1 << row_bits

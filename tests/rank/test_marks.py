@@ -19,7 +19,7 @@ from tests.support.ranks import run_ranks
 from tests.support.schedules import allow_tiny_pieces
 
 KINDS = ["layers", "full", "uccsd", "complex", "total count", "irrep", "late terms", "lucj"]
-KINDS += ["product"]
+KINDS += ["product", "even"]
 
 
 @pytest.fixture(autouse=True)

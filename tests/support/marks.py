@@ -15,6 +15,7 @@ from qshard.placement.costs import Costs
 from qshard.placement.placement import place
 from qshard.placement.spare import useful_spare_bytes, with_spare
 from tests.compiler.pinned import excitations
+from tests.rank import test_even_tour as even_tour
 from tests.rank import test_late_terms as late_terms
 from tests.rank import test_product_start as product_start
 from tests.rank import test_sector_sweeps as sector_sweeps
@@ -42,6 +43,9 @@ def case(kind):
     if kind in ("lucj", "late terms"):
         name = "uccsd" if kind == "late terms" else kind
         (problem, params), plan = late_terms.problem_of(name), late_terms.planned(name, True)
+        return problem, params, plan, with_all_marks(plan)
+    if kind == "even":
+        (problem, params), plan = even_tour.problem_of("closed"), even_tour.planned("closed", 2)
         return problem, params, plan, with_all_marks(plan)
     if kind == "product":
         (problem, params), plan = product_start.problem_of("lucj"), product_start.planned("lucj")
