@@ -94,6 +94,8 @@ The energies differ by 9e-16, and the 642 derivatives by at most 3e-14. The mach
 
 ## What remains
 
+The figures for `uccsd` are from before [even storage](even-tour.md#forecasts).
+
 - **Tours have steps of their own.** Nine global orbitals of 20 need six stops, where eight need four. So `lucj-40` sends 1.33 times as much on 512 ranks as on 256. Five stops cover all pairs only if 5/9 of the orbitals are local, and 11 of 20 just miss that.
 - **`uccsd-34` grows by up to 1.38.** With a third of its rows global, both its sweeps and its tour lengthen at every bit. On 64 ranks both sides would send less, and take longer.
 - **34 qubits on 512 ranks.** Nine of 17 orbitals name only 511 shards, so the rows need ten bits, and ten stops. The pinned circuit then sends 1.73 times as much. A placement that left one rank idle would avoid it, and was not built.
