@@ -41,6 +41,7 @@ nav:
       - guide/excited-states.md
       - guide/exact.md
       - guide/losses.md
+      - guide/evolution.md
       - guide/materials.md
       - guide/python.md
       - guide/adapters.md

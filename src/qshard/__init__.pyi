@@ -19,6 +19,9 @@ from .api.evaluation import Evaluation as Evaluation
 from .api.evaluation import Simulation as Simulation
 from .api.evaluation import evaluate as evaluate
 from .api.evaluation import simulate as simulate
+from .api.evolution import Evolution as Evolution
+from .api.evolution import evolve as evolve
+from .api.evolution import read_evolution as read_evolution
 from .api.exact import ExactStates as ExactStates
 from .api.exact import exact as exact
 from .api.losses import Loss as Loss

@@ -10,6 +10,7 @@ from msgspec import inspect
 from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.model.problem import Problem
+from qshard.procedures.evolution import EvolutionRecord, EvolutionSettings
 from qshard.procedures.exact import SearchRecord
 from qshard.procedures.kinds import KINDS
 from qshard.procedures.simulation import Trial
@@ -18,11 +19,14 @@ from qshard.storage.history import StoredAnswer
 from qshard.storage.manifest import RunEntry
 from tests.compat import clusters, runs
 
-KINDS_SINCE_THE_LAST_RELEASE = {"client"}
-ROOTS = LossTerms, StoredAnswer, Plan, Problem, RunEntry, SearchRecord, Trial
+KINDS_SINCE_THE_LAST_RELEASE = {"client", "evolve"}
+ROOTS = (
+    *(EvolutionRecord, EvolutionSettings, LossTerms, StoredAnswer),
+    *(Plan, Problem, RunEntry, SearchRecord, Trial),
+)
 NEVER_STORED = """
     Activity.coordinator Activity.ranks Correlators DensityPass Phase.spin_order Plan.analysis
-    Problem.bra Problem.density_matrices Problem.is_transition Problem.observables
+    Problem.bra Problem.density_matrices Problem.is_transition
     Problem.has_variance Problem.orbitals Process
 """
 """Only requests that store nothing have these, or a running leader's status."""
@@ -43,6 +47,8 @@ SINCE_THE_LAST_RELEASE = """
     OptimizerSettings.metric_shift OptimizerSettings.metric_tolerance Plan.loss PlannedLoss
     Problem.loss RunEntry.answers Series.page_rows StoredAnswer StoredSpan StoredVector
     TargetState
+    EvolutionForm EvolutionRecord EvolutionSettings Plan.evolution PlannedEvolution
+    Problem.evolution Problem.observables Reached
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes

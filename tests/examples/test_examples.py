@@ -21,6 +21,7 @@ RELEASED = tomllib.loads((ROOT / "tests/compat/manual.toml").read_text())
 EXPECTED = {
     "spin_chain.py": (-12.381490, 0.02),
     "deflation.py": (-1.412899, 1e-3),
+    "quench.py": (-3.619321, 1e-5),
     "dissociation.py": (0.0, 1.6e-3),
     "pennylane_vqe.py": (-2.175411, 1.6e-3),
     "qiskit_vqe.py": (-13.191405, 0.02),
@@ -72,6 +73,7 @@ def test_tutorial(name, code, tmp_path):
     "docs/guide/adapt.md",
     "docs/guide/exact.md",
     "docs/guide/excited-states.md",
+    "docs/guide/evolution.md",
     "docs/guide/losses.md",
     "docs/guide/orbitals.md",
     "docs/guide/multireference.md",

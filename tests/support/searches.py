@@ -10,6 +10,7 @@ from qshard.api.search_problem import Wanted, search_problem
 from qshard.compiler.space_planner import planner_for
 from qshard.model.pauli import PauliSum
 from qshard.placement.placement import place
+from qshard.procedures.evolution import TimeEvolution
 from qshard.procedures.exact import ExactSearch
 from qshard.rank.eigen.progress import Application, SearchProgress
 from qshard.rank.program import Program
@@ -17,7 +18,7 @@ from qshard.rank.requests import Operate
 from qshard.rank.worker import Worker
 from tests.support.meshes import run_on_mesh
 
-OPERATIONS = {"exact": ExactSearch.operate}
+OPERATIONS = {"exact": ExactSearch.operate, "evolve": TimeEvolution.operate}
 POLISHES = True
 
 

@@ -1,12 +1,8 @@
 """Trains circuits until there is evidence that one prepares a molecule's target state."""
 
-import secrets
-import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import cache
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -20,7 +16,7 @@ from qshard.api.in_process.sector import SmallSector, mean_of
 from qshard.api.in_process.training import trained as trained_here
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.pools import with_pool
-from qshard.api.runs import discard, follow
+from qshard.api.runs import follow, temporary_run
 from qshard.api.verdict import doubts
 from qshard.api.wanted import Question
 from qshard.arrays import Floats
@@ -311,7 +307,10 @@ class StateSearch:
         if sector := self._small_sector(start.circuit, [objective], pool):
             return trained_here(sector, problem, start.params, optimizer, steps)
         client, stretch = self.connection.client, _STRETCH_STEPS if pool else steps
-        with started(self.resources) as (_, options), self._temporary_run() as run:
+        with (
+            started(self.resources) as (_, options),
+            temporary_run(self.connection, "fcisolver") as run,
+        ):
             total = min(stretch, steps)
             events = client.train(run, problem, start.params, optimizer, total, "never", options)
             while True:
@@ -334,22 +333,6 @@ class StateSearch:
         if not self.stays_here:
             return None
         return SmallSector.of(circuit, operators, pool, self.spin_order, self.starts)
-
-    @contextmanager
-    def _temporary_run(self) -> Iterator[str]:
-        client = self.connection.client
-        if self.connection.cluster_file:
-            name = f"fcisolver-{secrets.token_hex(6)}"
-            try:
-                yield name
-            finally:
-                discard(self.connection, name)
-            return
-        with tempfile.TemporaryDirectory(prefix="qshard-") as folder:
-            try:
-                yield (name := str(Path(folder, "run")))
-            finally:
-                client.release(name)
 
 
 def _goals(levels: list[Level]) -> list[_Goal]:

@@ -48,7 +48,7 @@ class Objective:
     def value_and_gradient(self, params: ArrayLike) -> tuple[float, Floats]:
         """The loss and its gradient, as SciPy's `minimize` takes them with `jac=True`."""
         answer = self._answer(params, wants_gradient=True)
-        return answer.value, np.array(answer.gradient)
+        return answer.value, np.array(answer.numbers)
 
     def value(self, params: ArrayLike) -> float:
         """The loss alone, which saves the adjoint sweep."""
@@ -62,7 +62,7 @@ class Objective:
             answer = self._ahead[0]
             if answer.point != point_hash(point):
                 raise self._refusal("at other parameters")
-            if wants_gradient and answer.gradient is None:
+            if wants_gradient and answer.numbers is None:
                 raise self._refusal("without the gradient")
             self.step += 1
             return self._ahead.popleft()

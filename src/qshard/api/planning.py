@@ -15,7 +15,7 @@ from qshard.api.inputs import (
     load_operator,
     read_operator,
 )
-from qshard.api.losses import LossLike, operator_of, with_loss
+from qshard.api.losses import Loss, LossLike, operator_of, with_loss
 from qshard.api.probing import read_probe
 from qshard.api.search_problem import Wanted, search_problem
 from qshard.api.starts import start_for
@@ -36,6 +36,7 @@ from qshard.forecast.gate_order import reordered_bytes
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machine_counts import MachineSearch, forecast_within_memory, with_ample_memory
 from qshard.formats.determinants import DeterminantsLike
+from qshard.model.evolution import EvolutionForm
 from qshard.model.numbers import flag
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import needs_gradient
@@ -65,6 +66,8 @@ def plan(
     exact: bool = False,
     states: int | None = None,
     vectors: int | None = None,
+    evolve: bool = False,
+    imaginary: bool = False,
 ) -> Forecast:
     """Predict memory, traffic and time on described machines, without making a state.
 
@@ -79,6 +82,7 @@ def plan(
 
     With `exact`, the first argument, `states` and `vectors` are those of `qshard.exact`, and a step
     is one application of H. Machines are counted for the fewest vectors that will do.
+    A step is the same with `evolve`, which is for the circuit's state, in real or `imaginary` time.
     """
     ranks, planned_ranks = (
         None if value is None else whole_number(name, value, 1, MAX_RANKS)
@@ -94,6 +98,8 @@ def plan(
     described = completed(Hardware, hardware, asdict(site.hardware) if site else {})
     if exact and (hamiltonian or determinants):
         raise InputError("--exact takes one molecule, lattice or Hamiltonian, and no circuit")
+    if (evolve or imaginary) and (exact or hamiltonian is None or isinstance(hamiltonian, Loss)):
+        raise InputError("--evolve takes a circuit and a Hamiltonian")
     if exact:
         machines = -(-(planned_ranks or ranks or 0) // described.ranks_per_machine)
         room = machines and machines * (described.memory_bytes or math.inf)
@@ -113,7 +119,10 @@ def plan(
         with connected(cluster) as connection:  # It is used only to look up the runs of targets.
             problem, _ = with_loss(connection, Options(), problem, loss)
         settings = optimizer_for(optimizer, None)
-        problem = problem if operator is None else as_planned(problem, settings)
+        if evolve or imaginary:
+            problem = replace(problem, evolution=EvolutionForm(flag(imaginary, "imaginary")))
+        elif operator is not None:
+            problem = as_planned(problem, settings)
         gradient &= needs_gradient(settings)
     gradient = flag(gradient, "gradient")
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)

@@ -1,8 +1,10 @@
 """Looking at a run. It is a directory, or with `cluster` a name in that cluster's ledger."""
 
+import secrets
 import shutil
-from collections.abc import Callable
-from contextlib import closing, suppress
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeAlias
@@ -44,9 +46,10 @@ def intact_problem(connection: Connection, run: RunRef) -> Problem | None:
 
 def circuit_of(result: Problem) -> Circuit:
     """Return the circuit that makes a run's state, and refuse a run that has none."""
-    if result.search:
+    if result.search or result.evolution:
+        held = "exact eigenstates" if result.search else "evolved states"
         raise InputError(
-            "that run holds exact eigenstates, which no circuit makes. Read them with analyze, "
+            f"that run holds {held}, which no circuit makes. Read them with analyze, "
             "overlap, transition or ci_matrix"
         )
     return result.circuit
@@ -102,6 +105,23 @@ def remove(connection: Connection, name: str) -> None:
             connection.client.delete(name)
     else:
         shutil.rmtree(name, ignore_errors=True)
+
+
+@contextmanager
+def temporary_run(connection: Connection, purpose: str) -> Iterator[str]:
+    """Name a run that is ended and removed after the block."""
+    if connection.cluster_file:
+        name = f"{purpose}-{secrets.token_hex(6)}"
+        try:
+            yield name
+        finally:
+            discard(connection, name)
+        return
+    with tempfile.TemporaryDirectory(prefix="qshard-") as folder:
+        try:
+            yield (name := str(Path(folder, "run")))
+        finally:
+            connection.client.release(name)
 
 
 def search_name(run: RunRef, step: int | str) -> str:

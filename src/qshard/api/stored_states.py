@@ -1,4 +1,4 @@
-"""The states of `exact`, which ranks load from a run's files since no circuit makes them."""
+"""The states of `exact` and `evolve`, which no circuit makes, so ranks load them from files."""
 
 from msgspec.structs import replace
 
@@ -9,6 +9,10 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
 from qshard.cluster.protocol.records import goal_of
 from qshard.errors import InputError
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.model.search import EigenSearch, basis_state_circuit
+from qshard.procedures.evolution import TimeEvolution
 from qshard.procedures.exact import SearchRecord, stored_states
 from qshard.rank.loss_terms import StoredVector
 
@@ -38,3 +42,30 @@ def stored_vector(
         )
     assert run.identity
     return StoredVector(run.name, run.identity, states[index])
+
+
+def evolved_vector(
+    connection: Connection, run: RunSnapshot, problem: Problem
+) -> tuple[Problem, StoredVector]:
+    """Find an evolution's last state, and a problem that describes its storage as a search's."""
+    saved, space, qubits = run.entry.saved, connection.client.space(run), problem.circuit.qubits
+    if not (
+        saved
+        and saved.step == run.entry.steps.length
+        and TimeEvolution(run.entry, 1 << 53).is_complete
+    ):
+        raise InputError(
+            f"the run {run.name} has not saved its last state. Go on with qshard resume "
+            "--save-state final"
+        )
+    assert space and run.identity
+    every, conserved = (1 << qubits) - 1, tuple[int, ...]()
+    if len(space.counts) == 1:
+        conserved = tuple(filter(None, (every & space.row_axes, every & ~space.row_axes)))
+    elif len({*map(sum, space.counts)}) == 1:
+        conserved = (every,)
+    no_terms = PauliSum.from_terms([])
+    search = EigenSearch(count=1, conserved=conserved, tolerances=(0, 0), unit=1, diagonal=no_terms)
+    circuit = basis_state_circuit(qubits, space.reference)
+    problem = Problem(circuit, problem.hamiltonian, notes=problem.notes, space=space, search=search)
+    return problem, StoredVector(run.name, run.identity, saved.state)

@@ -136,6 +136,32 @@ class PlannedLoss(Struct, frozen=True):
     """The most products with the metric that a step takes. Only forecasts read it."""
 
 
+class PlannedEvolution(Struct, frozen=True):
+    """What a plan has for an evolution in time."""
+
+    lowest: float = field(name="lowest")
+    highest: float = field(name="highest")
+    """Proven bounds on the Hamiltonian's spectrum, without its constant."""
+    is_imaginary: bool = field(name="is_imaginary")
+    step: "Plan | None" = field(name="step")
+    """The angles and the phase of a given circuit, whose passes are the phase `STEP`."""
+
+    @property
+    def centre(self) -> float:
+        return (self.lowest + self.highest) / 2
+
+    @property
+    def half_width(self) -> float:
+        return (self.highest - self.lowest) / 2
+
+
+STEP = "step"
+
+
+def observable_phase(number: int) -> str:
+    return f"observable {number}"
+
+
 def target_phase(number: int) -> str:
     return f"target {number}"
 
@@ -191,6 +217,15 @@ class Plan(Struct, frozen=True):
     out the other's. That gives the circuit's energy and gradient. The rest completes H psi."""
     loss: PlannedLoss | UnsetType = field(name="loss", default=UNSET)
     """If lam is not simply H psi. H then repeats, and vectors hold data during forward sweeps."""
+    evolution: PlannedEvolution | UnsetType = field(name="evolution", default=UNSET)
+    """Its observables repeat too."""
+
+    @property
+    def other_circuits(self) -> tuple["Plan", ...]:
+        """Those of a loss's targets, or an evolution's step."""
+        if self.evolution and self.evolution.step:
+            return (self.evolution.step,)
+        return self.loss.circuits if self.loss else ()
 
     @property
     def rests(self) -> bool:
@@ -223,6 +258,8 @@ class Plan(Struct, frozen=True):
 
     def runs_of(self, phase: str) -> int:
         """Count how often one state's step runs a phase. With the metric, that is the most."""
+        if self.evolution:  # Its step, for a forecast, is one application of H.
+            return int(phase == "hamiltonian")
         if not (self.loss and "backward" in self.phases):
             return 1
         sweeps = {"hamiltonian": 0, "backward": 1}.get(phase, _SWEEPS_A_PRODUCT)

@@ -125,6 +125,10 @@ def plan(
     ] = False,
     states: Annotated[int | None, Option(help="With --exact.", show_default="1")] = None,
     vectors: Annotated[int | None, Option(help="With --exact.", show_default="by size")] = None,
+    evolve: Annotated[
+        bool, Option("--evolve", help="For qshard evolve. A step is one application of H.")
+    ] = False,
+    imaginary: Annotated[bool, Option("--imaginary", help="With --evolve.")] = False,
     layout: LayoutOption = None,
     storage: StorageOption = None,
     determinants: DeterminantsFile = None,
@@ -151,6 +155,8 @@ def plan(
         exact=exact,
         states=states,
         vectors=vectors,
+        evolve=evolve,
+        imaginary=imaginary,
     )
     if json:
         print_json(found)
@@ -255,6 +261,8 @@ def _print_forecast(
     if ample := found.ample_memory:
         step = f"about {duration(ample.step_seconds)} a step, and {size(ample.bytes_sent)} sent"
         rows.append(("with more memory", f"{step}, on machines of {size(ample.memory_bytes)}"))
+    if rate := found.steps_per_unit_time:
+        rows.append(("steps per unit of time", f"about {figures(rate)}, and some for each row"))
     if found.spare_machines:
         rows += _churn_rows(found)
     if steps is not None and found.days is not None:

@@ -3,7 +3,6 @@
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
-import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
@@ -15,7 +14,7 @@ from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.planner import Planner, plan_for
-from qshard.compiler.repeating import with_repeating_operators
+from qshard.compiler.repeating import back_to_rest, with_repeating_operators
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.splits import full_splits
 from qshard.compiler.storage import measured_flips, sector_shapes
@@ -47,18 +46,23 @@ class LossPlanner(Planner):
         strict: bool,
     ) -> None:
         if storage in ("half", "even"):
-            raise InputError(f"a loss or a metric cannot use {storage} storage. Use --storage auto")
+            raise InputError(
+                f"a loss, a metric or an evolution cannot use {storage} storage. Use --storage auto"
+            )
         if problem.adaptation or problem.relaxation:
             raise InputError(
                 "fidelities, the variance and the natural gradient need a fixed circuit and fixed "
                 "orbitals. Grow or relax on the energy first, and then train that run's circuit"
             )
         super().__init__(problem, layout, gradient=gradient, storage=storage, strict=strict)
-        self._form, self._others = form, [lower(each, _STRICT) for each in form.circuits]
-        self._real &= all(each.real for each in self._others)
+        self._form, self.vectors = form, 2 + form.targets
         self._real &= all(each.real for each in form.spans)
-        self.vectors = 2 + form.targets
-        self._joint = _holding_all(self._own, self._others, form.spans)
+        self._also_hold([lower(each, _STRICT) for each in form.circuits])
+
+    def _also_hold(self, others: list[LoweredCircuit]) -> None:
+        """Choose the storage for these circuits' states too."""
+        self._others, self._joint = others, _holding_all(self._own, others, self._form.spans)
+        self._real &= all(each.real for each in others)
 
     @property
     def may_choose_half(self) -> bool:
@@ -70,7 +74,7 @@ class LossPlanner(Planner):
     def shapes(self, ranks: int) -> list[Shape]:
         full, problem = self.full_shape(ranks), self.problem
         assert problem.hamiltonian is not None
-        circuits = self.loaded, *map(_loaded, self._others)
+        circuits = self.loaded, *(self._others if problem.evolution else map(_loaded, self._others))
         swept = [operation for circuit in circuits for operation in circuit.operations]
         for holding in self._ever_wider():
             shapes = sector_shapes(problem, holding, swept, full, ranks, self.storage)
@@ -79,15 +83,20 @@ class LossPlanner(Planner):
                 return shapes or full_splits(full, ranks)
         if self.storage != "auto":
             raise InputError(
-                f"the variance cannot use {self.storage} storage, since the Hamiltonian changes "
+                f"{self.storage} storage cannot hold H psi, since the Hamiltonian changes "
                 "the number of particles. Use --storage auto"
             )
         return full_splits(full, ranks)
 
+    @property
+    def _hamiltonian_flips(self) -> list[int]:
+        flips: list[int] = measured_flips(replace(self.problem, observables=())).tolist()
+        return flips
+
     def _ever_wider(self) -> Iterator[LoweredCircuit]:
         """Yield stand-ins to choose the storage by, that allow for more and more of H psi."""
         yield (joint := self._joint)
-        moves = _flipping(echelon_form(measured_flips(self.problem).tolist()))
+        moves = _flipping(echelon_form(self._hamiltonian_flips))
         yield (joint := replace(joint, operations=(*joint.operations, *moves)))
         yield replace(joint, conserved=(sum(joint.conserved),))
 
@@ -98,13 +107,13 @@ class LossPlanner(Planner):
         layout = self._layout_for(circuit, shape)
         plan = plan_for(sweeping, self._stored(circuit), shape, layout, self._gradient, self._rules)
         operators = {"hamiltonian": problem.hamiltonian}
-        problem = replace(problem, space=self._space(shape))
+        problem = replace(problem, space=self._space(shape, self._own))
         plan = with_repeating_operators(plan, problem, operators, self._rules)
         phases, others = {"basis": replace(plan.phases["basis"], vectors=1)}, []
         for number, given in enumerate(self._form.circuits):
             other = _loaded(self._others[number]) if shape.sector else self._others[number]
             made = plan_for(Problem(given), self._stored(other), shape, None, False, _STRICT)
-            phases[target_phase(number)] = replace(made.phases["forward"], stops=(), repeats=True)
+            phases[target_phase(number)] = back_to_rest(made.phases["forward"])
             others.append(replace(made, phases={}))
         loss = PlannedLoss(tuple(others), self._form.has_variance, self._form.products)
         return replace(plan, phases=plan.phases | phases, loss=loss)
@@ -112,11 +121,11 @@ class LossPlanner(Planner):
     def _stored(self, circuit: LoweredCircuit) -> LoweredCircuit:
         return replace(circuit, conserved=self._joint.conserved)
 
-    def _space(self, shape: Shape) -> Space:
-        """Describe the vectors that H meets: the circuit's state, and for the variance H psi."""
-        flips = set(map(flipped_qubits, self._own.operations))
+    def _space(self, shape: Shape, circuit: LoweredCircuit) -> Space:
+        """Describe the vectors that H meets: a circuit's states, and for the variance H psi."""
+        flips = set(map(flipped_qubits, circuit.operations))
         if self._form.has_variance:
-            flips |= set(np.unique(measured_flips(self.problem)).tolist())
+            flips |= set(self._hamiltonian_flips)
         kept = (each for each in flips if not (shape.sector and shape.sector.label_of(each)))
         start, basis = self._own.initial, tuple(echelon_form(kept))
         return Space(real=self._real, vectors=self.vectors, reference=start, flips=basis)

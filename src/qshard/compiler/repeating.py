@@ -41,6 +41,12 @@ def with_repeating_operators(
     return replace(plan, phases=phases, space=problem.space, cleanup=cleanup)
 
 
+def back_to_rest(gates: Phase) -> Phase:
+    """Make a phase of gates end in the resting layout, which is never transposed."""
+    swaps_back = (ClearPass(tile=0),) * any(each.transposed for each in gates.passes[-1:])
+    return replace(gates, passes=(*gates.passes, *swaps_back), stops=(), repeats=True)
+
+
 def _plan_operator(problem: Problem, shape: Shape, rules: Rules) -> tuple[Phase, float]:
     """Plan the Hamiltonian as training does, but in the qubits' own basis. Add its clean-up."""
     operator, space, qubits = problem.hamiltonian, problem.space, problem.circuit.qubits

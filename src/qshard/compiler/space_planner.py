@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Plan
+from qshard.compiler.evolution_planner import EvolutionPlanner
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.loss_planner import LossPlanner
 from qshard.compiler.planner import Planner, plan_for
@@ -29,6 +30,8 @@ def planner_for(
     strict: bool = False,
 ) -> Planner:
     """Make the planner that suits a problem."""
+    if problem.evolution:
+        return EvolutionPlanner(problem, problem.evolution, layout, storage, strict)
     if form := problem.loss:
         return LossPlanner(problem, form, layout, gradient=gradient, storage=storage, strict=strict)
     if problem.space:

@@ -103,6 +103,8 @@ class Forecast(Struct, frozen=True):
     """What a job takes beyond its need, to send less, if the machines' memory is given."""
     ample_memory: AmpleMemory | None = None
     """If more memory would shorten a step by 5% or more."""
+    steps_per_unit_time: float | None = None
+    """An evolution applies H so often, and up to 100 times more for each time that it observes."""
 
 
 def forecast(
@@ -185,6 +187,7 @@ def forecast(
         notice_needed_seconds=churn.notice_needed_s,
         positions_per_step=churn.positions,
         bytes_between_zones=round(far * rank_bytes),
+        steps_per_unit_time=plan.evolution.half_width if plan.evolution else None,
     )
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from qshard.errors import InputError
 from qshard.model.adaptation import Adaptation, Layers
 from qshard.model.circuit import Circuit
+from qshard.model.evolution import EvolutionForm
 from qshard.model.loss import LossForm
 from qshard.model.pauli import PauliSum
 from qshard.model.relaxation import OrbitalSpace, Relaxation, RelaxedOrbitals
@@ -58,6 +59,7 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     """Whether the Hamiltonian's variance is to be measured, which needs all of H psi."""
     loss: LossForm | None = field(name="loss", default=None)
     """If lam is not simply H psi: for fidelities, the variance, or products with the metric."""
+    evolution: EvolutionForm | None = field(name="evolution", default=None)
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
         """Return the problem with these generators of the pool after its circuit."""
@@ -72,7 +74,7 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     @property
     def repeats_operators(self) -> bool:
         """Whether they meet other vectors than the circuit's state, and add to what lam holds."""
-        return bool(self.search or self.loss)
+        return bool(self.search or self.loss or self.evolution)
 
     @property
     def operators(self) -> list[PauliSum]:

@@ -3,6 +3,7 @@
 from qshard.errors import InputError
 from qshard.procedures.adapt import Adapt
 from qshard.procedures.client_steps import ClientSteps
+from qshard.procedures.evolution import TimeEvolution
 from qshard.procedures.exact import ExactSearch
 from qshard.procedures.procedure import Procedure
 from qshard.procedures.simulation import StagedSimulation
@@ -15,6 +16,7 @@ KINDS: dict[str, type[Procedure]] = {
     "simulate": StagedSimulation,
     "exact": ExactSearch,
     "client": ClientSteps,
+    "evolve": TimeEvolution,
 }
 
 

@@ -43,7 +43,7 @@ class Program:
         self.tape, self.combinations, self.global_phase, self.drift = finished.build_twice(
             _WHAT, partial(_tapes_of, plan)
         )
-        others = plan.loss.circuits if plan.loss else ()
+        others = plan.other_circuits
         self.target_tapes = finished.build_twice(_WHAT, lambda: [*map(_tapes_of, others)])
         self.checks = HamiltonianChecks(plan)
         self.operator_weights = {

@@ -167,7 +167,7 @@ class ProgressEstimator:
         elif isinstance(request, Prepare):
             has_adjoint, relaxes = request.repeats == "gradient", False
         else:
-            return ["hamiltonian"] if plan.rests else []
+            return ["hamiltonian"] if plan.search else []
         if _takes_products(request):
             return []
         if plan.loss and has_adjoint:
@@ -192,7 +192,7 @@ class ProgressEstimator:
     def _label(self, phase: str) -> str:
         if phase in PHASES:
             return phase
-        if self._program.plan.phases[phase].repeats and self._program.plan.loss:
+        if self._program.plan.phases[phase].kind == "gates" and self._program.plan.rests:
             return "forward"
         if self._program.plan.phases[phase].kind == "density":
             return "density matrices"

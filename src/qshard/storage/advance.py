@@ -26,7 +26,7 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
     """The hash of a plan that no entry needs any more."""
     events: tuple[StoredEvent, ...] = ()
     answer: StoredAnswer | None = None
-    """That of the step, for a client that owns the optimizer."""
+    """That of the step, if the run's kind keeps answers."""
 
     def fields_for(self, entry: RunEntry) -> dict[str, object]:
         """List the fields of `entry` that change, with their new values."""

@@ -16,7 +16,7 @@ from qshard.storage.envelope import seal, unseal_as
 from qshard.storage.ledger import Log
 
 PAGE_ROWS = 64
-_PAGE_DERIVATIVES = 8192
+_PAGE_NUMBERS = 8192
 REWOUND = "rewound"
 """The kind of event with which a run gives up its steps since the last audit."""
 
@@ -62,21 +62,22 @@ class Receipt(Struct, frozen=True, array_like=True):
 
 
 class StoredAnswer(Struct, frozen=True, eq=False, array_like=True):
-    """What a client that owns the optimizer was told of one step."""
+    """All that one step found, for a client that owns the optimizer, or of an evolution."""
 
     point: str
-    """From `point_hash`."""
+    """From `point_hash`. An evolution has none."""
     value: float
-    gradient: Floats | None
+    numbers: Floats | None
+    """The gradient, or the observed row."""
 
 
 def point_hash(params: Floats) -> str:
     return codec.content_hash(params.tobytes())[:32]
 
 
-def answers_per_page(parameters: int) -> int:
-    """Every entry carries up to a page of them, so long gradients get short pages."""
-    return min(max(_PAGE_DERIVATIVES // max(parameters, 1), 1), PAGE_ROWS)
+def answers_per_page(numbers: int) -> int:
+    """Every entry carries up to a page of them, so long rows get short pages."""
+    return min(max(_PAGE_NUMBERS // max(numbers, 1), 1), PAGE_ROWS)
 
 
 class Series(Struct, Generic[Row], frozen=True):

@@ -169,7 +169,7 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     """How far the ranks have got inside a request since the last commit."""
     audit: Audit = field(name="audit", default=Audit())
     answers: Series[StoredAnswer] = field(name="answers", default_factory=Series)
-    """One for each step, if a client owns the optimizer."""
+    """One for each step of an evolution, or if a client owns the optimizer."""
 
     def __post_init__(self) -> None:
         """Work out the position of a run of formats 1 to 4, which do not store it."""

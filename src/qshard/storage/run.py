@@ -241,7 +241,8 @@ class Run(RunView):
             if rows:
                 fields["steps"] = extended(self.log, "steps", self.entry.steps, rows)
             if advance.answer:
-                full = answers_per_page(len(self.spec.initial_params))
+                row = advance.answer.numbers
+                full = answers_per_page(len(self.spec.initial_params if row is None else row))
                 answers = replace(self.entry.answers, page_rows=full)
                 fields["answers"] = extended(self.log, "answers", answers, [advance.answer])
             if labels:

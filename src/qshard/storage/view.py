@@ -197,7 +197,7 @@ class RunView:
         return self._rows("receipts", self.entry.receipts, Receipt, 0)
 
     def answers(self, step: int) -> tuple[StoredAnswer, ...]:
-        """Read the answers to a client's optimizer, from this step to the end of its page."""
+        """Read the run's answers, from this step to the end of its page."""
         series = self.entry.answers
         page, first = divmod(step - 1, series.page_rows)
         if page >= series.pages:
@@ -205,10 +205,9 @@ class RunView:
         try:
             return tuple(read_page(self.log, "answers", series, page, StoredAnswer)[first:])
         except DamagedError as error:
-            raise DamagedError(
-                f"the answer of step {step} is lost: {error}. Give open_run replay=False, and "
-                "start from the run's best parameters"
-            ) from error
+            remedy = "Give open_run replay=False, and start from the run's best parameters"
+            remedy = remedy if self.manifest else "Compute it again in another run"
+            raise DamagedError(f"the answer of step {step} is lost: {error}. {remedy}") from error
 
     def verify(self) -> list[str]:
         """Read all that the ledger holds of this run, and name what is wrong with it."""

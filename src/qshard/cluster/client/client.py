@@ -39,10 +39,12 @@ from qshard.cluster.protocol.options import (
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
+from qshard.model.search import Space
 from qshard.optimizers.settings import OptimizerSettings
-from qshard.procedures import client_steps
+from qshard.procedures import client_steps, evolution
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
+from qshard.storage.history import StoredAnswer
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry, identity_of, params_of, shape_of
 from qshard.storage.view import NoSuchRunError
@@ -71,6 +73,7 @@ class _PlanShape(Struct):
     """All that a reader needs of a stored plan."""
 
     shape: Shape
+    space: Space | None = None
 
 
 class Client:
@@ -191,6 +194,10 @@ class Client:
         goal, new_plan = calls.GivenGoal(*check_schedule(steps, save_state), options), None
         run, entry = self._existing(run)
         records.require_resumable(run.name, entry)
+        if entry.spec.kind == evolution.KIND and steps is not None:
+            raise InputError(
+                "an evolution's steps are its times. To go further, evolve it in another --run"
+            )
         if replan:
             job_options = self._job_options(entry, options)
             plan = self._replanner(run, entry, job_options)
@@ -337,6 +344,18 @@ class Client:
         with suppress(DamagedError):
             return codec.decode(self._stored_object(run, "plan"), _PlanShape).shape
         return None
+
+    def space(self, run: RunSnapshot) -> Space | None:
+        """Find the storage of an evolution's vectors, which its plan has chosen."""
+        return codec.decode(self._stored_object(run, "plan"), _PlanShape).space
+
+    def answers(self, run: RunSnapshot) -> list[StoredAnswer]:
+        """Read one for each step of a run whose kind keeps them."""
+        series, found = run.entry.answers, list[StoredAnswer]()
+        for page in range(series.pages):
+            call = calls.FetchAnswers(self._ref(run), page * series.page_rows + 1)
+            found += self._backend.read(call, calls.Answers).rows
+        return [*found, *series.recent]
 
     def verify(self, run: str | RunRef, repair: bool = False) -> Verdict:
         """Check the stored state. `resume` also repairs it."""

@@ -55,6 +55,7 @@ class CallHandler:
         scheduler.on_removal = surveyor.mark_changed
         store, timeouts = ShardStore(settings, membership, owner), settings.cluster.timeouts
         context = RunContext(store, election.lease.term, timeouts.ledger_s, settings.private)
+        context = context._replace(log_of=ledger.run_log) if ledger else context
         self._runs = runs = LeaderRuns(ledger, scheduler, surveyor, context)
         self._election, self._queue = election, InheritedQueue(runs, election, timeouts.settle_s)
         self._changes, self._computations = RunChanges(runs), Computations(runs)
@@ -100,7 +101,7 @@ class CallHandler:
         match call:
             case calls.Describe():
                 return await self._questions.describe(call)
-            case calls.FetchObject() | calls.FetchHistory():
+            case calls.FetchObject() | calls.FetchHistory() | calls.FetchAnswers():
                 return await asyncio.to_thread(records.read, self._runs.log_of(call.run.name), call)
             case calls.Submit():
                 await self._changes.require_room(call)

@@ -31,10 +31,10 @@ class LeaderRuns:
         self, ledger: Ledger | None, scheduler: Scheduler, surveyor: Surveyor, context: RunContext
     ) -> None:
         self.ledger, self.scheduler, self.surveyor = ledger, scheduler, surveyor
-        self.context = context._replace(log_of=ledger.run_log) if ledger else context
+        self.context = context
 
     def log_of(self, name: str) -> Log:
-        return self.context.log_of(name)
+        return self.ledger.run_log(name) if self.ledger else self.context.log_of(name)
 
     def files_of(self, name: str) -> Writers:
         """Read which files the run of this name has, if there is one."""

@@ -96,6 +96,13 @@ class FetchHistory(_ClientMessage, frozen=True):
     run: RunRef
 
 
+class FetchAnswers(_ClientMessage, frozen=True):
+    """Asks for some of a run's `Answers`, from a committed step on."""
+
+    run: RunRef
+    step: int
+
+
 class Submit(_ClientMessage, frozen=True):
     """Queues a run, which is first created if need be. The reply is `Accepted`."""
 
@@ -199,7 +206,7 @@ class Propose(_ClientMessage, frozen=True):
 
 
 class Answers(_ClientMessage, frozen=True):
-    """Those of a proposed step and of some after it. The ledger may have had other points."""
+    """Those of a step and of some after it. The ledger may have had other points than proposed."""
 
     run: RunRef
     rows: tuple[StoredAnswer, ...]
@@ -360,7 +367,7 @@ class Error(_ClientMessage, frozen=True):
         return kind(self.message)
 
 
-Reading: TypeAlias = Describe | FetchObject | FetchHistory
+Reading: TypeAlias = Describe | FetchObject | FetchHistory | FetchAnswers
 _ChangingCall: TypeAlias = Submit | Stop | Remark | Delete | Drain | Lift | Shutdown
 _Question: TypeAlias = Identify | Watch | Verify | Survey | ListQueue | CountDrains
 Call: TypeAlias = Reading | _ChangingCall | _Question | Compute | Simulate | Propose

@@ -87,13 +87,17 @@ def open_run(kind: type[View], log: Log, run: RunRef) -> View:
     return view
 
 
-def read(log: Log, call: calls.Reading) -> calls.Description | calls.Blob | calls.History:
+def read(
+    log: Log, call: calls.Reading
+) -> calls.Description | calls.Blob | calls.History | calls.Answers:
     if isinstance(call, calls.Describe):
         try:
             view = open_run(RunView, log, call.run)
         except NoSuchRunError:
             return calls.Description(None, vacancy=RunName(log).read().vacancy)
         return _with_figures(view) if call.with_figures else calls.Description(view.entry)
+    if isinstance(call, calls.FetchAnswers):
+        return calls.Answers(call.run, open_run(RunView, log, call.run).answers(call.step))
     if isinstance(call, calls.FetchObject):
         view = open_run(RunView, log, call.run)
         try:

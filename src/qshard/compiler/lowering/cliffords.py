@@ -15,7 +15,7 @@ from qshard.arrays import Ints
 from qshard.compiler.lowering import split_circuit as parts
 from qshard.compiler.lowering.angles import QUARTER
 from qshard.compiler.lowering.closed_blocks import EXECUTED, closed_blocks
-from qshard.compiler.lowering.gauge import gauge_changes
+from qshard.compiler.lowering.gauge import GAUGES, gauge_changes
 from qshard.compiler.lowering.local_clifford import LocalClifford, SignedPauli, word_between
 from qshard.compiler.lowering.row_kinds import AXIS, HADAMARD, ROOT_X, ROOT_Z
 from qshard.compiler.lowering.split_circuit import HADAMARD_MATRIX, SplitCircuit
@@ -35,11 +35,14 @@ class TooManyTermsError(Exception):
     """Too many controls of one rotation are no longer diagonal to multiply them out."""
 
 
-def remove_cliffords(split: SplitCircuit, any_width: bool) -> tuple[int, list[SymbolicOperation]]:
+def remove_cliffords(
+    split: SplitCircuit, any_width: bool, on_any_state: bool = False
+) -> tuple[int, list[SymbolicOperation]]:
     """The initial basis state and the operations on it. The phase goes to `split.angles`.
 
     With `any_width`, closed blocks are removed even if that makes rotations much wider, and signs
     that ask for zeros are multiplied out, since X gates around them would hide conserved counts.
+    For a circuit that acts `on_any_state`, what remains at the start is executed too.
     """
     wires = len(split.start_wires)
     item_bases = np.array([getattr(item, "base", -1) for item in split.items], np.int64)
@@ -63,6 +66,8 @@ def remove_cliffords(split: SplitCircuit, any_width: bool) -> tuple[int, list[Sy
         propagator.commute_through(split.items[item], strings[start:end])
         end = start
     propagator.change_gauges(changes.get(-1, []))
+    if on_any_state:
+        propagator.leave_all_behind(wires)
     _absorb(tableau, propagator.inverse_rows)
     initial, eighths = tableau.reference.tolist()
     split.angles.add_eighths(eighths)
@@ -98,6 +103,13 @@ class _BackwardPropagator:
         for wire, gauge in changes:
             for gate in word_between(self._local.gauge(wire), gauge):
                 self._emit(gate, wire)
+
+    def leave_all_behind(self, wires: int) -> None:
+        """List the product's own gates, so that only a phase is left of it."""
+        self.change_gauges([(wire, GAUGES.index((0, 1, 2, 3))) for wire in range(wires)])
+        for wire in range(wires):
+            for x, z in (1 << wire, 0), (0, 1 << wire):
+                self._make_positive([self._local.conjugate(x, z, 0)])
 
     def commute_through(self, item: parts.CircuitItem, operands: list[SignedPauli]) -> None:
         strings = [self._local.conjugate(*operand) for operand in operands]

@@ -35,6 +35,7 @@ from qshard.compiler.lowering.merging import merge_rotations
 from qshard.compiler.lowering.routing import closing_gates
 from qshard.compiler.lowering.split_circuit import (
     MOST_MOVING_CONTROLS,
+    SWAP_MATRIX,
     SplitCircuit,
     primitive_gates,
 )
@@ -80,6 +81,22 @@ def lower_whole(
     first candidate, which is the circuit as it was written.
     """
     return _finished(circuit.qubits, _best_candidate(circuit, rules, searches))
+
+
+def lower_for_any_state(circuit: Circuit) -> LoweredCircuit:
+    """Lower a circuit to operations with its whole matrix, and not only with its first column."""
+    gates = [
+        replace(gate, name="unitary", matrix=SWAP_MATRIX) if gate.name == "swap" else gate
+        for gate in primitive_gates(circuit)
+    ]
+    candidates = []
+    for any_width in False, True:
+        split = SplitCircuit(circuit.qubits, gates, AngleTable(Rules(strict=True)), any_width)
+        with suppress(TooManyTermsError):
+            _, operations = remove_cliffords(split, any_width, on_any_state=True)
+            merged = _merged(operations, split.angles)
+            candidates.append(_LoweringCandidate(split.angles, split.start_wires, 0, merged))
+    return _finished(circuit.qubits, max(candidates, key=_LoweringCandidate.score))
 
 
 def _rules_for(circuit: Circuit, rules: Rules) -> Rules:

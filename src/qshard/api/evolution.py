@@ -1,0 +1,230 @@
+"""The evolution of any state in real or imaginary time, as a durable run."""
+
+from collections.abc import Mapping
+from contextlib import nullcontext
+from typing import Unpack
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import ArrayLike
+
+from qshard import codec
+from qshard.api.connection import (
+    Cluster,
+    Connection,
+    Resources,
+    RunLike,
+    connected,
+    run_name,
+    run_ref,
+    started,
+)
+from qshard.api.inputs import (
+    CircuitLike,
+    OperatorLike,
+    ParamsLike,
+    load_operator,
+    load_point,
+    load_problem,
+    read_operator,
+)
+from qshard.api.losses import span_of_stored
+from qshard.api.named_states import StateLike, check_alike, load_states
+from qshard.api.notes import ChemistryNotes
+from qshard.api.run_states import ResultAtStep, RunState
+from qshard.api.runs import OnStep, detach_from, follow, temporary_run
+from qshard.api.spin_order import known_order, molecular_terms, order_label, order_of_states
+from qshard.arrays import Complexes, Floats
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder
+from qshard.cluster.client.client import RunSnapshot
+from qshard.cluster.protocol.events import RunStatus
+from qshard.cluster.protocol.options import Options, SaveState, check_schedule
+from qshard.errors import InputError
+from qshard.model.circuit import Circuit
+from qshard.model.evolution import EvolutionForm
+from qshard.model.numbers import flag
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.paths import FilePath
+from qshard.procedures.evolution import KIND, EvolutionSettings
+from qshard.rank.loss_terms import TargetState
+
+_MOST_TIMES, _LONGEST_PHASE = 20_000, 1e9
+"""The times travel with every entry of the ledger."""
+
+
+class Evolution(ResultAtStep, frozen=True, eq=False):
+    """What `evolve` has observed, with an entry in each array for each time that was reached."""
+
+    times: Floats
+    energies: Floats
+    overlaps: Complexes
+    """<start|state>, with the phase of the Hamiltonian's constant."""
+    values: dict[str, Floats]
+    """The means of the observables, by name."""
+    log_norms: Floats
+    """In imaginary time the state is normalised, and would have exp of this as its length."""
+    run: str | None
+    status: RunStatus
+
+    @property
+    def state(self) -> RunState:
+        """The state at the last time, for `evolve`, `analyze`, `overlap` or a `Loss`."""
+        if self.run is None:
+            raise InputError("an evolution keeps its state only if it is given a run")
+        return RunState(self.snapshot or self.run)
+
+
+def evolve(
+    state: StateLike,
+    hamiltonian: OperatorLike | None,
+    times: ArrayLike,
+    observables: Mapping[str, OperatorLike] | None = None,
+    *,
+    run: FilePath | None = None,
+    imaginary: bool = False,
+    step: CircuitLike | tuple[CircuitLike, ParamsLike] | None = None,
+    spin_order: SpinOrder | None = None,
+    save_state: SaveState | None = None,
+    on_step: OnStep | None = None,
+    detach: bool = False,
+    **resources: Unpack[Resources],
+) -> Evolution:
+    """Apply exp(-iHt) to a state, and observe it at each time. The same call again resumes the run.
+
+    Args:
+        state: That at time 0: a run, one of its states, or a circuit with its parameters.
+        hamiltonian: H. With a `step` it is only measured, and may be None.
+        times: They are reached in the given order. Each is one step of the run.
+        observables: Operators by name.
+        run: A directory, or with `cluster` a name. Without one, nothing is kept.
+        imaginary: Apply exp(-Ht) instead, and normalise the state.
+        step: A circuit that is applied instead, such as one step of Trotter's formula. The times
+            then count how often.
+        spin_order: Of the qubits, if neither the state nor the operators show it.
+        save_state: When the state is written, besides every minute or so unless it is "never".
+        on_step: Called with each time's commit.
+        detach: Return as soon as a standing cluster has started or queued the run.
+        **resources: Where it runs.
+    """
+    check_schedule(None, save_state)
+    moments = _checked_times(times, imaginary := flag(imaginary, "imaginary"), step is not None)
+    observables = {} if observables is None else observables
+    if not (isinstance(observables, Mapping) and all(isinstance(key, str) for key in observables)):
+        raise InputError("observables must be a dictionary from names to operators")
+    if detach and run is None:
+        raise InputError("an evolution that is detached needs a run")
+    with started(resources, detach) as (connection, options):
+        given = state, hamiltonian, [*observables.values()], spin_order
+        problem, start = evolution_problem(connection, options, *given, imaginary, step)
+        assert problem.hamiltonian is not None
+        weight = abs(problem.hamiltonian.coefficients).sum()
+        if step is None and weight * abs(np.diff(moments, prepend=0)).sum() > _LONGEST_PHASE:
+            raise InputError(
+                "these times would take billions of applications of H. Check the units"
+            )
+        settings = EvolutionSettings(start, moments, tuple(observables))
+        with temporary_run(connection, KIND) if run is None else nullcontext(run_name(run)) as name:
+            ref, entry = connection.client.look_up(name)
+            encoded = codec.encode(settings)
+            if entry and entry.spec.kind == KIND:
+                encoded = entry.spec.settings
+            if codec.decode(encoded, EvolutionSettings).key != settings.key:
+                raise InputError(
+                    "this run was started with another state, other times or other names. Give "
+                    "the same to go on with it, or evolve its last state in another --run"
+                )
+            saving = "never" if run is None else save_state
+            events = connection.client.train(
+                ref, problem, start.params, None, len(moments), saving, options, KIND, encoded,
+                labels=order_label(problem),
+            )  # fmt: skip
+            detach_from(connection, events) if detach else follow(connection, events, on_step)
+            found = _result(connection, connection.client.snapshot(events.run))
+        return found if run is not None else replace(found, run=None)
+
+
+def read_evolution(run: RunLike, *, cluster: Cluster = None) -> Evolution:
+    """What a run of `evolve` has observed so far, also while it goes on."""
+    with connected(cluster) as connection:
+        return _result(connection, connection.client.snapshot(run_ref(run)))
+
+
+def evolution_problem(
+    connection: Connection,
+    options: Options,
+    state: StateLike,
+    hamiltonian: OperatorLike | None,
+    observables: list[OperatorLike],
+    spin_order: SpinOrder | None,
+    imaginary: bool = False,
+    step: CircuitLike | tuple[CircuitLike, ParamsLike] | None = None,
+) -> tuple[Problem, TargetState]:
+    """Make the problem of an evolution, and its start as the ranks are told of it."""
+    if hamiltonian is None and step is None:
+        raise InputError("an evolution needs a Hamiltonian, or a circuit as its step")
+    (source,) = load_states(connection, replace(options, storage=None, layout=None), state)
+    content = PauliSum.from_terms([]) if hamiltonian is None else read_operator(hamiltonian)
+    contents, circuit = [content, *map(read_operator, observables)], source.problem.circuit
+    order = known_order(source.problem, spin_order)
+    if Molecule in map(type, contents) or molecular_terms(source.problem, contents):
+        order = order_of_states([source], spin_order, operators=contents)
+    given = hamiltonian if isinstance(hamiltonian, SpinLattice) else content
+    problem = load_problem(circuit, given, order, checks_fit=False)
+    check_alike(source.problem, problem)
+    notes, electrons = ChemistryNotes.of(problem), ChemistryNotes.of(source.problem).electrons
+    if notes.electrons or order:  # The state need not have the molecule's own electrons.
+        notes = replace(
+            notes, electrons=electrons or notes.electrons, spin_order=order or "interleaved"
+        )
+        problem = replace(problem, notes=notes.stored())
+    span = span_of_stored(source) if source.stored else None
+    form = EvolutionForm(imaginary, None if step is None else _bound(step, problem), span)
+    measured = tuple(load_operator(each, order or "interleaved") for each in contents[1:])
+    problem = replace(problem, observables=measured, evolution=form)
+    return problem, TargetState(np.array(source.params), None, source.stored)
+
+
+def _bound(step: CircuitLike | tuple[CircuitLike, ParamsLike], problem: Problem) -> Circuit:
+    circuit, values = load_point(*step) if isinstance(step, tuple) else load_point(step, None)
+    if circuit.parameters and not isinstance(step, tuple):
+        raise InputError("the step has parameters, so give it as a pair (circuit, parameters)")
+    check_alike(problem, Problem(circuit))
+    return circuit.bind(dict(zip(circuit.parameters, values.tolist(), strict=True)))
+
+
+def _checked_times(times: ArrayLike, imaginary: bool, has_step: bool) -> Floats:
+    found = np.atleast_1d(times if isinstance(times, np.ndarray) else np.array(times, object))
+    try:
+        found = np.array([*map(float, found)]) if found.dtype.kind != "c" else found[:0]
+    except (TypeError, ValueError):
+        found = found[:0]
+    if not (0 < len(found) <= _MOST_TIMES and np.isfinite(found).all()):
+        raise InputError(
+            f"times must be a list of 1 to {_MOST_TIMES:,} real numbers. For imaginary time, give "
+            "imaginary=True"
+        )
+    if imaginary and has_step:
+        raise InputError("a circuit is no step in imaginary time. Give only one of the two")
+    if (imaginary or has_step) and (np.diff(found, prepend=0) < 0).any():
+        raise InputError("in imaginary time, or with a step, times must rise from 0 or more")
+    if has_step and (found % 1).any():
+        raise InputError("with a step, times count how often it is applied, and must be whole")
+    return found
+
+
+def _result(connection: Connection, run: RunSnapshot) -> Evolution:
+    if run.entry.spec.kind != KIND:
+        raise InputError(f"the run {run.name} is no evolution")
+    settings = codec.decode(run.entry.spec.settings, EvolutionSettings)
+    answers = connection.client.answers(run)
+    rows = np.reshape([each.numbers for each in answers], (-1, 3 + len(settings.names)))
+    return Evolution(
+        times=settings.times[: len(rows)].copy(),
+        energies=np.array([each.value for each in answers]),
+        overlaps=rows[:, 0] + 1j * rows[:, 1],
+        values=dict(zip(settings.names, rows.T[3:].copy(), strict=True)),
+        log_norms=rows[:, 2].copy(),
+        run=run.name,
+        status=connection.client.status(run),
+    )._at(run)

@@ -1,0 +1,95 @@
+"""`evolve`."""
+
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+import qshard
+from qshard.cli.losses import state_named
+from qshard.cli.options import (
+    Detach,
+    HamiltonianFile,
+    Json,
+    ParamsFile,
+    ResourceOptions,
+    RunOption,
+    RunSpinOrder,
+    SaveStateOption,
+    save_state_of,
+)
+from qshard.cli.output import print_json, print_table
+from qshard.cli.progress import show_outcome
+from qshard.cli.training import following, show_detached
+from qshard.errors import InputError
+from qshard.paths import local_path
+
+
+def evolve(
+    start: Annotated[str, Argument(metavar="CIRCUIT|[STATE:]RUN", help="The state at time 0.")],
+    hamiltonian: HamiltonianFile,
+    *,
+    run: RunOption,
+    times: Annotated[
+        str, Option(metavar="T,T,...|FIRST:LAST:COUNT", help="When the state is observed.")
+    ],
+    observable: Annotated[
+        list[Path] | None, Option(help="An operator to measure. May be repeated.")
+    ] = None,
+    imaginary: Annotated[bool, Option("--imaginary", help="Apply exp(-Ht) instead.")] = False,
+    step: Annotated[
+        Path | None, Option(help="A circuit to apply instead. The times count how often.")
+    ] = None,
+    params: ParamsFile = None,
+    save_state: SaveStateOption = None,
+    spin_order: RunSpinOrder = None,
+    detach: Detach = False,
+    json: Json = False,
+    resources: ResourceOptions,
+) -> None:
+    """Evolve a state in time. Each time's values are saved, and the same command again resumes."""
+    is_circuit, moments = Path(local_path(start)).is_file(), _times(times)
+    if params and not is_circuit:
+        raise InputError(f"--params is for a circuit, and {start} is no file")
+    with following(run, len(moments), resources.cluster, json) as display:
+        found = qshard.evolve(
+            (start, params) if is_circuit else state_named(start),
+            hamiltonian,
+            moments,
+            {str(path): path for path in observable or ()},
+            run=run,
+            imaginary=imaginary,
+            step=step,
+            spin_order=spin_order,
+            save_state=save_state_of(save_state),
+            on_step=display,
+            detach=detach,
+            **resources.keywords,
+        )
+    if detach:
+        show_detached(found.status, run, resources.cluster, json)
+        return
+    show_outcome(found.status, json)
+    if json:
+        print_json(found)
+        return
+    columns = {"time": found.times, "energy": found.energies, "overlap": found.overlaps}
+    columns |= {"log of the norm": found.log_norms} if imaginary else {}
+    rows = zip(*columns.values(), *found.values.values(), strict=True)
+    print()
+    print_table([(*columns, *found.values), *([f"{x:z.10f}" for x in row] for row in rows)])
+
+
+def _times(text: str) -> list[float]:
+    try:
+        if ":" not in text:
+            return [*map(float, text.replace(",", " ").split())]
+        first, last, count = text.split(":")
+        gap = float(last) - float(first)
+        return [
+            float(first) + gap * k / max(int(count) - 1, 1) for k in range(min(int(count), 10**6))
+        ]
+    except ValueError:
+        raise InputError(
+            f"--times takes numbers with commas between, or FIRST:LAST:COUNT, not {text!r}"
+        ) from None

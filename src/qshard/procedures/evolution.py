@@ -1,0 +1,230 @@
+"""An evolution in time. Each step commits the row of observables at one time."""
+
+import math
+from collections.abc import Generator, Sequence
+from typing import TYPE_CHECKING, Any
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.arrays import Floats
+from qshard.procedures.procedure import (
+    Actions,
+    Ask,
+    Commit,
+    JointAnswer,
+    Procedure,
+    ProcedureAction,
+)
+from qshard.rank.evolution_legs import Arrival, Leg, Reached
+from qshard.rank.loss_terms import TargetState
+from qshard.rank.requests import Operate, Outcome
+from qshard.storage.advance import Advance
+from qshard.storage.history import StoredAnswer, StoredEvent
+from qshard.storage.manifest import CIRCUIT_END, PSI, RunEntry, SavedState
+from qshard.storage.state import StoredState
+
+if TYPE_CHECKING:
+    from qshard.rank.state import LocalState
+
+KIND = "evolve"
+_UNSAVED_S = 60.0
+"""The state is saved once so much work would be lost, if a save can be afforded."""
+_PROOF_VECTOR = "lam"
+_MOST_REPETITIONS = 3
+
+_Reaching = Generator[ProcedureAction, Any, Reached]
+
+
+class EvolutionSettings(Struct, frozen=True, eq=False):
+    """A run's settings."""
+
+    start: TargetState = field(name="start")
+    times: Floats = field(name="times")
+    names: tuple[str, ...] = field(name="names")
+    """Of the problem's observables."""
+
+    @property
+    def key(self) -> tuple[object, ...]:
+        return self.start.key, self.times.tobytes(), self.names
+
+
+class EvolutionRecord(Struct, frozen=True):
+    """The run's own data in its log entry."""
+
+    plan: str = field(name="plan", default="")
+    """The hash of the plan that computed the rest. Under another, it counts as absent."""
+    proof: int | None = field(name="proof", default=None)
+    """The digest that the run's first machines got from H and a fixed random vector."""
+    latest: Reached | None = field(name="latest", default=None)
+    saved: Reached | None = field(name="saved", default=None)
+
+    @classmethod
+    def of(cls, entry: RunEntry) -> "EvolutionRecord":
+        record = codec.decode(entry.data, cls) if entry.data else cls()
+        return record if record.plan == entry.spec.plan else cls(entry.spec.plan)
+
+
+class TimeEvolution(Procedure):
+    """The job of `evolve`. New ranks make the start, load the saved state, and repeat the rest.
+
+    Every leg runs from one of the given times to the next, so no save changes a bit.
+    """
+
+    command = "evolve"
+    loads_vectors = True
+
+    @classmethod
+    def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
+        return (codec.decode(settings, EvolutionSettings).start,)
+
+    @staticmethod
+    def operate(state: "LocalState", data: bytes) -> Outcome:
+        from qshard.rank.evolution import travel
+
+        return travel(state, codec.decode(data, Leg))
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._times: list[float] = codec.decode(
+            self.entry.spec.settings, EvolutionSettings
+        ).times.tolist()
+        self.steps = min(self.steps, len(self._times))
+
+    @property
+    def energy(self) -> float | None:
+        return recent[-1].energy if (recent := self.entry.steps.recent) else None
+
+    @property
+    def needs_ranks(self) -> bool:
+        return super().needs_ranks or self._owes_its_state
+
+    @property
+    def own_rehearsal(self) -> tuple[Floats, float] | None:
+        recent = self.entry.steps.recent
+        seconds = recent[-1].phase_seconds.get("hamiltonian", 0.0) if recent else math.inf
+        return self.entry.spec.initial_params, seconds
+
+    def proof(self, plan: bytes) -> Ask | None:
+        return None if self._record.proof is None else self._ask_proof()
+
+    def later_asks(self, stops: Sequence[int]) -> list[Ask]:
+        if not ((latest := self._record.latest) and self.has_steps_left):
+            return []
+        ask = self._ask_row(latest)
+        return [ask._replace(saves=(PSI,)), ask] if self.save_state != "never" else [ask]
+
+    def actions(self, stops: Sequence[int]) -> Actions:
+        reached, unsaved_s = self._record.latest, 0.0
+        if not (self.restored_ask and reached):
+            if self._record.proof is None:
+                proof = (yield self._ask_proof()).vectors[_PROOF_VECTOR].digest
+                yield Commit(Advance(data=codec.encode(replace(self._record, proof=proof))))
+            reached = yield from self._catch_up()
+        ask = self.restored_ask
+        while self.has_steps_left:
+            is_due = (
+                self.save_state != "never" and unsaved_s > _UNSAVED_S and self.can_afford_a_save
+            )
+            saves = (PSI,) if is_due or self.saves_at(self.step + 1) else ()
+            answer: JointAnswer = yield (ask := ask or self._ask_row(reached)._replace(saves=saves))
+            arrival, energy = codec.decode(answer.outcome.data, Arrival), answer.outcome.energy
+            assert energy is not None
+            reached, state = arrival.reached, answer.vectors[PSI] if ask.saves else None
+            advance = self._advance(self.step + 1, reached, state)
+            yield Commit(replace(advance, answer=StoredAnswer("", energy, arrival.row)), True)
+            unsaved_s = 0.0 if state else unsaved_s + self.entry.steps.recent[-1].seconds
+            ask = None
+        if self._owes_its_state:
+            yield from self._save(reached)
+
+    @property
+    def _record(self) -> EvolutionRecord:
+        return EvolutionRecord.of(self.entry)
+
+    @property
+    def _owes_its_state(self) -> bool:
+        is_saved = self.entry.saved and self.entry.saved.step == self.step
+        return self.is_complete and self.save_state != "never" and not is_saved
+
+    def _catch_up(self) -> _Reaching:
+        """Bring new ranks to the last committed step.
+
+        Damage that is too small for any check may have changed that. So a repetition takes its
+        place if it comes out twice alike, on machines that pass the proof in between.
+        """
+        latest, earlier = self._record.latest, None
+        for _ in range(_MOST_REPETITIONS):
+            if earlier:
+                yield self._ask_proof()
+            reached = yield from self._repeat()
+            if latest in (None, reached) or reached == earlier:
+                break
+            earlier = reached
+        else:
+            assert latest
+            yield self._ask_leg(reached, reached.time)._replace(digests={PSI: latest.digest})
+        message, saved = "", self.entry.saved
+        if self.files_are_damaged:
+            message = f"the state of step {self.step} was computed and saved again"
+        elif latest not in (None, reached):
+            message = (
+                f"the state of step {self.step} came out otherwise when tested machines repeated "
+                "it, twice alike. The evolution goes on from the repetition"
+            )
+        recent = self.entry.steps.recent
+        repeated_s = sum(
+            each.seconds for each in recent if each.step > (saved.step if saved else 0)
+        )
+        if self.files_are_damaged or (self.save_state != "never" and repeated_s > _UNSAVED_S / 2):
+            yield from self._save(reached, message)
+        elif message:
+            events = (StoredEvent("repaired", message),)
+            yield Commit(replace(self._advance(self.step, reached, None), events=events))
+        return reached
+
+    def _repeat(self) -> _Reaching:
+        (start,), done = self.targets, 0
+        answer: JointAnswer = yield Ask(self._request(Leg(start)), is_interlude=True)
+        reached = codec.decode(answer.outcome.data, Arrival).reached
+        if (saved := self.entry.saved) and self._record.saved and not self.files_are_damaged:
+            reached, done = (
+                replace(self._record.saved, start_digest=reached.start_digest),
+                saved.step,
+            )
+            request = self._request(Leg(None, reached, reached.time), {PSI: saved.state})
+            yield Ask(request, digests={PSI: reached.digest}, is_interlude=True)
+        for time in self._times[done : self.step]:
+            answer = yield self._ask_leg(reached, time)
+            reached = codec.decode(answer.outcome.data, Arrival).reached
+        return reached
+
+    def _save(self, reached: Reached, repair: str = "") -> Actions:
+        ask = self._ask_leg(reached, reached.time)
+        answer: JointAnswer = yield ask._replace(saves=(PSI,), digests={PSI: reached.digest})
+        events = (StoredEvent("repaired", repair),) if repair else ()
+        yield Commit(replace(self._advance(self.step, reached, answer.vectors[PSI]), events=events))
+
+    def _advance(self, step: int, reached: Reached, state: StoredState | None) -> Advance:
+        record = replace(self._record, latest=reached)
+        if state is None:
+            return Advance(data=codec.encode(record))
+        vectors = {PSI: SavedState(step, self.entry.spec.initial_params[:0], state)}
+        return Advance(data=codec.encode(replace(record, saved=reached)), vectors=vectors)
+
+    def _ask_proof(self) -> Ask:
+        request = replace(self._request(Leg()), vectors=(PSI, _PROOF_VECTOR))
+        digests = {} if (digest := self._record.proof) is None else {_PROOF_VECTOR: digest}
+        return Ask(request, (), digests, "H times the evolution's test vector", is_interlude=True)
+
+    def _ask_row(self, reached: Reached) -> Ask:
+        request = self._request(Leg(None, reached, self._times[self.step], observes=True))
+        return Ask(replace(request, step=self.step + 1))
+
+    def _ask_leg(self, reached: Reached, time: float) -> Ask:
+        request = self._request(Leg(None, reached, time))
+        return Ask(request, subject=f"the state of step {self.step}", is_interlude=True)
+
+    def _request(self, leg: Leg, start: dict[str, StoredState] | None = None) -> Operate:
+        return Operate(KIND, self.step, codec.encode(leg), (PSI,), start or {}, CIRCUIT_END)
