@@ -194,8 +194,13 @@ def test_damage_in_the_tile_of_a_thread_that_keeps_the_norm_is_detected(factors,
         assert abs(found.amplitudes - [1, 1e-6]).max() > 1e-7
 
 
-@pytest.mark.parametrize("storage", ["sector", "sector's tour", "full"])
-def test_values_of_h_psi_that_change_places_in_a_rotated_basis_are_detected(storage, monkeypatch):
+@pytest.mark.parametrize(
+    ("storage", "vector"), [*itertools.product(["sector", "sector's tour"], [0, 1]), ("full", 1)]
+)
+def test_values_of_h_psi_that_change_places_in_a_rotated_basis_are_detected(
+    storage, vector, monkeypatch
+):
+    """Within a sector's stop, H psi lies in the memory of psi."""
     if storage == "full":
         plan, params = rotated_vector.planned(1), rotated_vector.PARAMS
     else:
@@ -211,7 +216,7 @@ def test_values_of_h_psi_that_change_places_in_a_rotated_basis_are_detected(stor
                 return run(team, kernel, *arguments, **options)
             for trip in arguments[1]:
                 if next(counter) == due:
-                    lam = worker.vectors[1]
+                    lam = worker.vectors[vector]
                     lam[[lam.argmax(), lam.argmin()]] = lam.min(), lam.max()
                 run(team, kernel, arguments[0], trip[None], *arguments[2:], **options)
             return None

@@ -7,11 +7,18 @@ from qshard.arithmetic.operator_passes import ElectronPass, FramePass, PauliPass
 from qshard.arithmetic.rotated_full import BandPass, TurnPass
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.operators import rotated_tours
+from qshard.compiler.operators.planner import plan_hamiltonian
 from qshard.model.pauli import PauliSum
 from qshard.state.layout import Shape, mask_of
 from qshard.sweeps.hamiltonian import turns
+from qshard.sweeps.rotated import blocks
 from tests.support.integrals import random_operator
-from tests.support.operators import check_against_numpy, force_rotated_bases, random_molecule
+from tests.support.operators import (
+    check_against_numpy,
+    force_rotated_bases,
+    random_molecule,
+    run_passes,
+)
 from tests.support.sectors import spin_qubits
 
 
@@ -67,6 +74,22 @@ def test_own_terms_in_pieces_and_rows_in_segments(monkeypatch):
     rng = np.random.default_rng(4)
     plan = check_against_numpy(jordan_wigner(random_molecule(rng, 7)), Shape(14, True, 0), rng)
     assert len(plan.passes[-1].blocks) > 1
+
+
+@pytest.mark.parametrize("determinants", [20, 1 << 20])
+def test_own_terms_with_tables_of_weights(determinants, monkeypatch):
+    """Parts that are empty in a band are skipped, between the trips that tend their tables."""
+    monkeypatch.setattr(rotated_tours, "_MOST_UNCUT_ORBITALS", 0)
+    monkeypatch.setattr(blocks, "_FEWEST_TABLED_CORES", 1)
+    rng, state = np.random.default_rng(5), np.zeros(1 << 20)
+    state[rng.permutation(len(state))[:determinants]] = rng.normal(size=determinants)
+    operator, state = jordan_wigner(random_molecule(rng, 10)), state / np.linalg.norm(state)
+    shape = Shape(20, True, 0)
+    passes = plan_hamiltonian(operator, shape).passes
+    tabled = run_passes(passes, shape, state, np.random.default_rng(0))
+    monkeypatch.setattr(blocks, "_FEWEST_TABLED_CORES", 1 << 20)
+    stepped = run_passes(passes, shape, state, np.random.default_rng(0))
+    assert np.array_equal(tabled[0], stepped[0]) and tabled[1] == stepped[1]
 
 
 @pytest.mark.parametrize(("home", "has_parities"), [(0b111 << 10, True), (0b111, False)])

@@ -18,11 +18,11 @@ from qshard.numerics.exact import to_float, zero_sums
 from qshard.placement.rotated_scratch import stop_doubles
 from qshard.state.layout import mask_of
 from qshard.state.strings import strings
-from qshard.sweeps.rotated import program, stop
+from qshard.sweeps.rotated import blocks, program, stop
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix
 from qshard.sweeps.workspace import Workspace
 from tests.support.instruction_sets import output_with_avx2
-from tests.support.rotated import Modes, along, image_of, random_layers, random_terms
+from tests.support.rotated import Modes, along, image_of, random_block, random_layers, random_terms
 
 TEAMS = {threads: Team(threads) for threads in (1, 3)}
 MARGIN = 64
@@ -109,10 +109,11 @@ def bits_of(work):
     return work.psi.tobytes() + work.lam.tobytes() + to_float(work.energy_sum).hex().encode()
 
 
-@pytest.mark.parametrize("offset", range(8))
-def test_bands_that_cover_their_neighbours_rows_may_go_in_any_order(offset, monkeypatch):
+@pytest.mark.parametrize(("offset", "columns"), [*((k, 7) for k in range(8)), (0, 20), (5, 20)])
+def test_bands_that_cover_their_neighbours_rows_may_go_in_any_order(offset, columns, monkeypatch):
+    """With many columns, lam's bands are skewed and cover more."""
     monkeypatch.setattr(program, "_DOUBLES_FOR_A_THREAD", 1)
-    case = Case(9, [4], 7, [3], offset)
+    case = Case(9, [4], columns, [3], offset)
     alone = case.run(overwrites=True)
     assert np.linalg.norm(alone.lam[case.inside] - case.image()) < 1e-13
     assert bits_of(case.run(overwrites=True, threads=3)) == bits_of(alone)
@@ -189,6 +190,54 @@ def test_a_bit_that_flips_between_any_two_trips_is_found(has_lam, slot, monkeypa
     assert len(gaps) > 5
 
 
+def tabled_case(bases=(1, 2)):
+    """The columns' block leaves so many orbitals out that its hops have room for their tables."""
+    case = Case(9, [4], 14, [6, 7])
+    block = random_block(np.random.default_rng(0), 14, [0, 1, 2, 4, 5, 7, 8, 10, 12], bases)
+    case.terms = RotatedTerms(column_blocks=(block, block))
+    case.stop = RotatedStop(case.terms, *case.orbitals, case.columns)
+    return case
+
+
+class TableWatcher:
+    """Runs each trip alone, and counts those that fill a table. It may flip a bit after one."""
+
+    def __init__(self, monkeypatch, damaged=None):
+        self.filled, self._damaged = 0, damaged
+        monkeypatch.setattr(blocks, "_FEWEST_TABLED_CORES", 1)
+        monkeypatch.setattr(TEAMS[1], "run", self._run)
+
+    def _run(self, kernel, scratches, trips, steps, *rest, threads):
+        for trip in trips:
+            before = scratches[0, at.OWN_DOUBLES :].copy()
+            Team.run(TEAMS[1], kernel, scratches, trip[None], steps, *rest, threads=threads)
+            if steps[trip[at.FIRST_STEP], at.KIND] == at.FILL_TABLE:
+                table = scratches[0, at.OWN_DOUBLES :].view(np.int64)
+                written = np.flatnonzero(table != before.view(np.int64))
+                self.filled += len(written) > 0
+                if len(written) and self.filled == self._damaged:
+                    table[written[len(written) // 2]] ^= 1
+
+
+@pytest.mark.parametrize("has_lam", [True, False])
+@pytest.mark.parametrize("bases", [(1, 2), (0, 1, 2, 1, 1)], ids=str)
+def test_tabled_weights_give_the_bits_of_stepped_ones(bases, has_lam, monkeypatch):
+    monkeypatch.setattr(program, "_DOUBLES_FOR_A_THREAD", 1)
+    stepped = tabled_case(bases).run(has_lam)
+    watcher = TableWatcher(monkeypatch)
+    for threads in 1, 3:
+        work = tabled_case(bases).run(has_lam, threads=threads)
+        assert to_float(work.energy_sum) == to_float(stepped.energy_sum) and work.copies[0] == 0
+        assert not has_lam or bits_of(work) == bits_of(stepped)
+    assert watcher.filled > 50
+
+
+@pytest.mark.parametrize("damaged", [1, 30])
+def test_a_bit_that_flips_in_a_table_of_weights_is_found(damaged, monkeypatch):
+    TableWatcher(monkeypatch, damaged)
+    assert tabled_case().run().copies[0] != 0
+
+
 def test_every_table_that_the_kernel_reads_is_sealed():
     case = Case(5, [2], 6, [3])
     case.run()
@@ -218,7 +267,9 @@ def test_scratch_memory_is_as_counted_and_progress_shows_within_the_pass(shape, 
 
 def fingerprint():
     """The columns have cores of every size that is unrolled, and of one that is not."""
-    cases = Case(3, [1], 16, range(17)), Case(12, [6], 5, [2])
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(blocks, "_FEWEST_TABLED_CORES", 1)
+        cases = Case(3, [1], 16, range(17)), Case(12, [6], 5, [2]), tabled_case()
     bits = b"".join(bits_of(case.run()) for case in cases)
     energies = [to_float(case.run(has_lam=False).energy_sum).hex() for case in cases]
     return [hashlib.sha256(bits).hexdigest(), *energies]

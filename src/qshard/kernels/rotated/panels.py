@@ -20,6 +20,8 @@ from qshard.numerics.exact import accumulate
 from qshard.numerics.jit import inlined, kernel
 
 _AHEAD = 32
+_PARTIAL_SUM = 32
+"""So many strings are added up first. It fixes the bits of an energy."""
 
 
 @inlined
@@ -65,36 +67,44 @@ def gather(source: int, target: int, count: int, entries: int, places: int, star
 @inlined
 def scatter(
     source: int, target: int, count: int, entries: int, places: int, starts: int, factor: float
-) -> int:
-    """Add a multiple of a panel to the listed strings, and return the balance of a band.
+) -> tuple[int, int]:
+    """Add a multiple of a panel to the listed strings. Return a band's balance, and its own bits.
 
     The results of borrowed panels get a checksum of their own when they are complete.
     """
-    read, written = splat(0.0), splat(0.0)
+    read = written = taken = splat(0.0)
     for string in range(count):
         coming = entry_at(entries, min(string + _AHEAD, count - 1))
         prefetch_at(target + string_offset(coming, places, starts))
         entry = entry_at(entries, string)
         place = target + string_offset(entry, places, starts)
         signed = negate_lanes(-(entry // at.NEGATED & 1), splat(factor))
-        before = load_at(place)
-        after = fma(signed, load_at(source + LINE * string), before)
+        before, value = load_at(place), load_at(source + LINE * string)
+        after, taken = fma(signed, value, before), add_bits(taken, value)
         store_at(place, after)
         read, written = add_bits(read, before), add_bits(written, after)
     balance: int = sum_of_words(written) - sum_of_words(read)
-    return 0 if places else balance
+    return 0 if places else balance, sum_of_words(taken)
 
 
 @inlined
-def overlap(first: int, second: int, count: int) -> Vector:
-    """Return each lane's scalar product. Partial sums keep the rounding of long panels small."""
-    total = splat(0.0)
-    for start in range(0, count, _AHEAD):
+def overlap(first: int, second: int, count: int, copy: int) -> tuple[Vector, int]:
+    """Return each lane's scalar product, and the bits of the second panel, which it may `copy`.
+
+    Partial sums keep the rounding of long panels small.
+    """
+    total = bits = splat(0.0)
+    for start in range(0, count, _PARTIAL_SUM):
         part = splat(0.0)
-        for place in range(LINE * start, LINE * min(start + _AHEAD, count), LINE):
-            part = fma(load_at(first + place), load_at(second + place), part)
+        for place in range(LINE * start, LINE * min(start + _PARTIAL_SUM, count), LINE):
+            value = load_at(second + place)
+            if copy:
+                for panel in first, second, copy:
+                    prefetch_at(panel + place + LINE * _AHEAD)
+                store_at(copy + place, value)
+            part, bits = fma(load_at(first + place), value, part), add_bits(bits, value)
         total = total + part
-    return total
+    return total, sum_of_words(bits)
 
 
 @kernel

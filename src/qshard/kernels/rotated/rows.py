@@ -17,6 +17,7 @@ from qshard.kernels.rotated.addresses import (
     I64,
     LINE,
     emit_load,
+    entry_at,
     load_at,
     pointer_to,
     prefetch_at,
@@ -25,7 +26,11 @@ from qshard.kernels.rotated.addresses import (
 )
 from qshard.kernels.rotated.balance import add_bits
 from qshard.kernels.rotated.panels import clear
-from qshard.kernels.rotated.squares import square_from_panel, square_to_panel
+from qshard.kernels.rotated.squares import (
+    square_from_panel,
+    square_to_panel,
+    transpose_square,
+)
 from qshard.kernels.vector import (
     DOUBLES,
     LANES,
@@ -42,6 +47,7 @@ from qshard.kernels.vector import (
 from qshard.numerics.jit import inlined
 
 _BYTES_AHEAD = 8 * LINE
+_STRINGS_AHEAD = 32
 
 
 @instruction(vector, vector, types.int64, types.int64)
@@ -73,25 +79,39 @@ def _add_compensated(total: Vector, lost: Vector, part: Vector) -> tuple[Vector,
 
 
 @inlined
+def _prefetch_strings(panel: int, entries: int, first: int, width: int) -> None:
+    if first + _STRINGS_AHEAD < width:
+        for column in range(LANES):
+            prefetch_at(panel + entry_at(entries, first + _STRINGS_AHEAD + column))
+
+
+@inlined
 def load_rows(
     matrix: Ints, slot: int, band: int, panel: int, entries: int, spare: int
 ) -> tuple[int, int, Vector]:
     width, top, strings = matrix[at.WIDTH], LANES * band, matrix[at.COLUMN_STRINGS]
     start, masks = matrix[slot] + 8 * width * top, matrix[at.SIGN_MASKS] + 8 * top
-    rows, head = min(LANES, matrix[at.HEIGHT] - top), matrix[at.HEADS] + LINE * (2 * band + slot)
+    rows, covered = min(LANES, matrix[at.HEIGHT] - top), matrix[at.HEAD_DOUBLES]
+    head = matrix[at.HEADS] + 8 * covered * (2 * band + slot)
     written = words = total = lost = splat(0.0)
     clear(spare, LANES)
     for first in range(0, width, LANES):
         left, part = width - first, splat(0.0)
         for row in range(rows):
-            place = start + 8 * (width * row + first) if row or first else head
+            place = (start + 8 * width * row if row or first >= covered else head) + 8 * first
             prefetch_at(place + _BYTES_AHEAD)
             value = load_at(place) if left >= LANES else _load_lanes(place, (1 << left) - 1)
             words, part = add_words(words, value), part + value
             value = with_signs(value, word_at(masks, row), strings + 8 * first)
             written = add_bits(written, value)
             store_at(spare + LINE * row, value)
-        square_to_panel(spare, panel, entries + 4 * first)
+        _prefetch_strings(panel, entries, first, width)
+        if left >= LANES:
+            square_to_panel(spare, panel, entries + 4 * first)
+        else:
+            transpose_square(spare)
+            for column in range(left):
+                store_at(panel + entry_at(entries, first + column), load_at(spare + LINE * column))
         total, lost = _add_compensated(total, lost, part)
     return sum_of_words(written), sum_of_words(words), total
 
@@ -102,16 +122,23 @@ def store_rows(
 ) -> tuple[int, int, Vector]:
     width, top, strings = matrix[at.WIDTH], LANES * band, matrix[at.COLUMN_STRINGS]
     start, masks = matrix[slot] + 8 * width * top, matrix[at.SIGN_MASKS] + 8 * top
-    rows, head = min(LANES, matrix[at.HEIGHT] - top), matrix[at.HEADS] + LINE * (2 * band + slot)
+    rows, covered = min(LANES, matrix[at.HEIGHT] - top), matrix[at.HEAD_DOUBLES]
+    head = matrix[at.HEADS] + 8 * covered * (2 * band + slot)
     read = words = total = lost = splat(0.0)
-    clear(panel + LINE * width, -width % LANES)
     for first in range(0, width, LANES):
         left, part = width - first, splat(0.0)
-        square_from_panel(spare, panel, entries + 4 * first)
+        _prefetch_strings(panel, entries, first, width)
+        if left >= LANES:
+            square_from_panel(spare, panel, entries + 4 * first)
+        else:
+            clear(spare, LANES)
+            for column in range(left):
+                store_at(spare + LINE * column, load_at(panel + entry_at(entries, first + column)))
+            transpose_square(spare)
         for row in range(LANES):
             read = add_bits(read, load_at(spare + LINE * row))
         for row in range(rows):
-            place = start + 8 * (width * row + first) if row or first else head
+            place = (start + 8 * width * row if row or first >= covered else head) + 8 * first
             prefetch_at(place + _BYTES_AHEAD)
             value = with_signs(
                 load_at(spare + LINE * row), word_at(masks, row), strings + 8 * first

@@ -39,6 +39,12 @@ def square_from_panel(builder: Any, square: Any, panel: Any, entries: Any) -> No
     _transpose(builder, panel, _listed(builder, entries), square, _ADJACENT)
 
 
+@instruction(types.void, types.int64)
+def transpose_square(builder: Any, square: Any) -> None:
+    """Transpose 8 adjacent vectors in place."""
+    _transpose(builder, square, _ADJACENT, square, _ADJACENT)
+
+
 def _store_past_caches(builder: Any, value: Any, address: Any, offset: int) -> None:
     store = builder.store(value, pointer_to(builder, DOUBLES, address, offset), align=LINE)
     store.set_metadata("nontemporal", builder.module.add_metadata([I32(1)]))

@@ -7,9 +7,10 @@ from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE, address_of, double_at, store_at, word_at
 from qshard.kernels.rotated.balance import bits_of_panel
 from qshard.kernels.rotated.densities import add_to_totals, measure_pairs
-from qshard.kernels.rotated.hops import hop, weigh_lanes
+from qshard.kernels.rotated.hops import hop
 from qshard.kernels.rotated.parity import keep_even
 from qshard.kernels.rotated.turns import turn
+from qshard.kernels.rotated.weights import weigh_lanes
 from qshard.kernels.vector import LANES, splat
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import inlined
@@ -19,6 +20,8 @@ SLOTS_AT = TOTALS_DOUBLES
 _SPARE_AT = at.OWN_DOUBLES - at.SPARE_DOUBLES
 LOST_AT, MEASURED_AT = _SPARE_AT - 2, _SPARE_AT - 1
 """The addresses of the thread's exact sum of psi's zeroed squares, and of measured sum 0."""
+SHARED_AT = _SPARE_AT - 3
+"""The address of the first thread's scratch memory, or 0 if no tables are kept there."""
 
 
 @inlined
@@ -36,6 +39,16 @@ def spare_of(own: Ints) -> int:
 
 
 @inlined
+def table_of(group: int, own: Ints) -> int:
+    """Return the address of a hop's table of weights, or 0 if it has none or that does not fit."""
+    end = word_at(group, at.TABLE_END)
+    if not (own[SHARED_AT] and 0 < end <= own[SLOTS_AT + at.Y] - own[SLOTS_AT + at.X]):
+        return 0
+    panel = own[SLOTS_AT + word_at(group, at.TABLE_SLOT)] - address_of(own) + own[SHARED_AT]
+    return int(panel + word_at(group, at.TABLE_START))
+
+
+@inlined
 def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, live: int) -> int:
     """Run one step on the panels that the slots name, and return the balance.
 
@@ -47,7 +60,8 @@ def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, li
     source, target = own[SLOTS_AT + step[at.SOURCE]], own[SLOTS_AT + step[at.TARGET]]
     spare, balance = spare_of(own), 0
     if kind == at.HOP:
-        balance, change = hop(table, source, target, weights, detail, count, spare)
+        tabled = table_of(table, own)
+        balance, change = hop(table, source, target, weights, detail, tabled, count, spare)
         if count & at.NOTES_OVERLAP:
             panels.add_each_lane(own[LIMBS:], change, spare, live)
     elif kind == at.TURN:
@@ -64,7 +78,8 @@ def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, li
         balance = panels.gather(source, target, count, table, detail, piece_starts)
     elif kind == at.SCATTER:
         factor = double_at(weights, 0)
-        balance = panels.scatter(source, target, count, table, detail, piece_starts, factor)
+        balance, bits = panels.scatter(source, target, count, table, detail, piece_starts, factor)
+        balance -= bits if step[at.SOURCE] == at.Y else 0
     elif kind == at.MEASURE:
         measure_pairs(table, source, target, count, spare + LINE)
         strings, totals = weights + 8 * first_lane if weights else 0, own[MEASURED_AT]
@@ -76,7 +91,9 @@ def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, li
             store_at(spare + LINE, squares)
             add_to_totals(own[_SPARE_AT:], 1, 0, live, own[LOST_AT])
     elif kind == at.OVERLAP:
-        overlap = panels.overlap(source, target, count)
+        copy = own[SLOTS_AT + table] if table >= 0 else 0
+        overlap, bits = panels.overlap(source, target, count, copy)
+        balance = -bits if table == at.DISCARDED else 0
         if detail:
             panels.add_each_lane(own, overlap * splat(detail), spare, live)
         if weights:

@@ -13,11 +13,14 @@ from qshard.kernels.rotated.sorting import sort_bands
 from qshard.kernels.rotated.steps import (
     LOST_AT,
     MEASURED_AT,
+    SHARED_AT,
     SLOTS_AT,
     open_scratch,
     run_panel_step,
     spare_of,
+    table_of,
 )
+from qshard.kernels.rotated.weights import drop_table, fill_table
 from qshard.kernels.rotated.zeros import are_columns_zero, are_strings_zero
 from qshard.kernels.team import fetch_add, finish, take, wait_until
 from qshard.kernels.vector import LANES, splat
@@ -57,6 +60,7 @@ def run_trips(
     open_scratch(own)
     own[LOST_AT] = address_of(measured[thread])
     own[MEASURED_AT] = own[LOST_AT] + 8 * LIMBS * (1 - first_measured)
+    own[SHARED_AT] = address_of(scratches) if items.shape[1] >= at.FEWEST_TABLED_ITEMS else 0
     ticket, first_ticket, items_before, awaited, balance = take(tickets), 0, 0, 0, 0
     for trip in trips:
         bounds, end_ticket = trip[at.TICKET_BOUNDS], first_ticket + trip[at.TICKETS]
@@ -105,6 +109,8 @@ def _run_step(step: Ints, item: int, end: int, own: Ints, matrix: Ints, items: I
     spare, first, balance = spare_of(own), LANES * item, 0
     if kind in (at.LOAD_COLUMNS, at.STORE_COLUMNS):
         balance = _move_columns(step, item, end, own, matrix[at.WIDTH], items)
+    elif kind in (at.FILL_TABLE, at.DROP_TABLE):
+        balance = _tend_table(step, item, items.shape[1], own)
     elif kind == at.SORT_BANDS:
         lam, masks = target if step[at.TARGET] == at.LAM else 0, step[at.WEIGHTS] + 8 * first
         balance, words, total, overlap = sort_bands(
@@ -132,6 +138,19 @@ def _run_step(step: Ints, item: int, end: int, own: Ints, matrix: Ints, items: I
             starts, live = items[at.PIECE_STARTS, item], items[at.LIVE_LANES, item]
         balance = run_panel_step(step, own, first, starts, live)
     return balance
+
+
+@inlined
+def _tend_table(step: Ints, share: int, shares: int, own: Ints) -> int:
+    """Fill or drop a share of a hop's table of weights, and return the balance."""
+    group, table = step[at.TABLE], table_of(step[at.TABLE], own)
+    if not table:
+        return 0
+    if step[at.KIND] == at.FILL_TABLE:
+        within, first_core = step[at.WEIGHTS], step[at.DETAIL]
+        return fill_table(group, table, within, first_core, share, shares, spare_of(own))
+    size = word_at(group, at.TABLE_END) - word_at(group, at.TABLE_START)
+    return drop_table(table, size // 8, share, shares)
 
 
 @inlined

@@ -4,7 +4,7 @@ It reads the vectors themselves. Were a copy damaged to zero, the balance would 
 """
 
 from qshard.arrays import Ints
-from qshard.kernels.rotated.addresses import LINE, prefetch_at, word_at
+from qshard.kernels.rotated.addresses import LINE, entry_at, prefetch_at, word_at
 from qshard.kernels.rotated.columns import prefetch_square
 from qshard.kernels.vector import LANES
 from qshard.numerics.jit import inlined
@@ -21,11 +21,12 @@ def _is_zero(place: int, doubles: int) -> bool:
 
 
 @inlined
-def are_strings_zero(band: int, start: int, end: int) -> bool:
-    for string in range(start, end):
-        if not _is_zero(band + LINE * string, LANES):
+def are_strings_zero(band: int, entries: int, count: int) -> bool:
+    """Say whether the strings that a gather's entries list are zero."""
+    for string in range(count):
+        if not _is_zero(band + (entry_at(entries, string) & -LINE), LANES):
             return False
-        prefetch_at(band + LINE * (string + _AHEAD))
+        prefetch_at(band + entry_at(entries, min(string + _AHEAD, count - 1)))
     return True
 
 

@@ -1,6 +1,6 @@
 """Runs a band pass, as one trip of the kernel for rotated bases."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from math import comb
 from typing import NamedTuple
 
@@ -29,6 +29,7 @@ from qshard.sweeps.rotated.steps import (
     groups_of,
     hop_step,
     noting_overlap,
+    unless_empty,
 )
 from qshard.sweeps.rotated.weights import triangles
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
@@ -99,11 +100,10 @@ class BandSweep:
             )
         if has_lam:
             for start, size, steps in self._terms(at.PSI, at.LAM, columns):
-                yield from _unless_empty(start, size, steps)
+                yield from unless_empty(_in_order(start, size), steps)
         else:
             yield from self._energies(columns)
-        within = block_steps(own.blocks, columns, self._orbitals, has_lam)
-        yield from _unless_empty(0, width, within)
+        yield from block_steps(own.blocks, columns, self._orbitals, has_lam, skips_zeros=True)
         if own.unsorts:
             yield self._sorting(order, rows, has_lam, undoes=True)
 
@@ -141,14 +141,7 @@ class BandSweep:
                     *energy_steps(terms, at.X, size),
                     PanelStep(at.DISCARD, at.X, length=size),
                 ]
-                yield from _unless_empty(start, size, steps)
-
-
-def _unless_empty(start: int, size: int, steps: Iterable[PanelStep]) -> Iterator[PanelStep]:
-    """Yield the steps behind one that skips them where psi is zero in these columns."""
-    if guarded := list(steps):
-        yield PanelStep(at.SKIP_EMPTY_BAND, at.PSI, at.PSI, len(guarded), start, 0, start + size)
-        yield from guarded
+                yield from unless_empty(_in_order(start, size), steps)
 
 
 @sealed_cache(256)

@@ -1,12 +1,13 @@
 """The steps that apply the terms within one spin to a band or a borrowed panel."""
 
 from collections.abc import Iterator, Sequence
+from math import comb
 from typing import NamedTuple
 
 import numpy as np
 
 from qshard.arithmetic.rotated import SpinBlock
-from qshard.arrays import Ints
+from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.numerics.bit_tables import bit_counts, deposit_bits
@@ -14,8 +15,11 @@ from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import members_of
 from qshard.state.strings import strings
 from qshard.sweeps.rotated.orders import Entries, reordering_signs
-from qshard.sweeps.rotated.steps import PanelStep, energy_steps, hop_step, overlap_step, turn_steps
+from qshard.sweeps.rotated.steps import PanelStep, hop_step, overlap_step, turn_steps, unless_empty
 from qshard.sweeps.rotated.weights import weights_within
+
+_FEWEST_TABLED_CORES = 2000
+"""A smaller part would not repay the threads' waits for its tables."""
 
 
 class _Part(NamedTuple):
@@ -28,12 +32,22 @@ class _Part(NamedTuple):
 
 
 def block_steps(
-    blocks: Sequence[SpinBlock], panel: Ints, orbitals: int, has_lam: bool
+    blocks: Sequence[SpinBlock],
+    panel: Ints,
+    orbitals: int,
+    has_lam: bool,
+    skips_zeros: bool = False,
 ) -> Iterator[PanelStep]:
-    """Yield the steps that add the terms of the slot PSI to LAM, or without lam to the energy."""
+    """Yield the steps that add the terms of the slot PSI to LAM, or without lam to the energy.
+
+    Where a part's hops have tables of weights, all bands take that part before the next.
+    """
     for block in blocks:
         for steps in steps_by_part(block, panel, orbitals, has_lam):
-            yield from steps
+            tabled = [step for step in steps if _has_table(step)]
+            yield from (step._replace(kind=at.FILL_TABLE) for step in tabled)
+            yield from unless_empty(np.asarray(steps[0].table), steps) if skips_zeros else steps
+            yield from (step._replace(kind=at.DROP_TABLE) for step in tabled)
 
 
 def steps_by_part(
@@ -42,6 +56,7 @@ def steps_by_part(
     """Yield the steps for each part of a panel of these strings. Parts can run side by side.
 
     `places` finds the strings of a borrowed panel, whose energy is added also if there is a lam.
+    Its hops get no tables of weights, since a round has too few panels to repay them.
     """
     moved, others = members_of(block.orbitals), members_of((1 << orbitals) - 1 - block.orbitals)
     weights = [weights_within(basis, moved, others) for basis in block.bases]
@@ -50,7 +65,7 @@ def steps_by_part(
     for electrons, spectators, entries in _parts(panel.tobytes(), moved, others):
         if electrons not in chains:
             part = strings(len(moved), electrons)
-            hops = [hop_step((at.X, at.Y), len(moved), (electrons, 0), own) for own in weights]
+            hops = list(_hops(len(moved), electrons, weights, bool(others) and places is None))
             if has_lam:
                 chains[electrons] = list(_chain(part, layers, hops, places is not None))
             else:
@@ -63,8 +78,24 @@ def steps_by_part(
             steps.append(
                 PanelStep(at.SCATTER, at.Y, at.LAM, len(entries), entries, np.ones(1), found)
             )
-            steps.append(PanelStep(at.DISCARD, at.Y, length=len(entries)))
         yield steps
+
+
+def _hops(
+    orbitals: int, electrons: int, weights: list[Floats], has_room: bool
+) -> Iterator[PanelStep]:
+    """Yield a part's hops. Their tables lie behind the part, in the panels X and Y in turn."""
+    cores, members = comb(orbitals, electrons - 1), orbitals - electrons + 1
+    is_tabled = has_room and cores >= _FEWEST_TABLED_CORES and members in at.TABLED_MEMBERS
+    size = 8 * cores * comb(members + 1, 2)
+    for number, own in enumerate(weights):
+        start = LINE * comb(orbitals, electrons) + number // 2 * size
+        place = ((at.X, at.Y)[number % 2], start, start + size) if is_tabled else (0, 0, 0)
+        yield hop_step((at.X, at.Y), orbitals, (electrons, 0), own, table_place=place)
+
+
+def _has_table(step: PanelStep) -> bool:
+    return step.kind == at.HOP and isinstance(step.table, tuple) and bool(step.table[at.TABLE_END])
 
 
 def _chain(
@@ -73,14 +104,18 @@ def _chain(
     """Turn X to the last basis, and collect the hops in Y on the way back."""
     for own in layers:
         yield from turn_steps(at.X, part, own, goes_back=False)
-    yield PanelStep(at.CLEAR, target=at.Y, length=len(part))
-    for number in reversed(range(len(hops))):
-        yield hops[number]
+    for number, hop in reversed(list(enumerate(hops))):
+        yield hop._replace(length=at.CLEARS) if hop is hops[-1] else hop
         if number:
             yield from turn_steps(at.X, part, layers[number], goes_back=True)
         else:
-            yield overlap_step((at.X, at.Y), len(part), energy=is_borrowed, lam_sum=not is_borrowed)
-            yield PanelStep(at.DISCARD, at.X, length=len(part))
+            yield overlap_step(
+                (at.Y, at.X),
+                len(part),
+                energy=is_borrowed,
+                lam_sum=not is_borrowed,
+                then=at.DISCARDED,
+            )
         yield from turn_steps(at.Y, part, layers[number], goes_back=True)
 
 
@@ -89,7 +124,8 @@ def _chain_for_energy(
 ) -> Iterator[PanelStep]:
     for own, hop in zip(layers, hops, strict=True):
         yield from turn_steps(at.X, part, own, goes_back=False)
-        yield from energy_steps([hop], at.X, len(part))
+        yield hop._replace(length=at.CLEARS)
+        yield overlap_step((at.X, at.Y), len(part), energy=1, lam_sum=0, then=at.DISCARDED)
     yield PanelStep(at.DISCARD, at.X, length=len(part))
 
 

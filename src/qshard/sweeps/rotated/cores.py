@@ -12,6 +12,9 @@ from qshard.state.strings import strings
 from qshard.sweeps.rotated.core_order import core_order, use_times
 from qshard.sweeps.rotated.orders import Entries
 
+_MOST_CORES = 48
+"""The strings that a longer chunk opens would leave L1 before its cores come to them."""
+
 
 class Cores(NamedTuple):
     """The cores of the strings that have one number of electrons."""
@@ -37,7 +40,7 @@ def cores_of(orbitals: int, electrons: int, start: int, lanes: int) -> Cores:
 
     Each weight has so many `lanes`. Consecutive cores with the same upper members form a *run*.
     The first run is the longest, and every other one's lower members are as those at its end.
-    A chunk is as much of a run as the hop takes without a jump.
+    A chunk is as much of a run as the hop takes without a jump, up to a limit.
     """
     members = orbitals - electrons + 1
     lower = at.lower_members(members)
@@ -56,7 +59,9 @@ def cores_of(orbitals: int, electrons: int, start: int, lanes: int) -> Cores:
 
     order = core_order(orbitals, electrons, is_between=lanes > 1)
     all_runs = np.searchsorted(lasts, order)
-    firsts = np.flatnonzero(np.append(True, (np.diff(order) != 1) | (np.diff(all_runs) != 0)))
+    begins = np.append(True, (np.diff(order) != 1) | (np.diff(all_runs) != 0))
+    since = np.arange(len(order)) - np.flatnonzero(begins)[begins.cumsum() - 1]
+    firsts = np.flatnonzero(since % _MOST_CORES == 0)
     ends, runs = np.append(firsts[1:], len(order)), all_runs[firsts]
     until_last = lasts[runs] - order[firsts]
     times = use_times(orbitals, electrons, order)

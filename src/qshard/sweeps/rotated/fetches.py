@@ -22,6 +22,8 @@ from qshard.sweeps.rotated.weights import steps_after
 _CORES_AHEAD = 48
 _CORES_IN_CACHE = 3000
 """A string stays in the cache while a hop takes so many cores."""
+_MOST_UNFETCHED_CORES = 12_000
+"""The panels of a shorter hop within a spin are still in L2 from their turn."""
 _HASTE = 1.1
 """The fastest pace, over the mean one."""
 
@@ -53,7 +55,8 @@ def fetches_of(
     taken = np.searchsorted(times, np.arange(slots * ends[-1]), "right") - 1  # Idle slots repeat.
     offsets = LINE * np.concatenate(wanted)[order[taken.clip(0)]].reshape(-1, slots)
     table = np.zeros((ends[-1], at.SCHEDULE_ENTRIES), np.uint32)
-    table[:, :slots] = offsets - np.concatenate(anchors)[:, None]
+    if width or ends[-1] > _MOST_UNFETCHED_CORES:
+        table[:, :slots] = offsets - np.concatenate(anchors)[:, None]
     table[:, at.STEP] = np.concatenate(steps)
     return np.split(table, ends[1:-1])
 

@@ -120,7 +120,7 @@ class Itinerary:
         for basis in reversed(self._bases):
             parts.append(Trip(self._between(rows, basis, has_lam)))
             parts.append(Trip(list(self._way_back(rows, basis, after)), by_columns=True))
-        last = *self._own_terms(has_lam), *self._keep_even(rows, after), *self._leave(after)
+        last = *self._own_terms(has_lam), *self._keep_even(rows, after), *self.leave(has_lam)
         parts.append(Trip(list(last)))
         trips: list[Trip] = []
         for part in parts:
@@ -128,17 +128,18 @@ class Itinerary:
                 trips[-1].steps.extend(part.steps)
             elif part.steps:
                 trips.append(part)
-        return [Trip(list(self._enter(before, has_lam))), *trips]
+        return [Trip(list(self._enter(has_lam, overwrites))), *trips]
 
-    def _enter(self, vectors: list[int], has_lam: bool) -> Iterator[PanelStep]:
-        width = self._width
-        for vector in vectors:
-            yield PanelStep(at.LOAD_ROWS, vector, at.X, table=self._entries)
-            yield PanelStep(at.MOVE, at.X, vector, width)
-        if at.LAM in vectors:
-            yield overlap_step((at.PSI, at.LAM), width, energy=-1, lam_sum=1)
-        elif has_lam:
-            yield PanelStep(at.CLEAR, target=at.LAM, length=width)
+    def _enter(self, has_lam: bool, overwrites: bool) -> Iterator[PanelStep]:
+        """Make the bands. Each lies over the other vector's rows, so that only one waits in X."""
+        width, load = self._width, PanelStep(at.LOAD_ROWS, at.PSI, at.X, table=self._entries)
+        if not has_lam:
+            yield from (load, PanelStep(at.MOVE, at.X, at.PSI, width))
+        elif overwrites:
+            yield from (load._replace(target=at.PSI), PanelStep(at.CLEAR, at.LAM, at.LAM, width))
+        else:
+            yield from (load, load._replace(source=at.LAM, target=at.LAM))
+            yield overlap_step((at.LAM, at.X), width, energy=-1, lam_sum=1, then=at.PSI)
 
     def _own_terms(self, has_lam: bool) -> Iterator[PanelStep]:
         """Apply the constant and the terms within the columns."""
@@ -163,12 +164,15 @@ class Itinerary:
             for group, fetches in zip(self._groups, self._fetches, strict=True)
         ]
 
-    def _leave(self, vectors: list[int]) -> Iterator[PanelStep]:
-        if at.LAM in vectors:
-            yield overlap_step((at.PSI, at.LAM), self._width, energy=1, lam_sum=-1)
-        for vector in vectors:
-            yield PanelStep(at.MOVE, vector, at.X, self._width)
-            yield PanelStep(at.STORE_ROWS, at.X, vector, table=self._entries)
+    def leave(self, has_lam: bool) -> Iterator[PanelStep]:
+        """Restore the rows. These are the last steps of the last trip."""
+        width, store = self._width, PanelStep(at.STORE_ROWS, at.X, at.PSI, table=self._entries)
+        if has_lam:
+            yield overlap_step((at.LAM, at.PSI), width, energy=1, lam_sum=-1, then=at.X)
+            yield store._replace(source=at.LAM, target=at.LAM)
+        else:
+            yield PanelStep(at.MOVE, at.PSI, at.X, width)
+        yield store
 
     def _way_out(self, rows: _MatrixRows, vectors: list[int]) -> Iterator[PanelStep]:
         turns = [

@@ -1,6 +1,7 @@
 """Packs trips into the kernel's tables, and runs them."""
 
 from collections.abc import Iterator, Sequence
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -56,6 +57,14 @@ def _pipelined(trip: Trip) -> Iterator[Trip]:
         yield trip._replace(steps=steps)
 
 
+def _at_tables(trip: Trip) -> Iterator[Trip]:
+    """Cut a trip so that all threads fill tables of weights, and later drop them, by themselves."""
+    kinds = at.FILL_TABLE, at.DROP_TABLE
+    pieces = groupby(trip.steps, lambda step: step.kind if step.kind in kinds else None)
+    for number, (_, steps) in enumerate(pieces):
+        yield trip._replace(steps=list(steps), waits=trip.waits or number > 0)
+
+
 @sealed_cache(256)
 def _ticket_bounds(items: int, threads: int) -> Ints:
     """Cut a trip into tickets that shrink towards its end, so that threads finish together."""
@@ -71,7 +80,7 @@ class TripProgram:
 
     def __init__(self, trips: Sequence[Trip]) -> None:
         self._tables = TablesWithAddresses()
-        trips = [part for trip in trips for part in _pipelined(trip)]
+        trips = [piece for trip in trips for part in _pipelined(trip) for piece in _at_tables(part)]
         steps = [step for trip in trips for step in trip.steps]
         self._sums = measured_sums(steps)
         rows = [list(map(self._word, step)) for step in steps]

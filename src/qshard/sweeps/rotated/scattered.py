@@ -39,7 +39,7 @@ class ScatteredRows:
         by_range = [rows.row_strings for rows in self._ranges]
         by_lane = np.concatenate([padded(rows) for rows in by_range])
         entry, *middle, last = stop.itinerary.trips(by_lane, has_lam, overwrites, by_range)
-        restoring = 2 * (1 + has_lam)  # Each vector's band is moved aside, and stored as rows.
+        restoring = len(list(stop.itinerary.leave(has_lam)))
         self._entry = TripProgram([entry])
         self._middle = TripProgram([*middle, Trip(last.steps[:-restoring])])
         self._exit = TripProgram([Trip(last.steps[-restoring:])])

@@ -56,10 +56,12 @@ def hop_step(
     group: tuple[int, int],
     within: Floats | None,
     fetches: Entries | None = None,
+    table_place: tuple[int, int, int] = (0, 0, 0),
 ) -> PanelStep:
     """Return the step that adds a hop of the first slot to the second.
 
     Without weights `within` it takes the lanes' weights, and needs its band's table of `fetches`.
+    With them, it may have a slot, a start and an end for a table of each core's weights.
     """
     cores = cores_of(orbitals, *group, LANES if within is None else 1)
     if fetches is None:
@@ -72,13 +74,26 @@ def hop_step(
     )
     tables = cores.chunks, cores.lower, cores.upper, cores.opened, cores.closed, fetches
     weights, first_core = 0 if within is None else within, (1 << group[0] - 1) - 1
-    return PanelStep(at.HOP, *slots, 0, sizes + tables, weights, first_core)
+    return PanelStep(at.HOP, *slots, 0, sizes + tables + table_place, weights, first_core)
 
 
-def overlap_step(slots: tuple[int, int], length: int, *, energy: int, lam_sum: float) -> PanelStep:
-    """Return the step that adds these multiples of an overlap to the energy and to lam's sum."""
+def overlap_step(
+    slots: tuple[int, int], length: int, *, energy: int, lam_sum: float, then: int = at.STAYS
+) -> PanelStep:
+    """Return the step that adds these multiples of an overlap to the energy and to lam's sum.
+
+    The second slot is `then` left as it is, discarded, or moved to another slot.
+    """
     factor = np.array([lam_sum], float) if lam_sum else 0
-    return PanelStep(at.OVERLAP, *slots, length, weights=factor, detail=energy)
+    return PanelStep(at.OVERLAP, *slots, length, then, factor, energy)
+
+
+def unless_empty(entries: Entries, steps: Iterable[PanelStep]) -> list[PanelStep]:
+    """Put the steps behind one that skips them where psi is zero in the listed strings."""
+    if not (guarded := list(steps)):
+        return []
+    skip = PanelStep(at.SKIP_EMPTY_BAND, at.PSI, at.PSI, len(guarded), entries, 0, len(entries))
+    return [skip, *guarded]
 
 
 def noting_overlap(hops: Iterable[PanelStep]) -> list[PanelStep]:
@@ -94,7 +109,7 @@ def constant_steps(slots: tuple[int, int], entries: Entries, constant: Floats) -
     source, target = slots
     steps = [PanelStep(at.SCATTER, source, target, len(entries), entries, constant)]
     if target == at.LAM:
-        steps.append(PanelStep(at.OVERLAP, source, source, len(entries), weights=constant))
+        steps.append(PanelStep(at.OVERLAP, source, source, len(entries), at.STAYS, constant))
     return steps
 
 
@@ -103,6 +118,5 @@ def energy_steps(hops: Sequence[PanelStep], source: int, length: int) -> list[Pa
     return [
         PanelStep(at.CLEAR, target=at.Y, length=length),
         *hops,
-        overlap_step((source, at.Y), length, energy=1, lam_sum=0),
-        PanelStep(at.DISCARD, at.Y, length=length),
+        overlap_step((source, at.Y), length, energy=1, lam_sum=0, then=at.DISCARDED),
     ]

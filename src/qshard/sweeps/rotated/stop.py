@@ -20,6 +20,10 @@ from qshard.sweeps.rotated.program import TripProgram
 from qshard.sweeps.sector.borrowing import team_memory
 from qshard.sweeps.workspace import Workspace
 
+_SKEW_DOUBLES, _LEAST_SKEWED_WIDTH = 11 * LANES, 900
+"""lam's bands start so much later than psi's. A processor holds up a load after a store to the same
+place in another page, and a hop loads from psi where it has just stored to lam."""
+
 
 class StringMatrix(NamedTuple):
     """Real amplitudes that lie row after row, from the same offset in both vectors."""
@@ -72,30 +76,33 @@ class RotatedStop:
         """Yield the kernel's words for a matrix and its bands' addresses, for all of its trips."""
         height, width = len(matrix.row_strings), self.width
         items = np.zeros((2, -(-height // LANES)), np.int64)
-        heads = np.zeros((items.shape[1], 2, LANES))[..., :width]
+        skew = _SKEW_DOUBLES if width >= _LEAST_SKEWED_WIDTH else 0
+        covered = skew + LANES
+        heads = np.zeros((items.shape[1], 2, covered))[..., :width]
         held = [
             vector[matrix.offset :][: height * width].reshape(height, width)
             for vector in (work.psi, work.lam)
             if vector is not None
         ]
         for slot, rows in enumerate(held):
-            items[slot] = _band_addresses(rows, spare_bands[slot])
-            heads[:, slot] = rows[::LANES, :LANES]
+            items[slot] = _band_addresses(held[-1 - slot], spare_bands[slot], slot * skew)
+            heads[:, slot] = rows[::LANES, :covered]
         with unchanged("signs of a pass", padded(matrix.sign_masks)) as masks:
             addresses = [array.ctypes.data for array in (masks, self._columns, heads)]
-            words = np.array([held[0].ctypes.data, held[-1].ctypes.data, height, width, *addresses])
-            yield words, items
+            starts = held[0].ctypes.data, held[-1].ctypes.data
+            yield np.array([*starts, height, width, *addresses, covered]), items
         for slot, rows in enumerate(held):
-            rows[::LANES, :LANES] = heads[:, slot]
+            rows[::LANES, :covered] = heads[:, slot]
 
 
-def _band_addresses(rows: Floats, spare_band: Floats) -> Ints:
-    """Place each band over its own rows, but the last, which may lack some, in spare memory.
+def _band_addresses(rows: Floats, spare_band: Floats, skew: int) -> Ints:
+    """Place a band over each 8 of these rows, but the last, which may lack some, in spare memory.
 
-    That leaves room to start the others on a cache line. Each then reaches into the next rows.
+    That leaves room to start the others on a cache line, and `skew` doubles further on. Each then
+    reaches into the next rows.
     """
     start, width = rows.ctypes.data, rows.shape[1]
-    shift = -start % LINE if width >= LANES else 0
+    shift = 8 * skew + -start % LINE if width >= LANES else 0
     addresses: Ints = start + shift + 8 * width * np.arange(0, len(rows), LANES)
     addresses[-1] = spare_band.ctypes.data
     return addresses
