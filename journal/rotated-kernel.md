@@ -145,6 +145,95 @@ Neither the sum of lam nor the digest of psi survives a turn. Both are taken in 
 and subtracts those that it replaces. psi's own checksum takes 6 operations a vector, which we counted at half a hop for each basis, so this one is a plain
 integer sum. It finds any one changed value, but not two flips of the same bit that cancel within one stop. It costs 1 in a hop.
 
+## Real full-size shards
+
+**Problem.** On real shards release 0.4.1 took six times its multiply-adds, and hops alone three times. We wanted 1.35 times its speed, with its bits. Times in this section are
+nanoseconds of one thread for each *double*. Unless a table says otherwise, the machine was the shared Emerald Rapids, with four threads and other work on its other cores.
+
+### Why a hop takes three times its multiply-adds
+
+There were no hardware counters. We timed one chunk of 11 members in samples of 0.1 ms, with variants in turn. The samples fell into two sharp groups, as did those of a loop of no-ops, whose rate halves.
+So we take the slow group for a core whose second hardware thread is busy. Medians of long runs had blurred the two, and with them every gain under 10%.
+
+| Release 0.4.1, one core of 121 multiply-adds | ns | Factor |
+| --- | --- | --- |
+| The multiply-adds alone | 23 | |
+| With 133 loads, of which a cycle takes about two, and members in L2 | 33 to 37 | 1.5 |
+| psi and lam at the same place in their pages | | 1.06 |
+| The second hardware thread busy | 50 to 57 | 1.5 |
+| Bands in memory, and the balance | 64 | 1.2 |
+
+Our wrong guesses: leaving out all stores gained 3 to 5%, so neither forwarding nor chance aliasing is the cause. Nor is the length of the loop, since long and short test loops issued alike. We did not isolate the TLB.
+
+### Each change
+
+| Change | Measured on | Gain |
+| --- | --- | --- |
+| Each term notes its own change of the overlap, and a hop does so as it opens and closes strings | A stop | Overlaps fall from 57 to 14. Hops between the spins take 1.06 longer |
+| Pairs by ascending i + j | A chunk | 1.07 |
+| The lanes' weights with upper members at fixed places: 29 scalar loads for 45 | A chunk | 1.05 more, but both only 1.04 in a whole hop |
+| A register for the start of those places, in place of long displacements | A hop between | 1.02 |
+| Chunks of at most 32 to 64 cores, whose opened strings stay in L1 | A hop between | 1.03 |
+| Prefetches between the products | A hop between | 1.025 |
+| lam's bands start 11 lines later | A hop between | 1.04 |
+| No prefetches while the panels fit L2 | A hop within | 1.03 to 1.05 |
+| A table of each core's weights, with its lines prefetched into L1 between the products | A hop within | 1.37, or 1.24 without those prefetches |
+| The same in a stop of 57 bands, with the changes above and with filling the table | Hops within | 67 to 55 |
+| Bands in the other vector's memory. The one copy that is left also takes the overlap | A stop | Moves and overlaps fall from 31 to 16 |
+| A chain's first hop clears, and its overlap and scatter discard | A stop | 4 less |
+
+The table needs all bands to take one part before the next, so a trip is cut wherever one is filled or dropped. Its bits enter the balance. It lies in scratch memory that parts leave free,
+so an uncut block gets none: it would take 20 to 50 MB more.
+
+| No gain | Result |
+| --- | --- |
+| Loading members or weights earlier, or prefetching members into L1 | 0.93 to 1.01 |
+| One register for a member's row and column, by a scaled index | 1.02, for another table |
+| Stepping into a second triangle between the products | 1.04, against the table's 1.37 |
+| Storing long bands past the caches | Loading rows 1.5 less, storing them as much more |
+| Two vectors of lanes for each weight | Not built: two panels already fill L2 |
+| Small tables by the lowest 7 orbitals, completed by permutations | Counted at 14 ns a core, as much as stepping |
+
+### Result
+
+A virtual AMD EPYC with AVX2 ran `benchmarks/rotated_shard.py` on 32 threads, with the plans of 0.4.1 and in turn with it. That machine drifts, and memory bounds it.
+The first two rows include runs compiled for Haswell.
+
+| Shard | Release 0.4.1 | Now | Gain in each pair |
+| --- | --- | --- | --- |
+| `uccsd-40` on 32 ranks | 1,362, 1,269, 1,318, 1,210, 1,052 | 973, 944, 938, 892, 803 | 1.31 to 1.41 |
+| `su2-linear-38` on 512 | 1,106, 1,157, 995, 961 | 974, 812, 819, 829 | 1.14 to 1.42, median 1.19 |
+| `uccsd-36` on 8 | 910, 906, 792 | 711, 614, 628 | 1.26 to 1.48 |
+| `uccsd-32` | 319, 342, 287 | 319, 282, 261 | 1.00 to 1.21 |
+| `uccsd-28` | 301, 325, 273 | 302, 261, 260 | 1.00 to 1.25 |
+| `su2-linear-28` | 303, 340, 265 | 264, 251, 231 | 1.15 to 1.35 |
+
+With AVX-512 we timed only the stops of `uccsd-40` on 64 ranks, with their full width and 455 rows. They gained 1.23, so the target is missed there, as it is on the full vector.
+
+| Those stops | Release 0.4.1 | Now | Roofline | Times that |
+| --- | --- | --- | --- | --- |
+| Hops between the spins | 155 | 147 | 47, multiply-adds | 3.1 |
+| Hops within a spin, and their tables | 67 | 55 | 16, multiply-adds | 3.4 |
+| Layers | 61 | 63 | 33, L2 | 1.9 |
+| Columns in and out | 37 | 39 | 24, memory | 1.6 |
+| Making bands, and overlaps | 102 | 39 | 9, memory | 4.3 |
+| Blocks' copies | 17 | 14 | 5, memory | 2.8 |
+| All | 440 | 358 | 134 | 2.7 |
+
+### The rates are still too low
+
+The planner's rates give 239 for the shard of `uccsd-40` on 32 ranks, and 330 for that of `su2-linear-38`. On the Emerald Rapids, release 0.4.1 took 488 where they give 254, for `uccsd-40` on 64 ranks.
+Dividing each kind of step's time by its count gives the rates of 0.4.1, and the table above scales them to the present kernel. They are not yet in use, since they would change which plans are chosen.
+
+| Kind of work | Planned | Release 0.4.1 | Now |
+| --- | --- | --- | --- |
+| `rotated ends` | 1.2 | 3.4 | 2.4 |
+| `rotated trips` | 0.9 | 1.05 | 1.05 |
+| `rotated layers`, with blocks' copies | 0.25 | 0.38 | 0.37 |
+| `rotated products` | 0.025 | 0.075 | 0.055 |
+| `rotated own products` | 0.031 | 0.064 | 0.05 |
+| `uccsd-40` on 32 ranks, a **forecast** | 239 | 453 | 378 |
+
 ## Not built
 
 | Idea | Counted |
