@@ -122,6 +122,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [busy-links.md](busy-links.md) | Why limited links idled, and what keeps them busy |
 | | [busy-wire.md](busy-wire.md) | Where the link still idles, the order of peers, and stops in slices |
 | | [late-terms.md](late-terms.md) | Lowering the floor of a sharded step |
+| | [kept-states.md](kept-states.md) | Keeping psi for the adjoint, and spare memory |
 | | [narrowing.md](narrowing.md) | Exponent bits that need not travel |
 | | [excursions.md](excursions.md) | Excursions: only the overflow pays for a lost rank |
 | | [launch.md](launch.md) | Launching on 512 machines |

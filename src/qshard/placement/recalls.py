@@ -37,7 +37,7 @@ from qshard.placement.timing import Workload
 from qshard.state.layout import Layout, conditions_at
 
 _LONGEST_REPLAYS = 0.0, 3.0, 6.0, 12.0, math.inf
-"""In nanoseconds a double. The first with which all groups fit is taken, or else the last."""
+"""In nanoseconds a double. Shorter replays need more copies."""
 _MARGIN = 1.02
 """The count of the amplitudes that meet a parity is an estimate."""
 
@@ -57,10 +57,7 @@ def with_recalls(plan: Plan, placement: Placement, spare_bytes: int) -> Placemen
     if not plan.has_marks:
         return placement
     forward, room = ForwardSweep(plan, placement), spare_bytes // 8
-    options = map(forward.groups, _LONGEST_REPLAYS)
-    fitting = (groups for groups in options if sum(group.doubles for group in groups) <= room)
-    groups = next(fitting, None) or forward.groups(_LONGEST_REPLAYS[-1])
-    adjoint = _AdjointSweep(forward, groups, room)
+    adjoint = _AdjointSweep(forward, _groups_for(forward, room), room)
     phases = {
         "forward": forward.with_upkeep(adjoint.first_items),
         "backward": dict(adjoint.expansions(placement.phases["backward"].actions)),
@@ -68,6 +65,17 @@ def with_recalls(plan: Plan, placement: Placement, spare_bytes: int) -> Placemen
     spelt = {name: replace(placement.phases[name], expansions=own) for name, own in phases.items()}
     taken = placement.spare_bytes + 8 * adjoint.most_doubles
     return replace(placement, phases=placement.phases | spelt, spare_bytes=taken)
+
+
+def _groups_for(forward: "ForwardSweep", room: int) -> list[_Group]:
+    """Take the finest groups that all fit, or else the coarsest of which each fits by itself."""
+    options = []
+    for groups in map(forward.groups, _LONGEST_REPLAYS):
+        if sum(group.doubles for group in groups) <= room:
+            return groups
+        options.append(groups)
+    fitting = (groups for groups in options[::-1] if max(own.doubles for own in groups) <= room)
+    return next(fitting, options[0])
 
 
 class ForwardSweep:
