@@ -78,6 +78,9 @@ OPTIMIZER = {
     "gradient_tolerance": 1.0,
     "energy_tolerance": 1.0,
     "patience": 1,
+    "metric_shift": 0.1,
+    "metric_tolerance": 0.1,
+    "metric_products": 1,
 }
 LIMITS = {"max_angles": 1, "pool_gradient": 1.0, "pool_gain": 1.0, "batch": 1}
 ANSATZ = {
@@ -101,12 +104,13 @@ OF_RUNS = {"steps": [300], "save_state": ["never"], "on_step": [lambda *_: None]
 OF_RUNS["warm_start"] = ["other"]
 OF_TRAININGS = OF_RUNS | {"optimizer": one_by_one(OPTIMIZER), "penalties": one_by_one(PENALTIES)}
 OF_TRAININGS["steps"] = [4]
+LOSS = qshard.Loss(MOLECULE, variance=1e-3)
 DETERMINANTS = [{"20000": 0.8, "02000": -0.6}]
 COMMANDS = {
     "train": (
         {"circuit": CIRCUIT, "hamiltonian": MOLECULE, "params": PARAMS, "steps": 3},
         OF_TRAININGS
-        | {"circuit": [TURNED], "hamiltonian": SYSTEMS, "params": [PARAMS + 1e-8]}
+        | {"circuit": [TURNED], "hamiltonian": [*SYSTEMS, LOSS], "params": [PARAMS + 1e-8]}
         | {"spin_order": ["blocked"], "determinants": DETERMINANTS, "detach": [True]}
         | {"pool": [["X0 Y2"]], "limits": one_by_one(LIMITS)},
     ),
@@ -195,8 +199,9 @@ def test_every_input_and_option_has_a_case():
 
 def test_every_field_of_a_problem_is_compared_or_cannot_differ():
     compared = "circuit hamiltonian notes orbital_space space search count conserved penalty"
-    compared += " tolerances"
+    compared += " tolerances loss evolution"
     derived = "adaptation starts unit diagonal level known penalty_weight spin_squared"
     idle = "observables density_matrices bra is_transition orbitals is_warm measures_leaving"
+    idle += " has_variance"
     fields = {*Problem.__struct_fields__, *EigenSearch.__struct_fields__}
     assert fields == {*f"{compared} {derived} {idle}".split()}

@@ -115,6 +115,14 @@ def test_the_forecast_has_the_vectors_and_the_cost_of_time():
     assert half_width < forecast.steps_per_unit_time < 1.5 * half_width
 
 
+def test_a_determinant_evolves_in_the_sector_of_its_spins():
+    water, builder = qshard.load_molecule("h2o"), qshard.CircuitBuilder(12)
+    for qubit in range(8):
+        builder.x(qubit)
+    forecast = qshard.plan(builder.build(), water, evolve=True, ranks=1)
+    assert 2.35 < forecast.steps_per_unit_time < 3 * 2.35  # By PySCF's dense matrix.
+
+
 @pytest.mark.parametrize(
     ("changes", "message"),
     [

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from qshard.cli.losses import LossOptions
 from qshard.cli.planning import HardwareOptions, plan
 from qshard.errors import InputError
 from qshard.forecast.churn import forecast_churn
@@ -74,7 +75,8 @@ def test_impossible_losses_are_refused(wrong):
 )
 def test_the_command_gives_the_advice(tmp_path, capsys, given, said):
     (circuit := tmp_path / "c.qasm").write_text('OPENQASM 2.0;include "qelib1.inc";qreg q[12];h q;')
-    plan(circuit, ranks=4, steps=10, hardware=HardwareOptions(ranks_per_machine=2, **given))
+    machines = HardwareOptions(ranks_per_machine=2, **given)
+    plan(circuit, ranks=4, steps=10, loss=LossOptions(), hardware=machines)
     assert said in capsys.readouterr().out
 
 

@@ -10,7 +10,7 @@ from qshard.arithmetic.plan import Plan, PlannedLoss, target_phase
 from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.angles import Rules
-from qshard.compiler.lowering.conservation import conserved_sets
+from qshard.compiler.lowering.conservation import conserved_sets, spin_up_masks
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.planner import Planner, plan_for
@@ -98,7 +98,13 @@ class LossPlanner(Planner):
         yield (joint := self._joint)
         moves = _flipping(echelon_form(self._hamiltonian_flips))
         yield (joint := replace(joint, operations=(*joint.operations, *moves)))
-        yield replace(joint, conserved=(sum(joint.conserved),))
+        counted = sum(joint.conserved)
+        for up in spin_up_masks(
+            (1 << joint.qubits) - 1
+        ):  # As from a determinant, which counts more.
+            if all(mask & up in (0, mask) for mask in joint.conserved):
+                yield replace(joint, conserved=tuple(filter(None, (counted & up, counted & ~up))))
+        yield replace(joint, conserved=(counted,))
 
     def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own
