@@ -24,4 +24,7 @@ patterns traded one error for the other.
 So [the patterns are gone](../prose-in-inputs.md). A word for another unit is refused wherever it stands, until the line `# unit=radians` settles it.
 A `unit` key beside `params` in JSON or `.npz` had been skipped, and is refused too.
 
+**Independent attempt** (by a model) on the rules for other languages and changed values. JSON with "Winkel in Grad" or "multiplied by 1000" was still read. Sound files were refused:
+"lr halved", and above a value beyond 4π "in rad", "optimised parameters" or the header "index value". Those are mended in `tests/formats/test_parameter_labels.py`. One unknown word alone above large values still passes.
+
 **Test.** `tests/formats/test_parameter_names.py::test_a_word_for_another_unit_is_refused_until_a_key_settles_it`

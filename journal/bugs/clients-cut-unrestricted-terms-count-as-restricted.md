@@ -27,3 +27,6 @@ In an independent attempt on that, by a model, none of 600 molecular cases chang
 Two ways to "restricted" were still open under a penalty: it could cancel one repulsion, or outweigh them where no term moved two electrons. Both were read as a model's terms. Of 3,060 unrestricted cases
 (15 molecules, 17 weights, six cuts, before or after the penalty) 483 took them, and none does now. A penalty is known by like spins that all repel, in terms that keep each spin's parity.
 Where it has removed the evidence the orbitals count as unrestricted. That gives each spin's matrices, which are right in either case, no S², and a refusal of correlations that names `--restricted`.
+
+A further attempt, by a model, tried a penalty on S², which lowers (pp|pp). At weights of 0.1 to 0.5 five restricted molecules of five broke the inequality and lost their S², unlike in 0.4.1. Heavier ones made unrestricted terms look like a model's.
+The inequality now decides only where some two orbitals do not swap their spins (`test_a_penalty_on_the_total_spin_changes_no_verdict`). Two restricted orbitals under qshard's form of that penalty count as unrestricted.

@@ -17,5 +17,6 @@ The name of a part or of another molecule, as in "ammonium charge=1" above glyci
 
 **Independent attempt.** The first fix kept the lists, and added a limit of three words. A model then got "ignore units=bohr", "ligands charge=-2" and
 "TODO try charge=1 mult=2" obeyed, and replaced both by the present list.
+A later attempt, by a model, found that counting atoms refused "protonated water dimer", and took "SCF" for a formula, while "nh4" and "NH4+.xyz" passed as labels. All are mended.
 
 **Test.** `tests/chemistry/test_xyz_comments.py`

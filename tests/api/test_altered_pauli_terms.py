@@ -6,6 +6,7 @@ from pyscf import gto
 
 import qshard
 from qshard.chemistry import jordan_wigner
+from qshard.chemistry.operators import spin_squared_operator
 from qshard.compiler.repulsion import is_unrestricted_molecule
 
 ALTERATIONS = ["none", "cut at 1e-3", "cut at 1e-4", "3 decimals", "4 decimals", "penalty"]
@@ -99,6 +100,15 @@ def test_no_penalty_and_cut_together_make_orbitals_look_shared(atoms, spacing, c
         kept = np.where(abs(whole.coefficients) > cut, whole.coefficients, 0)
         left = qshard.PauliSum.from_masks(whole.x, whole.z, kept)
         assert is_unrestricted_molecule(left, atoms, "interleaved"), weight
+
+
+@pytest.mark.parametrize("order", ["interleaved", "blocked"])
+@pytest.mark.parametrize("weight", [0.1, 0.3, 0.5, 3.0])
+def test_a_penalty_on_the_total_spin_changes_no_verdict(weight, order):
+    for molecule in qshard.load_molecule("lih"), *(unrestricted_chain(k, 2.0) for k in (2, 3, 4)):
+        count = molecule.orbitals
+        terms = jordan_wigner(molecule, order) + weight * spin_squared_operator(count, order)
+        assert is_unrestricted_molecule(terms, count, order) != molecule.restricted
 
 
 def test_unrestricted_terms_give_no_total_spin(cluster):

@@ -172,6 +172,9 @@ GLYCINE = "N C C O O H H H H H"
     [
         *((GLYCINE, name) for name in ("ammonium", "NH4+", "CH3NO2", "acetate", "benzonitrile")),
         *(("O H H", name) for name in ("ammonia", "NH3", "H2O2", "hydrogen peroxide", "LiH")),
+        *((GLYCINE, name) for name in ("nh4", "NH4+.xyz", "NH4_opt", "ammonium dimer")),
+        ("O H H O H H", "water"),
+        ("O H H O H H", "H2O trimer"),
         *(("C C H H", name) for name in ("ethylene", "CH", "C2H6")),
         *(("Li H", "sodium hydride"), ("Li H", "lithium fluoride"), ("O O", "O3")),
     ],
@@ -181,6 +184,20 @@ def test_a_key_beside_another_molecules_name_is_refused(atoms, name, keys):
     rows = [f"{symbol} 0 0 {k}" for k, symbol in enumerate(atoms.split())]
     with pytest.raises(InputError, match="--charge"):
         parse_geometry("\n".join([str(len(rows)), f"{name} {keys}", *rows]), spin=1)
+
+
+@pytest.mark.parametrize(
+    ("atoms", "name"),
+    [
+        *(("O H H O H H", name) for name in ("water dimer", "H2O dimer", "water cluster")),
+        ("O H H O H H H", "protonated water dimer"),
+        *(("O H H", name) for name in ("H2O SCF", "H2O FCI", "H2O HF", "h2o cc2", "H2O_opt.xyz")),
+    ],
+)
+def test_a_key_counts_beside_a_cluster_s_name_or_a_method(atoms, name):
+    rows = [f"{symbol} 0 0 {k}" for k, symbol in enumerate(atoms.split())]
+    comment = f"{name} charge=1 mult={1 if 'protonated' in name else 2} units=bohr"
+    assert parse_geometry("\n".join([str(len(rows)), comment, *rows])).charge == 1
 
 
 def test_the_formula_of_a_part_is_no_name():

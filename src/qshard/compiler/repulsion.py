@@ -36,19 +36,20 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
     qubits, energies = qubit_map(orbitals, spin_order), pair_energies(operator, 2 * orbitals)
     repulsions = energies[np.ix_(*qubits)]
     meet = abs(repulsions) > _PRINTED_ROUNDING  # A cut takes that of distant orbitals away.
-    repel = (repulsions >= 0).all() and meet.any(axis=1).all()
+    flips = _may_hold_spin_squared(operator, energies, qubits)
+    repel = flips or ((repulsions >= 0).all() and meet.any(axis=1).all())
     moves_two = (np.bitwise_count(operator.x) == 4).any()
     is_penalised = _shows_a_penalty(operator, energies, qubits)
     if operator.qubits > 2 * orbitals or not (repel or is_penalised):
         return False
-    if _densities_differ(energies, qubits):
+    if (densities_differ := _densities_differ(energies, qubits)) and not flips:
         return True
     if not meet.all():  # A penalty has then cancelled a repulsion, and with it the evidence.
-        return is_penalised
+        return is_penalised or densities_differ
     integrals = _integrals(operator, qubits)
     spoiled = integrals.rest.x  # Cutting or rounding leaves a few groups of terms no integral.
     if not (spoiled.all() and len(spoiled) <= _MOST_SPOILED * len(operator.x)):
-        return False
+        return densities_differ
     if len(spoiled):
         pairs = np.bitwise_xor.outer(*[1 << np.arange(qubits.size)] * 2)
         integrals.two_body[:, np.isin(np.bitwise_xor.outer(pairs, pairs), spoiled)] = np.nan
@@ -63,6 +64,17 @@ def is_unrestricted_molecule(operator: PauliSum, orbitals: int, spin_order: Spin
         paired[0] -= paired[0, 0, 0, 1, 0, 1] * (same - same.swapaxes(2, 3))  # As Sz squared adds.
     is_unpaired = moves_two and abs(paired).max() > tolerance  # A cut may have taken the exchange.
     return bool(abs(exchanged).max() > _CONVERGED or is_unpaired)
+
+
+def _may_hold_spin_squared(operator: PauliSum, energies: Floats, qubits: Ints) -> bool:
+    """Tell whether every two orbitals swap their spins, and repel where those are alike.
+
+    A penalty on S^2 leaves that so, while it may make unlike spins attract.
+    """
+    both, pairs = (1 << qubits).sum(axis=0), np.triu_indices(qubits.shape[1], 1)
+    swaps = np.isin(np.add.outer(both, both)[pairs], operator.x)
+    repel = all((energies[np.ix_(spin, spin)][pairs] > 0).all() for spin in qubits)
+    return bool(len(swaps) and swaps.all() and repel)
 
 
 def _shows_a_penalty(operator: PauliSum, energies: Floats, qubits: Ints) -> bool:

@@ -26,7 +26,7 @@ NO_UNIT_OF_ANGLES = re.compile(
 """Beside `RADIANS`, a key `unit` may only have these."""
 
 _DEGREES = {"deg", "degs", "degree", "degrees", "°", "º", "˚"}
-_DEGREES |= {"grados", "gradi", "graus", "graden", "grader", "stopniach", "derece"}
+_DEGREES |= {"grados", "gradi", "graus", "graden", "grader", "stopniach", "stopnie", "derece"}
 _OTHER_UNITS = _DEGREES | {"pi", "π", "turns", "halfturns", "revolutions", "gradians"}
 _OTHER_UNITS |= {"mrad", "milliradian", "milliradians", "arcmin", "arcsec"}
 _UNIT_KEY = re.compile(r"(?im)^[ \t]*#[ \t]*units? *[=:] *(?:rad|radians?|as-is)[ \t,;]*$")
@@ -35,11 +35,20 @@ _NO_UNIT = re.compile(r"(?i)\[ *(?:0|-pi|-π), *(?:2[ *]?)?(?:pi|π) *[\])]|\bof
 _CHANGE = re.compile(
     r"(?i)\b(?:(?:scaled|multiplied|divided) by|(?:times|units of) \d\S*|halved|doubled|negated"
     r"|half[ -]angles?|(?:opposite|flipped|inverted|reversed?) (?:signs?|order)|signs? flipped"
-    r"|reversed|backwards|last to first|in (?:percent|thousandths|hundredths|millionths|grad)"
-    r"|degrés|bogenminuten|градус\w*)\b|[(\[]grad[)\]]"
-    r"|(?<!\w)[x\u00d7*] ?1(?:00+|e-?\d+)\b|[(\uff08]度"
+    r"|reversed|backwards|last to first|in (?:percent|thousandths|hundredths|millionths)"
+    r"|(?:in |winkel\W+)grad(?! norm)|gradma(?:ß|ss)|degr[eé]s|bogenminuten|градус\w*)\b"
+    r"|[(\[]grad[)\]]|(?<!\w)(?<!\d )[x\u00d7*] ?1(?:00+|e-?\d+)\b|(?<!\w)度(?!\w)"
 )
 """Says that the values are not the inputs as they stand, or names degrees in another language."""
+_OTHER_SUBJECT = re.compile(
+    r"(?i)(?<![a-z])(?:lr|learning[ _]rate|step[ _]size|schedule|tolerance|energy|energies|loss)"
+    r"(?: is| was| are| were| in)?\W+$"
+)
+_PLAIN_WORDS = re.compile(
+    r"(?i)\b(?:param(?:eter)?s?|angles?|values?|names?|index|optimi[sz]ed|optimal|trained|best"
+    r"|final|initial|converged|qaoa|vqe|circuit|run|steps?|the|of|for|from|after|at)\b"
+)
+_IN_RADIANS = re.compile(r"(?i)(?!.*\bnot\b).*\brad(?:ians?)?\b")
 _TWO_WORDS = re.compile(r"(?<![\w.])([^\W\d_]{2,})[^\w=:,;]+[^\W\d_]{2,}(?![\w\[]| *[=:])")
 _LARGEST_ANGLE = 4 * math.pi
 _WORD = re.compile(r"[\w\[\].°˚-]+")
@@ -64,11 +73,19 @@ def has_other_unit(text: str) -> bool:
     return not _OTHER_UNITS.isdisjoint(lower_words(_NO_UNIT.sub(" ", text)))
 
 
+def stated_change(text: str) -> re.Match[str] | None:
+    """Find words for a change of the values, but not for one of the learning rate and the like."""
+    changes = _CHANGE.finditer(text)
+    return next(
+        (x for x in changes if not _OTHER_SUBJECT.search(text, x.start() - 40, x.start())), None
+    )
+
+
 def refuse_other_units(text: str, path: FilePath, names: ParameterNames) -> None:
     """Refuse text that has a word for another unit than radians, whatever it says of that unit."""
     if _UNIT_KEY.search(text):
         return
-    if (change := _CHANGE.search(text)) and names.first_place(change[0]) is None:
+    if (change := stated_change(text)) and names.first_place(change[0]) is None:
         raise _unclear_unit(path, 1 + text.count("\n", 0, change.start()), change[0])
     if not (has_other_unit(text) or _KEY.search(text)):
         return
@@ -91,8 +108,10 @@ def refuse_prose_above_large_values(
     if _takes_degrees(names):
         return
     for number, line in enumerate(text.split("\n"), 1):
-        words = _TWO_WORDS.search(line)
-        if words and names.first_place(words[1]) is None and "radian" not in line.lower():
+        if not (words := _TWO_WORDS.search(line)) or _IN_RADIANS.match(line):
+            continue
+        has_other_words = any(map(str.isalpha, _PLAIN_WORDS.sub("", line)))
+        if has_other_words and names.first_place(words[1]) is None:
             raise _unclear_unit(path, number, line[words.start() :].strip())
 
 

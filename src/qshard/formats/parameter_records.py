@@ -14,6 +14,7 @@ from qshard.formats.parameter_comments import (
     SCALE,
     has_other_unit,
     lower_words,
+    stated_change,
 )
 from qshard.formats.parameter_mentions import InputMentions
 from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
@@ -219,6 +220,7 @@ def _refuse_other_units(
         words = [] if isinstance(value, Mapping) else _words_in(value)
         prose = " ".join(word for word in words if names.first_place(word) is None)
         has_word = has_other_unit(prose) and (not isinstance(value, str) or has_other_unit(value))
+        has_word |= bool(isinstance(value, str) and prose and stated_change(f"{key} {value}"))
         is_own = has_other_unit(key) or re.match(r"(?i)angle|param|rad", key) or (key, value) in own
         is_stated = is_own and _states_other_unit(key, value)
         if is_stated or (has_word and not is_settled):
