@@ -248,7 +248,7 @@ class Judge:
         run.seatings += [machines] if machines else []
         if audit.step > before.audit.step:
             self._world.counts["passed audit"] += 1
-            is_alone = all(len(machines) == 1 for machines in run.seatings)
+            is_alone = {len(machines) for machines in run.seatings} == {1}
             is_repeated = audit.step == step and (len({*run.seatings}) > 1 or is_alone)
             self._require(is_repeated, f"{run.name} passed an audit in the seats of its step")
         is_open = entry.activity.state == "done" and audit.deferred

@@ -63,6 +63,7 @@ def test_saved_positions_and_ready_spares_break_no_promise():
     assert not {seed: found.problems for seed, found in outcomes.items() if found.problems}
     counts = sum((found.counts for found in outcomes.values()), Counter())
     assert counts["restored position"] >= 10 and counts["lost position"] and counts["ready spare"]
+    assert counts["checked position"] >= 10
 
 
 def test_changes_that_meet_handovers_and_positions_break_no_promise():
