@@ -56,7 +56,8 @@ Eight snapshots are the most, since machines that leave more often than once in 
 ## One machine, and other stages
 
 A lone machine that repeats its last step repeats its error. But if it repeats an *earlier* step, any defect that has begun since shows. So it repeats the step of its last audit, or the job's first, without new ranks.
-That is one step in a hundred, and one at the end if the job has made 50. A defect that is there from the first step still passes. So does any defect in ADAPT-VQE, whose earlier plans the ranks no longer have, and in `evaluate`, where a repetition would cost 100%.
+That is one step in a hundred, and one at the end. Whether the last is owed stands in the entry: counted by the job, a new leader or a `resume` near the end dropped it, and after `--replan` the old snapshot blocked all later audits. An independent attempt, by a model, found both.
+The first step is kept only in memory, since storing it would cost every short run two writes. A defect that is there from the first step still passes. So does any defect in ADAPT-VQE, whose earlier plans the ranks no longer have, and in `evaluate`, where a repetition would cost 100%.
 Known answers for every kernel could show some of those, but each kernel would have to be compiled for a second, tiny plan. That was not built.
 
 A lasting defect belongs to a kernel, and not to a stage's number. So a simulation's audit adds the rehearsal, which has a pass of every kind, in both seatings. An error that only the data of one pass bring out is a passing one.

@@ -77,7 +77,7 @@ def test_sound_machines_pass_in_silence_and_keep_the_bits(machines, arm):
     assert not client.verify("a").problems
 
 
-@pytest.mark.parametrize(("steps", "repetitions"), [(49, 0), (60, 1), (110, 2)])
+@pytest.mark.parametrize(("steps", "repetitions"), [(49, 0), (50, 1), (60, 1), (110, 2)])
 def test_a_lone_machine_repeats_at_most_one_step_in_fifty(steps, repetitions, client, run, arm):
     repeating = arm("rank.request", "damage", times=9, request="prepare", rank=0)  # It only counts.
     events = list(train(client, run, steps))
@@ -99,6 +99,35 @@ def test_a_defect_that_begins_on_a_lone_machine_stops_the_run(onset, steps, doub
     if onset > 100:
         events = list(client.resume("a", from_audit=True))
         assert_matches_reference_run(client, "a", events, planned_ranks=1)
+
+
+@pytest.mark.parametrize(
+    ("onset", "killed", "steps"), [(60, 40, 80), (120, 130, 140), (120, 140, 140), (0, 140, 140)]
+)
+def test_a_lone_machine_s_last_audit_outlasts_its_leader(onset, killed, steps, machines, arm):
+    client, kill = machines(1).client, arm("commit.after", "kill", step=killed)
+    if onset:
+        breaking = partial(arm, "defect.derivative", "damage", LASTING)
+        with (
+            at(arm("rank.request", "pause", step=onset), breaking),
+            pytest.raises(qshard.QshardError, match=f"to {steps} are in doubt"),
+        ):
+            list(train(client, "a", steps, **on(1)))
+    else:
+        events = list(train(client, "a", steps, **on(1)))
+        assert_matches_reference_run(client, "a", events, planned_ranks=1)
+        assert audit_of(client).step == steps and not said(client.resume("a"), "started")
+    assert kill.firings
+
+
+def test_a_lone_machine_is_audited_after_a_new_plan(machines, arm):
+    client, breaking = machines(1).client, partial(arm, "defect.derivative", "damage", LASTING)
+    list(train(client, "a", 60, **on(1)))
+    with (
+        at(arm("rank.request", "pause", step=90), breaking),
+        pytest.raises(qshard.QshardError, match="are in doubt"),
+    ):
+        list(client.resume("a", 120, replan=True))
 
 
 @pytest.mark.parametrize("is_faulty", [False, True])
@@ -279,6 +308,7 @@ def test_a_run_that_has_ended_on_one_machine_owes_no_audit(machines, arm):
 
 def test_successors_that_agree_are_not_blamed_for_a_wrong_step(machines, arm):
     client = machines(3).client
+    list(train(client, "until-all-are-ready", 1, **on(3)))  # Or the job needs the one set aside.
     with_defect = arm("defect.derivative", "damage", times=LASTING)
     list(train(client, "a", 2, **on(1)))
     with_defect.disarm()

@@ -42,7 +42,7 @@ ALWAYS_AT_THEIR_DEFAULTS = """
 """
 """No stored run sets these fields. A new field needs a run, and does not belong here."""
 SINCE_THE_LAST_RELEASE = """
-    Audit.deferred
+    Audit.deferred Audit.is_interim
     LossForm LossTerms Manifest.optimizer_owner OptimizerSettings.metric_products
     OptimizerSettings.metric_shift OptimizerSettings.metric_tolerance Plan.loss PlannedLoss
     Problem.loss RunEntry.answers Series.page_rows StoredAnswer StoredSpan StoredVector

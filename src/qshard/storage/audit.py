@@ -12,6 +12,8 @@ class Audit(Struct, frozen=True, omit_defaults=True):
     """The hash of a blob with a training as it stood then."""
     is_owed: bool = field(name="is_owed", default=False)
     """Whether several machines have computed something since."""
+    is_interim: bool = field(name="is_interim", default=False)
+    """Whether that audit was made on the way, so that even a lone machine owes a last one."""
     deferred: tuple[str, ...] = field(name="deferred", default=())
     """Snapshots of later steps that are still to be repeated, since a machine left after each."""
     doubt: str = field(name="doubt", default="")

@@ -288,10 +288,11 @@ class Run(RunView):
         fields = anew.fields_for(self.entry) if restart else {}
         self._write("replan", activity, [StoredEvent("replan", message)], (), spec=spec, **fields)
 
-    def pass_audit(self, events: Sequence[StoredEvent] = ()) -> None:
+    def pass_audit(self, is_interim: bool, events: Sequence[StoredEvent] = ()) -> None:
         """Record that other machines have reproduced the last commit."""
         self._require_epoch()
-        earlier, audit = self.entry.audit.snapshot, Audit(self.step, store_snapshot(self))
+        earlier = self.entry.audit.snapshot
+        audit = Audit(self.step, store_snapshot(self), is_interim=is_interim)
         self._write("note", None, events, audit=audit)
         if earlier not in ("", audit.snapshot):
             self.log.discard(earlier)

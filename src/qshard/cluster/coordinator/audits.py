@@ -62,7 +62,7 @@ class Audits:
         self._untested: set[str] = set()
         """Those of the last commit's machines without which it has not been repeated."""
         self._first: RunEntry | None = None
-        """This job's first entry with a step."""
+        """This job's first entry with a step of the present plan."""
         self._sample: _Inquiry | None = None
         """The rehearsal that other seats are to repeat, beside a proof that may lack a kernel."""
         self._inquiry: _Inquiry | None = None
@@ -77,7 +77,7 @@ class Audits:
     def is_owed(self) -> bool:
         """Whether the run may not end without one."""
         job = self._job
-        is_open = bool(self._differed or job.entry.audit.deferred)
+        is_open = bool(self._differed or job.entry.audit.deferred or self._is_owed_alone)
         return self._needs_other_seats or (is_open and not job.goal.repair_only)
 
     @property
@@ -108,7 +108,8 @@ class Audits:
         """
         job, audit = self._job, self._job.entry.audit
         if job.entry.manifest:
-            self._first = self._first or job.entry
+            if job.step > job.procedure.replanned_at:
+                self._first = self._first or job.entry
             has_room = len(audit.deferred) < _MOST_DEFERRED
             if self._untested - group.names and audit.step < job.step and has_room:
                 await job.write(lambda run, events: run.defer_audit(events))
@@ -163,26 +164,27 @@ class Audits:
             if job.procedure.proves_a_sample and len(group.placed.stops) > 1:
                 self._sample = await self._rehearsed(group, "their rehearsals differ")
             return Reason.OTHER_SEATS
-        steps = job.step - self._first.steps.length if self._first else 0
         if not job.goal.repair_only:
-            await self.repeat_in_place(group, can_afford=_TIME_SHARE * steps >= 1)
+            await self.repeat_in_place(group, is_last=True)
         return Reason.DONE
 
-    async def repeat_in_place(self, group: RankGroup, can_afford: bool = True) -> bool:
+    async def repeat_in_place(self, group: RankGroup, is_last: bool = False) -> bool:
         """Repeat the deferred steps. A lone machine also repeats its last audited one, or first.
 
         That shows a defect which has begun since. Tell whether the ranks have lost what they held.
         """
         job, began_at, has_deferred = self._job, clock.now(), bool(self._job.entry.audit.deferred)
         await self._repeat_deferred(group)
-        is_alone = len(group.counts) == 1 and not job.entry.audit.is_owed
-        repeats_own = is_alone and self._can_repeat_alone and bool(can_afford or self._differed)
+        was_alone, can_afford = not job.entry.audit.is_owed, not is_last or self._has_paid_alone
+        repeats_own = was_alone and self._can_repeat_alone and bool(can_afford or self._differed)
         if repeats_own:
-            snapshot = job.entry.audit.snapshot
+            snapshot = self._audited_snapshot
             earlier = (snapshot and await self._entry_at(snapshot)) or self._first
             if earlier and (ask := self._repetition_of(earlier)):
                 await self._require(group, ask, _blamed(sorted(group.names)))
-                await job.write(lambda run, events: run.pass_audit(events))
+                if not self._first and (last := self._repetition_of(job.entry)):
+                    await self._require(group, last)  # Another machine may have computed it.
+                await job.write(lambda run, events: run.pass_audit(not is_last, events))
         self._tried_step, self._differed = job.step, ""
         self._spent_s += clock.now() - began_at
         return has_deferred or repeats_own
@@ -196,7 +198,7 @@ class Audits:
                 return await self._after_differing_sample(group, sample, pairs)
             if finding := await self._contradiction(group, ask):
                 return await self._begin_inquiry(group, finding)
-            await job.write(lambda run, events: run.pass_audit(events))
+            await job.write(lambda run, events: run.pass_audit(not self._is_last, events))
         launches = 2 if job.home or group.placed.shares else 1  # They go back to their own seats.
         self._spent_s += launches * max(0.0, clock.now() - self._began_at)
         job.former_seats, self._authors, self._differed = {}, seats_of(group.counts), ""
@@ -241,8 +243,28 @@ class Audits:
     @property
     def _can_repeat_alone(self) -> bool:
         """Whether the plan that computed the earlier steps lasts."""
-        entry = self._job.entry
-        return bool(self._first and not entry.spec.grows and entry.audit.step < self._job.step)
+        entry, has_earlier = self._job.entry, bool(self._first or self._audited_snapshot)
+        return has_earlier and not entry.spec.grows and entry.audit.step < self._job.step
+
+    @property
+    def _audited_snapshot(self) -> str:
+        """That of the last audit, unless another plan has computed its step."""
+        audit = self._job.entry.audit
+        return audit.snapshot if audit.step > self._job.procedure.replanned_at else ""
+
+    @property
+    def _has_paid_alone(self) -> bool:
+        """Whether the entry shows that a last audit is within its share, whatever job makes it.
+
+        A hundred steps pay for two, so one may follow an audit on the way.
+        """
+        audit = self._job.entry.audit
+        return audit.is_interim or _TIME_SHARE * (self._job.step - audit.step) >= 1
+
+    @property
+    def _is_owed_alone(self) -> bool:
+        is_possible = self._audited_snapshot and self._can_repeat_alone
+        return bool(is_possible and not self._job.entry.audit.is_owed and self._has_paid_alone)
 
     @property
     def _repetition(self) -> Ask | None:
