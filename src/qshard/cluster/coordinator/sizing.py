@@ -275,9 +275,9 @@ class Sizer:
         if is_held_back:
             reason, most_ranks = "its saved position needs just these", wanted
             notice = "degraded", f"going on with {ranks} of {wanted} ranks: {reason}"
-        elif in_zone:
+        elif in_zone and ranks == max(_slots_by_zone(offers).values()):
             job.most_wanted = ranks
-            notice = "spares", f"it fits {ranks} ranks of one zone. --ranks all uses the others too"
+            notice = "spares", "it fits in one zone, and stays there. --ranks all uses the others"
         elif rival := found.rival:
             times = f"{found.placed.seconds:.3g} s, and {rival.seconds:.3g} s on {rival.ranks}"
             reason = f"going on with {ranks} of {wanted} ranks. A step is forecast to take {times}"
@@ -305,7 +305,7 @@ class Sizer:
         self, job: Job, offers: dict[Machine, Offer], wanted: int, forecast: bool
     ) -> Assignment | None:
         """Size a job that was given no number of ranks for the largest zone, if it fits there."""
-        slots = slots_by_zone((machine.zone, offer.slots) for machine, offer in offers.items())
+        slots = _slots_by_zone(offers)
         if len(slots) < 2 or not job.chooses_ranks:
             return None
         [(zone, most)] = slots.most_common(1)
@@ -436,6 +436,10 @@ def _rival_counts(job: Job, placed: orders.Placed) -> list[int]:
         return []
     fewest = min(planned_shards, 1 << ranks.bit_length() - 1)
     return [count for count in halvings(ranks, job.options.min_ranks) if count >= fewest]
+
+
+def _slots_by_zone(offers: dict[Machine, Offer]) -> Counter[str]:
+    return slots_by_zone((machine.zone, offer.slots) for machine, offer in offers.items())
 
 
 def _outgrown_ranks(placed: orders.Placed) -> int:
