@@ -29,3 +29,5 @@ A link that was down for 5 s in every 15 left 56% of the time useful, beside an 
 
 Counting each silence as a strike would set aside machines whose silence costs nothing, as in the middle of a long computation. So only the time by which a step was longer than the usual one counts, and only if at most half the machines were silent.
 Acting on the first outage would save one more stall, but a single one is no sign of another.
+
+One run on very busy cores then had 82% useful time in its first 90 s, and 93% in 180 s. That does not measure this count: an outage broke a link there, and the rule for slow links set the machine aside first. The count has been tested only on a virtual clock.
