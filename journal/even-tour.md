@@ -48,6 +48,7 @@ Four network namespaces with links of 20 Mbit/s, 24 qubits, `--storage sector` a
 | Circuit | MB sent | Wire, s | Step, s |
 | --- | --- | --- | --- |
 | `uccsd` | 73.3 → 59.6 | 7.4 → 5.9 | 11.7 → 8.6 |
+| `uccsd-mp2` | 399 → 363 | 39.2 → 37.6 | 58.7 → 53.7 |
 | ADAPT-VQE's first 355 angles, at their trained values | 72.0 → 49.5 | 7.4 → 5.1 | 12.3 → 7.3 |
 
 At 28 qubits, `uccsd` on four ranks sends 622 MB in place of 957.
@@ -64,6 +65,7 @@ On the three circuits of the table, the energy agreed within 4e-13 and every der
 | `uccsd-44` | 192 cores, 200 Gbit/s | 34.6 → 19.3 | 74 → 54 | 292 → 307 |
 | `uccsd-mp2-44` | The same | 114 → 101 | 214 → 198 | |
 
+With [marks](kept-states.md) as well, the four forecasts are 21, 94, 51 and 186 s.
 The doubles of `uccsd-mp2` come in no useful order, so its sweeps send 40 of 43.5 vectors, and this changes little.
 
 GB sent in a step of the pinned circuits (`tests/compiler/rank_counts.json`):
