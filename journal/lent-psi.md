@@ -19,6 +19,30 @@ Seconds at full size are forecasts, for 16 vCPUs of speed 0.67 a rank. Vectors a
 
 These are without [kept states](../docs/internals/kept-states.md). `su2-linear` then takes 1.16 of its link's time, and the rest is the sweeps, during which the link is idle. On 511 ranks it takes 80 s, with the plan for 512.
 
+With kept states, and with the gathers at their measured rates, `qshard plan --ranks 512 --threads 16 --network-gbit 7.5 --core-speed 0.67 --memory-gib M` gives:
+
+| | Before | 18 GiB | 24 GiB | 64 GiB | Wanted |
+| --- | --- | --- | --- | --- | --- |
+| `su2-linear-38` | 115 s | 99 s, in place | 76 s | 72 s, and 81 s on 500 ranks | 57 s |
+| `ladder-38` | 90 s | 78 s | | 67 s | 57 s |
+| `scramble-38` | 513 s | | | 449 s | 330 s |
+
+**No target is met.** `ladder` and `scramble` do not end with one spin local, so four stops travel.
+
+## Measured
+
+Network namespaces with limited links, one rank on each, all on four cores of a machine that was ten times overloaded. So each figure is only one or two steps of one run, and the link's time, from the kernel's counts, is the firmer one.
+One build ran all, with the planner's choices switched off in the client. `su2-linear` has 8 layers here, so that its sweeps send as little as at full size. To fit the time, the states are small, and the limit on one stop's blocks was raised from 0.36 to 0.45 of a shard.
+
+| Workload, ranks, Mbit/s | Neither: GB, link, step | Home is a stop | Lent, with one stop |
+| --- | --- | --- | --- |
+| `su2-linear-24`, 16, 50 | 1.52, 14.2 s, 18.1 and 18.5 s | 1.26, 11.8 s, 15.0 and 15.1 s | 0.55, 5.3 s, 8.4 and 7.1 s |
+| The same, 12, 60 | 1.80, 22.0 s, 27.1 s | | 0.50, 5.6 s, 7.7 s |
+| `ladder-24`, 8, 120 | 2.48, 19.1 s, 24.6 s | | 2.01, 15.6 s, 19.3 s |
+
+With the usual limit, `su2-linear-26` on 16 ranks at 200 Mbit/s sent 6.18, 5.17 and 2.16 GB. Its steps took 28 to 30, 23 to 26 and 17 to 19 s, where the cores were the limit. All energies agreed to 3e-15.
+These gains are those of one stop. **Four lent stops, as at full size, have not been timed on links.**
+
 ## Home as a stop
 
 A spin's own terms need that spin local, which took a fourth stop. If the circuit ends with only the other spin's qubits global, home can apply them.
