@@ -93,6 +93,7 @@ def plan(
     if step_seconds is not None and (ranks or not step_seconds > 0):
         raise InputError("--step-seconds must be above 0, and takes the place of --ranks")
     steps, _ = check_schedule(steps, None)
+    gradient, evolve = flag(gradient, "gradient"), flag(evolve, "evolve")
     options = Options(layout=layout, storage=storage).applied_to(DEFAULTS)
     site = None if cluster is None else read_probe(cluster)
     described = completed(Hardware, hardware, asdict(site.hardware) if site else {})
@@ -124,7 +125,6 @@ def plan(
         elif operator is not None:
             problem = as_planned(problem, settings)
         gradient &= needs_gradient(settings)
-    gradient = flag(gradient, "gradient")
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:
