@@ -39,6 +39,7 @@ One build ran all, with the planner's choices switched off in the client. `su2-l
 | `su2-linear-24`, 16, 50 | 1.52, 14.2 s, 18.1 and 18.5 s | 1.26, 11.8 s, 15.0 and 15.1 s | 0.55, 5.3 s, 8.4 and 7.1 s |
 | The same, 12, 60 | 1.80, 22.0 s, 27.1 s | | 0.50, 5.6 s, 7.7 s |
 | `ladder-24`, 8, 120 | 2.48, 19.1 s, 24.6 s | | 2.01, 15.6 s, 19.3 s |
+| `scramble-24`, 6, 800, where the cores were the limit | 10.67, 18.4 s, 44 s | | 9.78, 16.6 s, 33 s |
 
 With the usual limit, `su2-linear-26` on 16 ranks at 200 Mbit/s sent 6.18, 5.17 and 2.16 GB. Its steps took 28 to 30, 23 to 26 and 17 to 19 s, where the cores were the limit. All energies agreed to 3e-15.
 These gains are those of one stop. **Four lent stops, as at full size, have not been timed on links.**
