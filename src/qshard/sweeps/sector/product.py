@@ -129,12 +129,13 @@ class ProductSweep:
 
     def _list_matrices(self, rank: int, layout: Layout) -> list[_Matrix]:
         """Matrices with the same columns share their table."""
-        imaginary, found = self._product.factors[0].shape.imaginary_mask, []
-        row_side = self.factors[0].axes >> layout[0] & 1
+        assert self._ownership.sector
+        shape, found = self._ownership.sector.shape_in(layout), []
+        row_side = int(shape.sides[0].axes == self.factors[0].axes)
         by_first_column: dict[int, Ints] = {}
         for _, grid in self._ownership.grids_of(rank, layout):
             starts, rows, columns = grid.relabelled(layout)
-            is_real = rows & imaginary == 0
+            is_real = rows & shape.imaginary_mask == 0
             rows, partners = rows[is_real], np.zeros(np.count_nonzero(is_real), np.int64)
             for qubit in members_of(self.factors[1 - row_side].axes):
                 partners |= parities(rows & self._product.signs[qubit]).astype(np.int64) << qubit
