@@ -12,7 +12,7 @@ import json
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
-from time import process_time
+from time import perf_counter, process_time
 from typing import NamedTuple
 
 import numpy as np
@@ -118,6 +118,7 @@ class LoneRank:
 
     def step(self) -> Iterator[Timed]:
         state, bits = self._state, self.placement.ownership.shard_bits
+        yield from self._product()
         for name in self.plan.chains[0]:
             phase = self.plan.phases[name]
             for action in self._one_by_one(name):
@@ -133,6 +134,17 @@ class LoneRank:
                 for kind, by_rank in self._workload.of_action(action, phase):
                     counts[kind] += 1e-9 * by_rank[self.rank] / self._threads
                 yield Timed(name if is_pass else "shuffles", seconds["other"], core_s, counts)
+
+    def _product(self) -> Iterator[Timed]:
+        """Write a start that is a product, and contract lam with it."""
+        work, layout = self._state.work, self.placement.start_layout
+        if product := self._state.program.products.get("forward"):
+            began, began_wall = process_time(), perf_counter()
+            product.contract(work, layout, 1.0)
+            product.write(work, layout)
+            core_s, seconds = (process_time() - began) / self._threads, perf_counter() - began_wall
+            counts = Counter({"sector product trips": 3e-9 * len(work.psi) / self._threads})
+            yield Timed("product", seconds, core_s, counts)
 
     def _one_by_one(self, name: str) -> Iterator[Action]:
         for action in self._phases[name].actions:
