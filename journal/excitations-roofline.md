@@ -25,6 +25,9 @@ They fell from 413 ns to 294. We took scalar loads over gather instructions, whi
 
 Together the shard took 1,219 ns. Stored plans gain both, since no bit changes.
 
+These figures are single runs of one plan, minutes apart, at a load of about 50. In a later sitting release 0.4.1 took 1,013 ns with its own plan, so they say nothing about the gain over it.
+The forecast's rates are unchanged, and too low: strips took 2.4 times theirs and direct passes twice, where blocks take 1.4 times.
+
 ## What is left
 
 Most samples of the strips now lie on their loads, and on prefetches that wait for a free buffer. On many ranks a pass has only 6 gates, since direct passes and remaps cut it short, so trips outweigh turns.

@@ -38,7 +38,19 @@ One pass of the real shard with 91 Givens rotations and 19 controlled phases, on
 | Sets of 8 KiB | 10.2 | 23.2 | 13.9 |
 
 We had expected the size of a set to matter far more. On this machine it is flat from 8 to 52 KiB, so we took one that also fits an L1 of 32 KiB.
-The larger tiles gain as much as the loop does: the adjoint went from 21 full passes to 14. Both sweeps fell from 459 ns to 312, and to 271 with [a product as the start](product-start.md).
+The larger tiles gain as much as the loop does: the adjoint went from 21 full passes to 14. Both sweeps fell from 459 ns to 312, and to about 273 with [a product as the start](product-start.md).
+
+## Against release 0.4.1
+
+Both sweeps of that shard with their shuffles and the product, and without late terms. The releases took turns on 4 threads, at a load of about 280 on 32 vCPUs, which costs large tiles more than small ones. No quiet machine was timed.
+
+| ns | 0.4.1 | Now | Gain |
+| --- | --- | --- | --- |
+| AVX-512 | 446, 454, 462 | 303, 296, 306 | 1.47 to 1.53 |
+| Compiled for AVX2 | 736, 749 | 461 | 1.6 |
+
+**Roofline.** The 341 turns take 2 multiply-adds forwards and 6 in the adjoint, or 63 ns at the peak of 0.023. The 33 trips of passes and 12 of shuffles take 28 ns at 0.62. So the sweeps take three times the sum of both.
+The shears by themselves take 0.135 ns a turn forwards and 0.31 in the adjoint, which is 2.9 and 2.2 times the peak. That peak is a whole core's, and here two busy threads share one.
 
 ## What is left
 

@@ -19,7 +19,7 @@ The first spin's gates were nearly free, since the other spin is still unflipped
 | Who gets the sums? | An all-reduce sends them nine times on 512 ranks, or 2% of a step's bytes | One rank for each factor, along a tree. Each rank sends them once |
 
 We expected fewer bytes too, and were wrong: the swap that the product removes moved an almost empty state. The pinned plans send 0.07% less at most.
-The sweeps fell from 312 ns to 267, and writing and contracting take about 4. The factors hold up all threads of a rank for some milliseconds, so small shards keep their gates.
+The sweeps fell from 312 ns to 267, and writing and contracting take 6. The factors hold up all threads of a rank for some milliseconds, so small shards keep their gates.
 
 ## One spin's terms twice
 
@@ -40,4 +40,4 @@ So the proof comes after both are commuted away, where each axis is a sum of ang
 so it only asks whether each layer is its own image. That may miss a symmetric circuit, and cannot accept another.
 UCCSD with shared angles fails rightly: a double excitation and its mirror image need not commute.
 
-`lucj-26` with a fresh seed agrees with ffsim to 5e-14 in the energy and 4e-13 in every derivative, on one rank and on three.
+`lucj-26` with a fresh seed agrees with ffsim to 5e-14 in the energy and 4e-13 in every derivative, on three ranks, with the product forced and without it. A run whose rank was killed went on with the same bits.
