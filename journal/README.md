@@ -74,6 +74,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [even-tour.md](even-tour.md) | Even storage, which sends half and measures the singles' derivatives on H's tour |
 | | [idle-gates.md](idle-gates.md) | Leaving out gates that act on nothing |
 | | [phased-shears.md](phased-shears.md) | Two shears for LUCJ, timed and not adopted alone |
+| | [excitations-roofline.md](excitations-roofline.md) | Why strips and direct passes were far from their roofline |
 | | [givens-windows.md](givens-windows.md) | Orbital rotations as shears, in windows that stay in L1 |
 | | [product-start.md](product-start.md) | Starting LUCJ at a product, and taking one spin's terms twice |
 | Hamiltonians | [hamiltonian-kernel.md](hamiltonian-kernel.md) | The kernel for molecules |

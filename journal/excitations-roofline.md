@@ -25,8 +25,9 @@ They fell from 413 ns to 294. We took scalar loads over gather instructions, whi
 
 Together the shard took 1,219 ns. Stored plans gain both, since no bit changes.
 
-These figures are single runs of one plan, minutes apart, at a load of about 50. In a later sitting release 0.4.1 took 1,013 ns with its own plan, so they say nothing about the gain over it.
-The forecast's rates are unchanged, and too low: strips took 2.4 times theirs and direct passes twice, where blocks take 1.4 times.
+These figures are single runs of one plan, minutes apart, at a load of about 50. In a later sitting, at a load of 280, the plan of release 0.4.1 took 1,013 ns there and 848 now, in one run each.
+That is 1.19 for the kernels alone, short of our aim of 1.3. Today's own plan took 721, in one run whose parts we did not examine.
+The forecast's rates are unchanged, and too low: strips took 1.7 to 2.4 times theirs and direct passes 1.5 to 2 times, where blocks take 1.4 times.
 
 ## What is left
 

@@ -38,7 +38,7 @@ One pass of the real shard with 91 Givens rotations and 19 controlled phases, on
 | Sets of 8 KiB | 10.2 | 23.2 | 13.9 |
 
 We had expected the size of a set to matter far more. On this machine it is flat from 8 to 52 KiB, so we took one that also fits an L1 of 32 KiB.
-The larger tiles gain as much as the loop does: the adjoint went from 21 full passes to 14. Both sweeps fell from 459 ns to 312, and to about 273 with [a product as the start](product-start.md).
+The larger tiles gain as much as the loop does: the adjoint went from 22 full passes to 12. Both sweeps fell from 459 ns to 312, and to about 273 with [a product as the start](product-start.md).
 
 ## Against release 0.4.1
 
