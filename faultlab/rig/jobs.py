@@ -37,8 +37,8 @@ class Job:
     """Chooses the first parameters."""
     label: str = ""
     """Tells it from other runs that have had its name."""
-    is_large: bool = False
-    """Whether its plan depends on the cluster's machines, so that only there a run starts alike."""
+    spare_memory_gib: float | str = "auto"
+    """A large state's plan depends on the machines, unless this is a number."""
 
     @property
     def subject(self) -> str:
@@ -67,6 +67,8 @@ class Job:
             word for name in names for word in (f"--{name}".replace("_", "-"), getattr(self, name))
         ]
         options += ["--storage", lab.storage]
+        if self.spare_memory_gib != "auto":
+            options += ["--spare-memory-gib", self.spare_memory_gib]
         files = self.inputs(lab)
         return ["train", *files, "--steps", steps, "--json", *options, "--run", *self.locator]
 
@@ -89,13 +91,9 @@ class Job:
         return Outcome(status, lab.ask(*history), lab.ask(*history, "--notices"))
 
     def reference_run(self, lab: Lab, steps: int) -> Outcome:
-        """Started alike, on a private cluster unless it `is_large`, and with default settings."""
-        if self.is_large:
-            twin = replace(self, run=f"{self.run}-reference", label="", save_state="never")
-            lab.start(twin.arguments(lab, steps)).wait()
-            return twin.outcome(lab)
+        """Started alike, on a private cluster, with the other settings at their defaults."""
         alike = Job("", self.workload, self.optimizer, self.learning_rate, self.ranks)
-        alike = replace(alike, point=self.point)
+        alike = replace(alike, point=self.point, spare_memory_gib=self.spare_memory_gib)
         return _undisturbed(alike, steps, lab.storage, isinstance(lab.sandbox, NoSandbox))
 
     def finish(self, lab: Lab) -> None:

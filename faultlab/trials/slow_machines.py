@@ -168,7 +168,7 @@ def turn_slower(lab: Lab, part: Part, is_even: bool) -> None:
         ranks=RANKS,
         save_state="final",
         cluster=cluster.file,
-        is_large=workload == "crowd",
+        spare_memory_gib=1 if workload == "crowd" else "auto",
     )
     found = slow_down(cluster, job, part, is_even, mbit_s)
     judge(found, lambda claim, holds: lab.observe(10, claim, holds))

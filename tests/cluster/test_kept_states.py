@@ -5,6 +5,7 @@ import pytest
 
 from qshard import codec
 from qshard.arithmetic.plan import Plan
+from qshard.cluster.client import Client
 from qshard.cluster.client.submission import PlanMaker
 from qshard.cluster.protocol.options import Options
 from qshard.forecast import spare_memory
@@ -109,3 +110,19 @@ def test_a_run_lends_its_spare_memory_to_another_and_takes_it_back(standing, pla
     next(event for event in events if steps_in([event]) and not is_slow(event))
     roomy.client.stop("a")
     assert not any(step.retries for step in steps_in(roomy.client.history("a")))
+
+
+def test_stated_spare_memory_gives_the_same_bits_on_one_machine_and_on_three(standing, plans):
+    cluster, (problem, params) = standing(), problem_of("full", None)
+    cluster.start(0, 1, 2, slots=1)
+
+    def run(client, name, spare):
+        options = Options(ranks=3, min_ranks=3, threads=1, spare_memory_gib=spare)
+        list(client.train(name, problem, params, ADAM, 2, "never", options))
+        return fingerprint(client, name), codec.encode(plans[-1]), plans[-1].has_marks
+
+    with Client() as local:
+        for number, (here, there) in enumerate([(0.5, 0.5), ("auto", 0)]):
+            found = run(local, str(cluster.folder / f"local-{number}"), here)
+            assert found == run(cluster.client, f"run-{number}", there)
+            assert found[-1] == bool(there)

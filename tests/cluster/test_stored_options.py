@@ -24,6 +24,7 @@ UNUSUAL = {
     "layout": [7, 6, 5, 4, 3, 2, 1, 0],
     "storage": "full",
     "priority": 7,
+    "spare_memory_gib": 0.5,
 }
 
 
@@ -58,7 +59,8 @@ def test_each_option_is_reset_by_itself_and_leaves_the_others(problem, run, inte
     with qshard.Connection() as connection:
         qshard.train(*inputs, run=run, steps=1, save_state=5, cluster=connection, **UNUSUAL)
     defaults = {"spares": 0, "transport": "auto", "min_ranks": 1, "storage": "auto", "priority": 0}
-    for name, value in (defaults | dict.fromkeys(["threads", "layout", "ranks"], "auto")).items():
+    chosen = dict.fromkeys(["threads", "layout", "spare_memory_gib", "ranks"], "auto")
+    for name, value in (defaults | chosen).items():
         if interface == "python":
             qshard.resume(run, **{name: value})
         else:

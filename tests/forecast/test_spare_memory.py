@@ -94,3 +94,9 @@ def test_a_growing_circuit_is_marked_for_the_memory_that_its_run_began_with(monk
     monkeypatch.setattr(planner, "with_marks", lambda plan, _, spare: asked.append(spare) or plan)
     grown_plan(first, problem, range(0, 50, 3))
     assert asked == [first.spare_bytes] and GIB / 3 < first.spare_bytes < GIB
+
+
+@pytest.mark.parametrize("stated", [-1, "much", float("nan"), float("inf")])
+def test_spare_memory_that_is_no_size_is_refused(stated):
+    with pytest.raises(qshard.InputError, match="--spare-memory-gib"):
+        qshard.evaluate(layers(6), OPERATOR, spare_memory_gib=stated)

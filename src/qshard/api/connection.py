@@ -98,6 +98,7 @@ class Resources(TypedDict, total=False):
     layout: Sequence[int] | Auto | None
     storage: Storage | None
     priority: int | None
+    spare_memory_gib: float | Auto | None
 
 
 @contextmanager

@@ -108,6 +108,14 @@ class ResourceOptions:
     ] = None
     layout: LayoutOption = None
     storage: StorageOption = None
+    spare_memory_gib: Annotated[
+        str | None,
+        _resource(
+            "Plan as if each rank had a machine with so much to spare, whatever the real ones are.",
+            metavar="GIB|auto",
+            show_default="auto",
+        ),
+    ] = None
     priority: Annotated[
         int | None, _resource("On a full cluster, runs of a lower one give way.", show_default="0")
     ] = None
@@ -119,6 +127,7 @@ class ResourceOptions:
             "ranks": _count_or_word(self.ranks, "--ranks", "auto", "all"),
             "threads": _count_or_word(self.threads, "--threads", "auto"),
             "layout": "auto" if self.layout == "auto" else integers(self.layout, "--layout"),
+            "spare_memory_gib": _number_or_word(self.spare_memory_gib),
         }
         return cast("Resources", asdict(self) | parsed)
 
@@ -204,6 +213,14 @@ OptimizerOption: TypeAlias = Annotated[
     Method | None,
     _tuning("spsa needs half the memory of the others.", "adam for train, lbfgs for solve"),
 ]
+
+
+def _number_or_word(text: str | None) -> float | str | None:
+    """Leave a word as it is, for `Options` to accept or refuse."""
+    try:
+        return None if text is None else float(text)
+    except ValueError:
+        return text
 
 
 def _count_or_word(text: str | None, option: str, *words: str) -> int | str | None:

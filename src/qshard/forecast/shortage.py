@@ -63,6 +63,8 @@ def plan_with_room(planner: Planner, machines: Machines, threads: int | None, ra
     """Plan for so many ranks, with lent psi if that is quicker and the machines hold its rounds."""
     if not machines.sizes or planner.state_bytes(ranks) < _FEWEST_BYTES:
         return planner.plan(ranks)
+    if machines.spare_bytes is not None:
+        return planner.with_spare(machines.spare_bytes // 8 if ranks > 1 else 0).plan(ranks)
     sizes = machines.sizes()
     taken = min(ranks, machines.most_ranks, sum(machine.slots for machine in sizes))
     plan = with_room_of(planner, [*roomiest_hosts(sizes, taken, threads).values()]).plan(ranks)

@@ -49,10 +49,13 @@ def plan_for_job(
         return _plan_for(chosen, machines, threads, machines.most_ranks)
 
     plan = plan_within_memory(planner, machines, threads, plan_by)
+    ranks = min(machines.most_ranks, 1 << plan.shape.global_bits)
+    if machines.spare_bytes is not None:
+        return spare_memory.marked_as_stated(plan, ranks, machines.spare_bytes)
     if not machines.sizes or 8 * plan.shape.stored_doubles < spare_memory.FEWEST_MARKED_BYTES:
         return plan
     sizes = machines.sizes()
-    ranks = min(machines.most_ranks, 1 << plan.shape.global_bits, sum(own.slots for own in sizes))
+    ranks = min(ranks, sum(own.slots for own in sizes))
     return spare_memory.marked_for(plan, [*roomiest_hosts(sizes, ranks, threads).values()])
 
 

@@ -30,6 +30,13 @@ def marked_for(plan: Plan, hosts: Sequence[Host]) -> Plan:
     return with_marks(plan, placement, spare_bytes, together)
 
 
+def marked_as_stated(plan: Plan, ranks: int, spare_bytes: int) -> Plan:
+    """Return the plan for separate machines with so much to spare. With 0 it has no marks."""
+    if not (spare_bytes and "backward" in plan.phases):
+        return plan
+    return with_marks(plan, place(plan, ranks, rates=PLANNED_RATES), spare_bytes)
+
+
 def bytes_left(plan: Plan, placement: Placement, hosts: Sequence[Host]) -> int:
     """Return what each rank has beside its need, on the fullest of these machines."""
     memory = Memory(plan, placement.ownership, max(host.cores for host in hosts))

@@ -137,6 +137,8 @@ class PlanMaker:
             hasty = Planner(problem, gradient=gradient, storage="auto", hasty=True, strict=strict)
             return codec.encode(hasty.plan(1))
         machines, (last_key, plan), key = self._backend.machines_for(options), self._last, None
+        if options.spare_memory_gib is not None:
+            machines = machines._replace(spare_bytes=int(options.spare_memory_gib * (1 << 30)))
         if is_for_run:  # Free memory changes no plan, and the leader checks it too.
             known = machines._replace(free_bytes=None, sizes=None)
             inputs = problem, options, gradient, strict, known

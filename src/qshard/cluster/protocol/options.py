@@ -2,6 +2,7 @@
 
 import operator
 from collections.abc import Iterable, Sequence
+from numbers import Real
 from typing import Any, Literal, TypeAlias, get_args
 
 from msgspec import Struct, field
@@ -21,6 +22,7 @@ SaveState: TypeAlias = Literal["final", "never"] | int
 MAX_RANKS = 1 << 16
 _MAX_PRIORITY = 1_000_000
 _MAX_THREADS = 4096
+_MAX_SPARE_GIB = 1 << 20
 _MAX_STEPS = (1 << 53) - 1
 
 
@@ -60,6 +62,8 @@ class JobOptions(Struct, frozen=True):
     """Without `ranks`, leave out the slots that would not shorten a step."""
     priority: int = field(name="priority", default=0)
     """A job displaces runs of a lower one."""
+    spare_memory_gib: float | None = field(name="spare_memory_gib", default=None)
+    """Of each rank, as on separate machines. Used when a plan is made. None asks the machines."""
 
     @property
     def chooses_ranks(self) -> bool:
@@ -89,6 +93,7 @@ class Options(Struct, frozen=True):
     layout: Sequence[int] | Auto | None = None
     storage: Storage | None = None
     priority: int | None = None
+    spare_memory_gib: float | Auto | None = None
 
     def __post_init__(self) -> None:
         for name, least, most, words in (
@@ -101,6 +106,13 @@ class Options(Struct, frozen=True):
             value = getattr(self, name)
             if value is not None and not (isinstance(value, str) and value in words):
                 force_setattr(self, name, whole_number(name.replace("_", "-"), value, least, most))
+        if (spare := self.spare_memory_gib) is not None and not _is_auto(spare):
+            if not (isinstance(spare, Real) and 0 <= float(spare) <= _MAX_SPARE_GIB):
+                raise InputError(
+                    f"--spare-memory-gib is {spare!r}, but must be auto or a number from 0 to "
+                    f"{_MAX_SPARE_GIB:,}"
+                )
+            force_setattr(self, "spare_memory_gib", float(spare))
         if self.transport not in (None, "auto", "tcp"):
             raise InputError(f"--transport is {self.transport!r}, but must be auto or tcp")
         if self.storage not in (None, *get_args(Storage)):
@@ -115,9 +127,8 @@ class Options(Struct, frozen=True):
     def applied_to(self, base: JobOptions) -> JobOptions:
         """`base`, with each option that was given in its place."""
         given = {name: value for name, value in asdict(self).items() if value is not None}
-        chosen = [
-            name for name in ("ranks", "threads", "layout") if isinstance(given.get(name), str)
-        ]
+        with_words = "ranks", "threads", "layout", "spare_memory_gib"
+        chosen = [name for name in with_words if isinstance(given.get(name), str)]
         if "ranks" in chosen:
             given["ranks_by_forecast"] = self.ranks == "auto"
         return replace(base, **given | dict.fromkeys(chosen))
