@@ -21,6 +21,11 @@ def decode(data: bytes | bytearray | memoryview, kind: type[T]) -> T:
     return value
 
 
+def shortest(data: bytes) -> bytes:
+    """Encode again with the shortest headers. A struct's header depends on its unset fields too."""
+    return msgspec.msgpack.encode(msgspec.msgpack.decode(data))
+
+
 def content_hash(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 

@@ -68,7 +68,7 @@ def identity_of(spec: RunSpec) -> str:
     if spec.identity:
         return spec.identity
     fixed = spec.created_unix_time, spec.problem, spec.initial_params, spec.optimizer
-    return codec.content_hash(codec.encode(fixed))[:16]
+    return codec.content_hash(codec.shortest(codec.encode(fixed)))[:16]
 
 
 class Point(Struct, frozen=True, eq=False):

@@ -278,7 +278,7 @@ def inputs_of(ask: Ask, procedure: Procedure, held: Mapping[str, int]) -> str:
         digests = {name: known.get(name, held.get(PSI)) for name in request.vectors}
         request = replace(request, start={}, start_pass=0)
     decisive = entry.spec.plan, progress_of(entry), request, digests, saves, ask.held_point
-    return codec.content_hash(codec.encode(decisive))
+    return codec.content_hash(codec.shortest(codec.encode(decisive)))
 
 
 def has_files_from_before_a_loss(before: RunEntry, after: RunEntry) -> bool:
