@@ -27,7 +27,21 @@ Each row compares one plan with and without marks. No full vector lends psi here
 | `scramble-38`, 64 | 27.9 | 23.0 | 35 | 494.6 | 449.8 | 541.0, 505.1 | 596.8 |
 | The same, 20 | | 27.0 | 0 | | 487.3 | | |
 
+## Measured
 
+On 8 ranks, with the generators' random angles, except ADAPT's trained ones. States this small get marks only if asked, so the limit of 256 MiB was lifted.
+The gradients of the last four, with and without marks, agreed to 9e-15, and the forecast's bytes were within 1.5%.
+
+| Workload | MB sent in a step | With marks | Step, s | With marks |
+| --- | --- | --- | --- | --- |
+| `uccsd-28` | 811 | 644 | 4.38 | 3.87 |
+| `lucj-28` | 1,671 | 1,342 | 8.04 | 6.73 |
+| `uccsd-mp2-28` | 5,761 | 3,963 | | |
+| ADAPT, 24 qubits and 355 angles | 94 | 71 | | |
+| `ladder-24` | 2,472 | 1,885 | | |
+| `scramble-24` | 13,389 | 9,631 | | |
+
+Each time is one step, on 8 network namespaces of 250 Mbit/s that shared four cores of a busy machine. At three times that load and 300 Mbit/s the cores were the limit, and marks gained nothing: 6.1 against 5.9 s, and 9.2 against 9.3.
 
 ## Options
 
@@ -35,6 +49,7 @@ Each row compares one plan with and without marks. No full vector lends psi here
 | --- | --- | --- |
 | Who decides | Marks that suit any memory | Only those whose journey is cheaper than sending psi. That is the rows with no spare memory above: 2% |
 | | Marks for the size of the first machines | Chosen. Runs are then equal only if they start on like machines. Vectors under 256 MiB get none, so that small runs stay equal to local ones |
+| | `--spare-memory-gib` | Added, since runs with the same `--ranks` on other machines had no way to be equal |
 | | Round psi to a grid at each mark, so that undoing and rounding again gives the forward bits | On paper it would need no marks and no journeys. But the grid must exceed the error of undoing, which follows the largest amplitudes. For a peaked state of 2^38 amplitudes that costs about 1e-8 |
 | A direct pass | Keep the amplitudes that it changes, and write them into the undone psi | Our first design. That psi is a mixture, and only a third vector could compute it again |
 | | Keep what the pass *received* | Chosen. The generator commutes with its gate, so the derivative can take both vectors before the gate. The same journal replays the pass with no exchange, so a stage needs one copy |

@@ -62,6 +62,7 @@ RESOURCES = {
     "layout": [[*range(10)][::-1]],
     "storage": ["full"],
     "priority": [3],
+    "spare_memory_gib": [0.5],
 }
 OPTIMIZER = {
     "name": "sgd",
