@@ -6,11 +6,12 @@ import numpy as np
 import pytest
 
 from qshard import codec
-from qshard.chemistry import jordan_wigner
+from qshard.chemistry import Molecule, jordan_wigner
 from qshard.errors import CorruptionError
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
 from qshard.model import reference
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
 from qshard.rank import last_singles, refilling
@@ -88,6 +89,16 @@ def test_cores_with_too_many_members_to_unroll_are_measured_too():
     request = Evaluate(rng.normal(size=len(problem.circuit.parameters)), True)
     plans = even_plan(problem, 0), rotated_plan(problem, 0)
     assert_close(*(outcome_of(plan, 1, request).gradient for plan in plans))
+
+
+def test_rounded_coefficients_beside_a_weak_repulsion_are_not_taken_for_damage():
+    (problem, params), strong = problem_of("closed"), random_molecule(np.random.default_rng(0), 7)
+    weak = Molecule.from_integrals(0.0, strong.one_body[0], 1e-6 * strong.two_body[0], (3, 3))
+    terms = jordan_wigner(weak)
+    rounded = PauliSum(terms.constant, terms.x, terms.z, terms.coefficients.round(15))
+    found = outcome_of(even_plan(Problem(problem.circuit, rounded), 0), 1, Evaluate(params, True))
+    energy, gradient = reference.energy_and_gradient(problem.circuit, rounded, params)
+    assert_close([found.energy, *found.gradient], [energy, *gradient])
 
 
 def test_slices_send_half_and_what_was_forecast_with_the_same_bits(sliced):  # noqa: F811

@@ -21,6 +21,8 @@ _WHAT = "step's integrals"
 _LARGEST_MISS = 1e-11
 """Of a fit, for each pair of electrons and as a share of the largest integral. The plan's bases
 reach all integrals, so rounding is less."""
+_MOST_CLEANUPS = 16
+"""A fit also misses the residue that the plan has accepted, however small the integrals are."""
 _FITS = list(product((False, True), (0, 1)))
 """Whether a fit only vouches for another, and its spin. The ranks take them in turn."""
 
@@ -75,6 +77,7 @@ class Refill:
         assert sector
         passes, missed = with_weights(self._phase.passes, self.integrals, own, sector)
         pairs = max(map(sum, sector.counts)) ** 2 / 2
-        if not missed <= _LARGEST_MISS * pairs * np.abs(self.integrals.two_body).max():
+        rounding = _LARGEST_MISS * pairs * np.abs(self.integrals.two_body).max()
+        if not missed <= rounding + _MOST_CLEANUPS * self._program.plan.cleanup:
             raise CorruptionError(f"the weights for the {_WHAT} are damaged in memory")
         return passes
