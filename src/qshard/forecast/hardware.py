@@ -93,6 +93,7 @@ class Hardware(Struct, frozen=True):
         return math.gcd(per_zone, ranks) if per_zone < ranks else self.ranks_per_machine
 
     def ranks_per_zone(self, ranks: int) -> int:
+        """Count the ranks of the fullest zone, if the zones share the machines evenly."""
         return -(-ranks // (self.zones * self.ranks_per_machine)) * self.ranks_per_machine
 
     def cores_for_each(self, ranks: int) -> float:
