@@ -126,3 +126,13 @@ def test_stated_spare_memory_gives_the_same_bits_on_one_machine_and_on_three(sta
             found = run(local, str(cluster.folder / f"local-{number}"), here)
             assert found == run(cluster.client, f"run-{number}", there)
             assert found[-1] == bool(there)
+
+
+def test_a_client_plans_anew_for_machines_of_another_size(standing, plans):
+    spot, problem = Spot(standing, spares=0), problem_of("full", None)
+    list(train(spot, "a", problem, 1))
+    roomy = plans[-1]
+    spot.cluster.kill(1, 2)
+    spot.cluster.start(1, 2, memory_bytes=need_of(roomy))
+    list(train(spot, "b", problem, 1))
+    assert (plans[-1].spare_bytes or 0) < roomy.spare_bytes / 10

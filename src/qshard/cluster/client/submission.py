@@ -5,7 +5,7 @@ The planner is imported late, because it loads Numba and many commands never pla
 
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from typing import Literal, TypeAlias
 
 import numpy as np
@@ -21,6 +21,7 @@ from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.options import JobOptions, Options
 from qshard.compiler.miscompiled import is_miscompiled, may_be_miscompiled, refuse_miscompiled
 from qshard.errors import InputError
+from qshard.forecast.machines import MachineSize
 from qshard.model.circuit import Circuit
 from qshard.model.loss import LossForm
 from qshard.model.problem import Problem
@@ -121,7 +122,8 @@ class PlanMaker:
 
     def __init__(self, backend: ClusterBackend) -> None:
         self._backend = backend
-        self._last = "", b""
+        self._last: tuple[str, list[MachineSize] | None, bytes] = "", None, b""
+        """A plan's inputs, the machines' sizes if the planner asked for them, and the plan."""
         self._reviewed: set[tuple[int, int]] = set()
 
     def plan(
@@ -136,20 +138,24 @@ class PlanMaker:
         if not is_for_run and is_free and is_alone and is_tiny(problem):
             hasty = Planner(problem, gradient=gradient, storage="auto", hasty=True, strict=strict)
             return codec.encode(hasty.plan(1))
-        machines, (last_key, plan), key = self._backend.machines_for(options), self._last, None
+        machines, key = self._backend.machines_for(options), None
+        assert machines.sizes
+        machines = machines._replace(sizes=(sizes := cache(machines.sizes)))
         if options.spare_memory_gib is not None:
             machines = machines._replace(spare_bytes=int(options.spare_memory_gib * (1 << 30)))
         if is_for_run:  # Free memory changes no plan, and the leader checks it too.
             known = machines._replace(free_bytes=None, sizes=None)
             inputs = problem, options, gradient, strict, known
             key = codec.content_hash(codec.encode(inputs))
-        if key != last_key:
+        last_key, last_sizes, plan = self._last
+        if key != last_key or (last_sizes is not None and last_sizes != sizes()):
             planner = planner_for(
                 problem, options.layout, gradient=gradient, storage=options.storage, strict=strict
             )
             advise = is_for_run or self._is_new_and_large(problem.circuit)
             plan = codec.encode(plan_for_job(planner, machines, options.threads, advise=advise))
-            self._last = (key, plan) if key else self._last
+            if key:
+                self._last = key, sizes() if sizes.cache_info().currsize else None, plan
         return plan
 
     def plan_like(
