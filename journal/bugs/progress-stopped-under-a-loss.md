@@ -1,0 +1,11 @@
+# Progress stopped, with a traceback, under a loss with a fidelity and the variance
+
+State: open
+
+**Found by** an independent attempt (by a model), in the nodes' logs of a [record under faults](../record-0.5.0.md).
+
+**How it showed.** In a request of over a second, the first rank's thread for progress ended with `ValueError: 'hamiltonian' is not in list`. Its estimate then stood still until new ranks started. No value changed.
+
+**Cause.** The estimate counts forward sweeps to find its place in the list of phases. A target's sweep is not in that list, so H was sought after the variance's second sweep.
+
+**A fix that was tried.** Take the last of those sweeps that the phase follows.
