@@ -28,6 +28,7 @@ def test_backups_are_imported_while_the_same_run_trains(standing, arm, tmp_path,
     eventually(lambda: held.firings)
     cluster.kill(0)
     copy(node, tmp_path / "early")
+    (tmp_path / "early/etcd/unused").touch()  # As a member leaves it that has not yet seen the run.
     cluster.start(0, slots=4)
     eventually(lambda: client.status("a").state == "done")
     bring_down(cluster)

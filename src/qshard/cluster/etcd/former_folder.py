@@ -46,8 +46,11 @@ class FormerFolder:
 
     @property
     def is_unused(self) -> bool:
-        """Whether the present folder's ledger is older than any note, and has never had a run."""
-        return os.path.exists(self._folder / _UNUSED_FILE)  # noqa: PTH110
+        """Whether the present folder's ledger is older than any note, and has never had a run.
+
+        In the noted place the mark says nothing: a backup can catch it beside a first run.
+        """
+        return not self._is_noted and os.path.exists(self._folder / _UNUSED_FILE)  # noqa: PTH110
 
     def note_serving(self, client: EtcdClient) -> None:
         """Note the present place once the ledger has a run, if the cluster file's folder allows."""
