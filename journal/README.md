@@ -38,6 +38,9 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [target-states.md](target-states.md) | Reaching the wanted spin and symmetry, and knowing it |
 | | [small-solutions.md](small-solutions.md) | Small active spaces without a plan, and the cost of a round |
 | | [stated-not-guessed.md](stated-not-guessed.md) | Why prose and estimates about a molecule can only refuse it |
+| | [cut-shells.md](cut-shells.md) | Active spaces that take a part of a degenerate shell |
+| | [orbital-saddles.md](orbital-saddles.md) | Optimised orbitals that symmetry holds at a saddle |
+| | [stationary-starts.md](stationary-starts.md) | Leaving a start where the gradient vanishes |
 | | [warnings.md](warnings.md) | Each warning, and why the value beside it is right |
 | | [prose-in-inputs.md](prose-in-inputs.md) | The same for parameter files and formulas |
 | | [valid-yardsticks.md](valid-yardsticks.md) | Where CCSD(T) holds, and the verdict without it |
@@ -105,6 +108,8 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [peer-links.md](peer-links.md) | Chunks, checksums and peers in flight over TCP |
 | | [overlap.md](overlap.md) | Computing while a remap is on the wire |
 | | [one-schedule.md](one-schedule.md) | One rule and two queues for all computing and sending |
+| | [where-the-time-goes.md](where-the-time-goes.md) | A step on 512 ranks: computing, sending and waiting |
+| | [speed-over-0.4.1.md](speed-over-0.4.1.md) | Whole steps with all levers, against the last release |
 | | [small-messages.md](small-messages.md) | Posting, hops, and ranks that share a machine |
 | | [sector-remaps.md](sector-remaps.md) | What 16 ranks cost a sector, and how many global bits to take |
 | | [wire.md](wire.md) | Authentication |
@@ -122,6 +127,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [fewer-bytes.md](fewer-bytes.md) | What the saved bytes gain in timed steps, and the targets that they miss |
 | | [busy-links.md](busy-links.md) | Why limited links idled, and what keeps them busy |
 | | [busy-wire.md](busy-wire.md) | Where the link still idles, the order of peers, and stops in slices |
+| | [slow-pairs.md](slow-pairs.md) | More flows for slow paths, and links that grow with the cores |
 | | [late-terms.md](late-terms.md) | Lowering the floor of a sharded step |
 | | [kept-states.md](kept-states.md) | Keeping psi for the adjoint, and spare memory |
 | | [narrowing.md](narrowing.md) | Exponent bits that need not travel |
@@ -130,6 +136,9 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |
 | | [store.md](store.md) | A cluster that lives in one folder or bucket, and outlives its machines |
+| | [founding-permit.md](founding-permit.md) | Telling a new cluster from one whose disks were emptied |
+| | [zones.md](zones.md) | Keeping a job and its busiest exchanges inside a zone |
+| | [naming-the-machine.md](naming-the-machine.md) | Finding the machine that damages a state |
 | | [failure-detection.md](failure-detection.md) | Dead, stuck or busy, and whom to blame |
 | | [long-steps.md](long-steps.md) | Witnesses of a silence, adopting a step, and keeping memory |
 | | [handover.md](handover.md) | Bringing a spare into the middle of a step |

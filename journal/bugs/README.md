@@ -12,12 +12,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
-- [Two tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
+- [Tests of etcd's members missed their deadline on starved cores](tests-starved-members-miss-a-deadline.md)
 
 ## Partly fixed
 
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
-- [Cut Pauli terms of unrestricted orbitals counted as restricted](clients-cut-unrestricted-terms-count-as-restricted.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
@@ -33,7 +32,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Run folders, metrics and a site's etcd are open without the secret (K154, K155)](security-K155-open-without-the-secret.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 - [Beyond full CI, `solve` kept the reference's symmetry against its estimates](targets-K118-reference-s-symmetry-kept.md)
-- [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
 ## Cannot be fixed here
@@ -91,6 +89,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
 - [A CAS object with `FciSolver` could not be copied, and `FciSolver(mol)` crashed](adapters-solver-cannot-be-copied.md)
+- [`FciSolver` went on growing a circuit that was good enough](adapters-solver-grows-past-its-tolerance.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
 - [A transform of a PennyLane device was left out, or missed most gates](adapters-transform-of-the-device-missed.md)
 - [An evolution of nine coupled qubits was refused with advice that `TrotterQRTE` cannot follow](adapters-wide-evolution-is-refused.md)
@@ -184,6 +183,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A new ledger folder could be read by every user](client-ledger-folder-open-to-all.md)
 - [A forked child ended its parent's offline connection](client-offline-child-ends-parents-etcd.md)
 - [With a Connection, a local run went on after `on_step` raised, or after Ctrl-C](client-on-step-raises-run-goes-on.md)
+- [A client used its last plan again on machines of another size](client-reused-a-plan-for-other-machines.md)
 - [After Ctrl-C, `sweep` started a new private cluster and trained on](client-sweep-revives-after-ctrl-c.md)
 - [A limit on threads gave a traceback and exit code 1](client-thread-limit-traceback.md)
 - [An energy and a gradient asked at once broke that problem's gradients for good](client-threads-poison-plan.md)
@@ -194,6 +194,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
+- [Cut Pauli terms of unrestricted orbitals counted as restricted](clients-cut-unrestricted-terms-count-as-restricted.md)
 - [Density matrices turned a bare circuit's spin correlations into those of orbitals](clients-density-matrices-change-correlations.md)
 - [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
@@ -300,6 +301,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The copies of other runs took the room that a save needed](copies-of-other-runs-fill-the-disk-of-a-save.md)
 - [Spin couplings, and digits from the left, gave other starts](determinants-of-other-programs.md)
 - [Each run whose folder was out of use cost `cluster clear` or a scrape a minute](each-unusable-folder-cost-a-minute.md)
+- [A backup from just after a cluster's first run passed for an empty ledger](early-backup-of-etcd-passed-for-empty.md)
 - [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
 - [An etcd member that aborted on its damaged database was restarted for ever](etcd-damaged-member-restarts-for-ever.md)
 - [`cluster down` on a restarting coordinator's own machine left the workers running](etcd-down-on-coordinators-machine-leaves-workers.md)
@@ -351,6 +353,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [On three ranks of a plan for four, the first machine is set aside for a slow link](first-of-three-ranks-judged-slow.md)
 - [The client's full CI skipped a degenerate state](full-ci-of-the-client-skipped-a-degenerate-state.md)
 - [The client's full CI failed, or lost digits, for linear molecules with a deep core](full-ci-of-the-client-with-a-deep-core.md)
+- [A full shard folder failed a run](full-shard-folder-failed-a-run.md)
 - [The nuclear gradient of a run of 0.4.0 left out point charges](gradient-of-an-old-run-dropped-charges.md)
 - [A simulation that was given half storage could not resume](half-storage-simulation-not-resumed.md)
 - [Ranks with half storage took more memory than was forecast](half-storage-tables-not-counted.md)
@@ -369,6 +372,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The etcd that applies an old log could take a private cluster's port](import-took-a-private-clusters-port.md)
 - [Sampled indices would have been rounded above 53 qubits](indices-were-rounded-as-doubles.md)
 - [A simulation that a new leader inherited got a wrong state, or came back unasked](inherited-simulations.md)
+- [An inlined kernel could lose a load or a store](inlined-access-lost-at-index-zero.md)
 - [A smaller space of PySCF's FCIDUMP passed over `ISYM=1`](inputs-K127-isym-of-smaller-space.md)
 - [`jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md)
 - [Under `jax.jit`, a real `BasisRotation` has a wrong value](inputs-basis-rotation-wrong-value-under-jit.md)
@@ -554,6 +558,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A worker's record could lag behind a reported step](ledger-workers-record-lags-a-report.md)
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
 - [A loaded molecule followed later changes to its `Mole`](loaded-molecule-reads-mole-late.md)
+- [A file that no machine could take stayed alone in silence](lone-file-beside-leaving-machines-was-not-announced.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
 - [A shard file that was removed went unnamed, if it had a copy](missing-copy-is-not-named.md)
 - [One slope that was no number turned off the check of a trained matrix](nan-slope-hides-a-drifting-matrix.md)
@@ -777,9 +782,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
 - [`cluster down` missed the nodes that had yet to find a new leader](store-down-missed-nodes-after-a-takeover.md)
+- [`cluster down` missed nodes that never lead](store-down-missed-nodes-that-never-lead.md)
 - [An import ended at a save that was removed meanwhile](store-import-ended-at-a-removed-save.md)
+- [Importing an unmounted ledger succeeded](store-import-of-an-empty-ledger-succeeded.md)
 - [A leader that was lost inside a write kept the head locked](store-lost-leader-kept-the-head-locked.md)
+- [A store that was rolled back served its old steps](store-rolled-back-unnoticed.md)
 - [A run waited for room without a word](store-run-waited-for-room-without-a-word.md)
+- [A save could take the ledger's room](store-save-took-the-ledgers-room.md)
 - [A low `ulimit -v` was not named](stress-address-limit-not-named.md)
 - [The client computed a large full CI for nearly cylindrical orbitals](stress-client-computes-full-ci.md)
 - [Compilers ignored a node's cores and memory](stress-compilers-ignore-memory-limit.md)
@@ -790,6 +799,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Waiting requests filled a node's memory](stress-waiting-requests-fill-a-node.md)
 - [Tables with only one reading were refused](tables-with-one-reading-refused.md)
 - [A nuclear gradient included the slope of a slight penalty](targets-K116-gradient-under-a-slight-penalty.md)
+- [A penalty on Lz moved trained states in nearly cylindrical orbitals](targets-K121-penalty-in-nearly-cylindrical-orbitals.md)
 - [Optimised orbitals kept a point group that the mean field did not have](targets-K131-unasked-point-group-kept.md)
 - [An atom in a linear group had no axis](targets-atom-in-dooh-gets-nan.md)
 - [AVAS on one of several equal atoms crashed, or spoiled the orbitals](targets-avas-on-one-of-equal-atoms.md)
@@ -810,6 +820,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`FciSolver` took any square matrix for a rotation of the orbitals](targets-solver-takes-any-matrix-for-a-rotation.md)
 - [`FciSolver` raised raw errors for a list or a matrix that is not square](targets-solver-transformation-raises-raw-errors.md)
 - [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
+- [A test waited for a state of a node's files that passes by itself](test-waited-for-a-passing-state-of-a-node-s-files.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
 - [A test's clone kept a node that had followed the original](tests-a-clone-kept-its-originals-witness.md)
@@ -847,8 +858,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Water in joules converged 38 hartree below full CI](training-small-unit-drops-terms.md)
 - [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
 - [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
+- [A trial killed a rank that an audit had dismissed, and then missed the failure](trial-killed-a-rank-that-an-audit-had-dismissed.md)
+- [A trial lifted a cut at a line of progress, and then missed the failure](trial-lifted-a-cut-at-a-line-of-progress.md)
+- [A saved position of the last release was dropped without a notice](upgrade-position-dropped-in-silence.md)
 - [`verify` advised a `--repair` that a simulation refused](verify-advises-a-repair-that-a-simulation-refuses.md)
 - [`verify` hung when an agent ran out of memory](verify-hung-when-an-agent-ran-out-of-memory.md)
 - [`verify` overlooked a plan that had lost its copy](verify-overlooks-missing-copies.md)
 - [Checks that waited for a shard folder used up the leader's threads](waiting-verifies-used-up-the-leaders-threads.md)
+- [Even storage took a weak repulsion's rounding for damage](weak-repulsion-taken-for-damage.md)
 - [Three XYZ comments changed values that they may not have meant](xyz-comments-with-two-readings.md)

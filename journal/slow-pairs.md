@@ -1,0 +1,56 @@
+# Slow pairs, and links that grow with the cores
+
+## Problem
+
+On separate machines `su2-linear` took 1.5 to 1.7 times its wire time. One guess was a few slow paths, since most of its bytes go in remaps with few peers.
+Also, no rank served more than 16 links, each with one thread, whatever its cores.
+
+We could not confirm the guess for those machines, but we confirmed the mechanism. On 16 namespaces at 100 Mbit/s we capped each flow of a tenth of the pairs at 7 Mbit/s.
+A step of `su2-linear-24` took 66.6 s, and 15.8 s without the caps (one run each, on a busy machine). The slow pair's bytes alone do not explain that. Its jobs also hold a rank's threads, and the quick pairs queue behind them.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More flows for everybody | Not tried again. On a network that drops packets, 16 links [had cost 13 to 25%](busy-wire.md) against 6 |
+| Let the trials find more flows | They time only pieces of 16 MiB, and none under a limit in flight. So they never run where links are slow |
+| Each pair agrees in its chunks' headers | Needs no collective, but changes the compiled loop. A wish could still apply only from the next step, since later pieces are already queued |
+| A collective in the worker's step | A successor would replay it, and a saved position's log would hold it |
+| A survey inside the step's first exchange | Built. Exchanges are never replayed, and the trials already meet there |
+
+A slow pair gets four times the flows, and a queue and threads of its own. Each queue has an order that both ends share, so the earliest unfinished job still runs at both, and nothing can deadlock.
+The capped step then took 16.1 s, and 15.6 without caps (one run each). Those two runs also had home as a stop, which sends 7% less. We did not time the flows and the separate threads apart.
+A job learns this in its first step, and again in each epoch.
+
+## The threshold
+
+We expected a slow flow to stand out. It hardly does while the link is busy: a sound flow then has its share, about 12 Mbit/s, against the cap of 7. It stands out once it stalls the others, which is when it matters.
+
+We first named pairs below half of the upper quartile. At a load over 300 on 32 cores, about one sound pair in fifty fell below that, and under one in a hundred below 0.46. The threshold is now 0.4.
+In three runs each during which that load began, uncapped steps took 19.9 s with surveys at one half, and 16.4 without. That may be the load or the false alarms, and we did not settle it.
+At that load a capped `uccsd-28` took 19.3 s for 15.0, and its slowest pairs were at 0.35 to 0.49. So the survey would miss most of such a moderate loss.
+
+## Links and cores
+
+The bound is now two links a thread, as a power of two from 16 to 64. The smallest rank decides, and the trials climb towards it only while that gains.
+
+Two ranks of 16 threads over loopback, on 32 quiet vCPUs of an EPYC with OpenSSL 3.0. GB/s each way, three runs in turn:
+
+| | 16 links at most | 32 |
+| --- | --- | --- |
+| No cap | 6.7 to 7.0 | 6.5 to 7.3 |
+| Flows capped at 5 Gbit/s | 6.4 to 7.0 | 6.2 to 6.7 |
+| At 2 Gbit/s | 4.2 | 5.1 to 6.2 |
+| At 5 Gbit/s, not encrypted | 6.6 to 7.2 | 7.1 to 7.6 |
+| Plain sockets with the cipher | 6.6 to 8.0 | 9.1 to 10.3 |
+
+So more links help only where the cap binds. We reach 90% of 16 plain flows, but 67% of 32, and miss 10 GB/s. A gigabyte takes us 2.0 core-seconds, so 16 cores could give 8 at most. Plain sockets take about 1.7 on these cores.
+The cipher is only a tenth of that. We did not separate packing, narrowing and the kernel's copies.
+
+    python -m benchmarks.limited_links WORKLOAD --machines 16 --mbit 100 --slow-pairs 0.1 --flow-mbit 7
+    python -m benchmarks.remap_loopback --shard-bits 29 --threads 16 --flow-gbit 5
+    python -m benchmarks.plain_sockets --flows 32
+
+## Not built
+
+The probe does not time remaps with few peers. A rank's memory is still interleaved over its NUMA nodes: our machines have one, so nothing could be measured.
