@@ -82,7 +82,7 @@ No value was wrong, and no step was lost or repeated. The largest difference fro
 Seven random circuits of 18 or 19 qubits got marks by `spare_memory_gib`. They agreed with Qulacs to 4e-14, and kept their bits on other rank counts.
 
 - **Fixed:** [a client reused a plan for other machines](bugs/client-reused-a-plan-for-other-machines.md).
-- **Open, against "no traceback":** [progress stops under a loss](bugs/progress-stopped-under-a-loss.md). It changes no value.
+- **Fixed later:** [progress stopped under a loss](bugs/progress-stopped-under-a-loss.md). It changes no value.
 - **As documented:** on machines of 0.5 GiB a run that lends psi was refused, and `resume --replan` then went on.
 - **Open, and costing only time:** [a run stays crowded after a machine returns](bugs/crowded-run-stays-short-of-spare-memory.md). And once, on overloaded cores, one of five equally limited links was called 13 times slower, and its machine was set aside. The cause was not sought.
 

@@ -16,6 +16,7 @@ from qshard.placement.placement import place
 from qshard.rank.algebra.trips import VectorTrip
 from qshard.rank.loss_terms import LossTerms, TargetState
 from qshard.rank.program import Program
+from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Evaluate, Step
 from qshard.rank.worker import Worker
 from tests.oracle import sector_problems
@@ -98,3 +99,21 @@ def test_a_rehearsal_leaves_the_targets_and_repeats_its_bits(tmp_path):
         assert codec.encode(worker.handle(request).outcome) == before
 
     run_on_mesh(serve, [1, 1])
+
+
+def test_progress_is_known_in_each_phase_although_targets_take_forward_sweeps(tmp_path):
+    program = Program(plan := plan_of("full", 1), place(plan, 1))
+    request = Evaluate(START, True, loss=TERMS)
+
+    def evaluate(mesh):
+        worker = Worker(program, mesh, 1, tmp_path)
+        estimator = ProgressEstimator(program, worker.timeline, 1)
+        estimator.begin(request)
+        worker.handle(request)
+        entered, shown = worker.timeline.entered, set()
+        for count in range(len(entered)):
+            worker.timeline.entered = entered[: count + 1]
+            shown.add(estimator.estimate(0.0).phase)
+        return shown
+
+    assert run_on_mesh(evaluate, [1]) == [{"forward", "hamiltonian", "backward"}]

@@ -123,7 +123,9 @@ class ProgressEstimator:
         sweeps = [place for place, name in enumerate(phases) if name == "forward"]
         begun = sum(name == "forward" for name, _ in entered)
         known = self._measured if is_measured else self._forecast
-        index = phases.index(phase, max(sweeps[:begun], default=0))
+        # Targets and second evaluations take forward sweeps that are not in the list.
+        first = max((place for place in sweeps[:begun] if phase in phases[place:]), default=0)
+        index = phases.index(phase, first)
         expected = [
             Usage(*(each * (stop - start if name == "forward" else 1) for each in known[name]))
             for name in phases
