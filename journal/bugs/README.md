@@ -9,6 +9,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
+- [A run stays crowded, and short of spare memory, after its machine returns](crowded-run-stays-short-of-spare-memory.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
@@ -644,6 +645,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
 - [A position's missing ranks are awaited only for as long as its last stage took](position-is-awaited-only-for-its-last-stage.md)
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
+- [Progress stopped, with a traceback, under a loss with a fidelity and the variance](progress-stopped-under-a-loss.md)
 - [A machine that handed over during its proof counted as tested](proof-credited-to-machine-that-left.md)
 - [A state without a CI matrix did not follow into natural orbitals](pyscf-natorb-without-ci-matrix.md)
 - [Qiskit's rotation about the identity lost its phase](qiskit-identity-rotation-loses-its-phase.md)
