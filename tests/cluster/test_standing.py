@@ -425,7 +425,13 @@ def test_two_machines_that_damage_unseen_are_found_if_the_job_needs_half_of_all(
     cluster.start(*range(6))
     qshard.cluster_status(cluster.path, wait_for=6)
     events = train(cluster.client, "a", ENDLESS, ranks=6, min_ranks=3)
-    seen = until(events, lambda event: "n4 is set aside" in getattr(event, "message", ""))
+    seen = []
+    for _ in range(2):  # Either may be found first.
+        seen += until(events, lambda event: " is set aside" in getattr(event, "message", ""))
+    for _ in range(20):  # The job goes well without them, and blames no other machine.
+        seen += until(events, lambda event: isinstance(event, Committed))
+    blamed = [each.split()[0] for each in said(seen, "set_aside") if " is set aside" in each]
+    assert sorted(blamed) == ["n1", "n4"]
     assert [n.name for n in cluster.client.cluster_status().nodes if n.set_aside] == ["n1", "n4"]
     cluster.client.stop("a")
     assert_matches_reference_run(cluster.client, "a", [*seen, *events], planned_ranks=6)
