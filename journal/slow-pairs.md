@@ -20,6 +20,7 @@ A step of `su2-linear-24` took 66.6 s, and 15.8 s without the caps (one run each
 
 A slow pair gets four times the flows, and a queue and threads of its own. Each queue has an order that both ends share, so the earliest unfinished job still runs at both, and nothing can deadlock.
 The capped step then took 16.1 s, and 15.6 without caps (one run each). Those two runs also had home as a stop, which sends 7% less. We did not time the flows and the separate threads apart.
+[Three runs in turn with 0.4.1](speed-over-0.4.1.md#limited-links), at twice the rates, gave 8.3 s for 34.0. That is 1.54 times the wire's time, where uncapped steps at 100 Mbit/s took 1.27.
 A job learns this in its first step, and again in each epoch.
 
 ## The threshold
@@ -27,7 +28,7 @@ A job learns this in its first step, and again in each epoch.
 We expected a slow flow to stand out. It hardly does while the link is busy: a sound flow then has its share, about 12 Mbit/s, against the cap of 7. It stands out once it stalls the others, which is when it matters.
 
 We first named pairs below half of the upper quartile. At a load over 300 on 32 cores, about one sound pair in fifty fell below that, and under one in a hundred below 0.46. The threshold is now 0.4.
-In three runs each during which that load began, uncapped steps took 19.9 s with surveys at one half, and 16.4 without. That may be the load or the false alarms, and we did not settle it.
+In three runs each during which that load began, uncapped steps took 19.9 s with surveys at one half, and 16.4 without. That may be the load or the false alarms, and we did not settle it. With 0.4, uncapped `lucj-28` and `ladder-24` sent 0.4.1's bytes, and took 1 and 2% longer than it.
 At that load a capped `uccsd-28` took 19.3 s for 15.0, and its slowest pairs were at 0.35 to 0.49. So the survey would miss most of such a moderate loss.
 
 ## Links and cores

@@ -822,6 +822,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`FciSolver` took any square matrix for a rotation of the orbitals](targets-solver-takes-any-matrix-for-a-rotation.md)
 - [`FciSolver` raised raw errors for a list or a matrix that is not square](targets-solver-transformation-raises-raw-errors.md)
 - [Energies would have been wrong from 58 qubits on](term-keys-overflowed-from-58-qubits.md)
+- [A test expected two damaging machines to be set aside together](test-expected-two-bad-machines-at-once.md)
 - [A test waited for a state of a node's files that passes by itself](test-waited-for-a-passing-state-of-a-node-s-files.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** A member marks its folder as unused until it next looks and sees a run. A backup taken in between keeps that mark. Once the note of a former folder also counted in the noted place, the mark made the backup an emptied disk.
 
-**Fix.** The mark counts only outside the noted place.
+**Fix.** The mark counts only outside the noted place. So a backup from before any run, restored there, serves like any other old backup until a witness refuses it.
 
 **Test.** That one, which now always puts the mark into its early backup.

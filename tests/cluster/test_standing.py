@@ -23,6 +23,7 @@ from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.witness import recall
 from qshard.cluster.node.identity import living_nodes
 from qshard.cluster.protocol import calls
+from qshard.cluster.protocol.events import Committed
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError, RefusedError
 from qshard.rank.requests import Evaluate
