@@ -8,8 +8,8 @@ import ssl
 import time
 
 import psutil
-
 from qshard.exchange.handshake import Credentials, as_caller, as_listener
+
 from qshard.wire.tls import tls_context
 
 SECRET, LINKS, CHUNK = bytes(32), 500, bytes(1 << 19)

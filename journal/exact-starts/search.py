@@ -6,13 +6,15 @@ hide a lower one is refined until it is shown not to, or takes the place of the 
 
 import math
 
+from qshard.rank.eigen.operators import Estimate, Operators
+from qshard.rank.eigen.trips import PSI
+
 from qshard import codec
 from qshard.errors import CorruptionError, InputError
 from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS
 from qshard.numerics.tridiagonal import weight_below
 from qshard.rank.eigen import lanczos
 from qshard.rank.eigen.davidson import Davidson
-from qshard.rank.eigen.operators import Estimate, Operators
 from qshard.rank.eigen.progress import (
     Application,
     Attempt,
@@ -23,7 +25,6 @@ from qshard.rank.eigen.progress import (
     Tridiagonal,
 )
 from qshard.rank.eigen.starts import SAME_ENERGY, guess_overlaps, make_start, next_start, rest
-from qshard.rank.eigen.trips import PSI
 from qshard.rank.requests import Outcome
 from qshard.rank.state import LocalState
 from qshard.units import counted

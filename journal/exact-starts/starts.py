@@ -4,6 +4,8 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from qshard.rank.eigen.operators import Operators
+from qshard.rank.eigen.trips import LAM, PSI
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.state.digest import checksum_of
@@ -12,9 +14,7 @@ from qshard.model.search import EigenSearch
 from qshard.numerics.bit_tables import extract_bits
 from qshard.numerics.eigen import eigh
 from qshard.numerics.exact import accumulate_all, to_float, zero_sums
-from qshard.rank.eigen.operators import Operators
 from qshard.rank.eigen.progress import SearchProgress, Start
-from qshard.rank.eigen.trips import LAM, PSI
 from qshard.rank.evaluation import total
 from qshard.rank.state import LocalState
 
