@@ -104,8 +104,8 @@ def fill_disk(scene: Scene, claim: str, condition: Callable[[], bool]) -> None:
 
 
 def _fill_disk_briefly(scene: Scene) -> None:
-    complaints = scene.complaints()
-    fill_disk(scene, "the full disk is reported", lambda: scene.complaints() > complaints)
+    with scene.until_a_failure() as has_failed:
+        fill_disk(scene, "the full disk is reported", has_failed)
 
 
 def _pause_client(scene: Scene) -> bool:

@@ -21,6 +21,12 @@ from faultlab.rig.sandbox import send
 from qshard import faults
 
 _STEPS_TO_REACH_A_POINT = 30
+_MOST_BLOWS = 4
+_POINTS_OF_A_JOB = (
+    *("memory.", "rank.", "reduce.", "remap.", "shard.writing", "stream."),
+    *("ranks.moved", "recovery"),
+)
+"""These points know their run."""
 _PROGRESS = re.compile(r"step \d+: [\w ]+(, \d+% done, .* left)?\n")
 
 
@@ -59,14 +65,14 @@ class Scene:
     def strike(self, fault: Fault) -> None:
         """Inject the fault, and return when steps are being committed again.
 
-        An audit dismisses the ranks, so a fault that meets one may hit nothing that the run still
-        needs. It is then injected once more, and that must abort a step.
+        A run may move to other ranks of its own accord, for an audit or to avoid a suspect. A blow
+        that meets such a move and aborts nothing is repeated, and the last one must abort a step.
         """
-        with self._mark("audit.reseating") as audit:
-            fired = self._inject(fault)
-        if fired.aborts and audit.firings:
-            notices = self.lab.ask("history", *self.job().locator, "--notices")
-            fired = fired if shows_failure(notices, fired) else self._inject(fault)
+        for _ in range(_MOST_BLOWS):
+            with self._mark("ranks.moved") as move:
+                fired = self._inject(fault)
+            if not (fired.aborts and move.firings) or shows_failure(self._notices(), fired):
+                break
         self.lab.recorder.add(fired)
 
     @contextmanager
@@ -74,7 +80,7 @@ class Scene:
         self, point: str, action: faults.FaultAction, times: int = 1, **conditions: int | str
     ) -> Iterator[faults.Fault]:
         """Leaving the block waits until it has fired that many times."""
-        armed = faults.arm(self.lab.points, point, action, times, **conditions)
+        armed = self._arm(point, action, times, **conditions)
         try:
             yield armed
             self._await_firing(f"{point} {conditions}", [armed])
@@ -84,7 +90,7 @@ class Scene:
     def trip_either(
         self, points: Sequence[str], action: faults.FaultAction, **conditions: int | str
     ) -> None:
-        armed = [faults.arm(self.lab.points, point, action, 1, **conditions) for point in points]
+        armed = [self._arm(point, action, 1, **conditions) for point in points]
         try:
             self._await_firing(f"one of {points} {conditions}", armed)
         finally:
@@ -133,6 +139,18 @@ class Scene:
         with self._mark("recovery") as recovery:
             yield lambda: bool(recovery.firings) and self.complaints() > complaints
 
+    def _arm(
+        self, point: str, action: faults.FaultAction, times: int, **conditions: int | str
+    ) -> faults.Fault:
+        """Aim at this scene's run, since a queued job gets the machines that are set aside."""
+        run = self.job().run if self.standing and not self.is_shared else ""
+        if run and point.startswith(_POINTS_OF_A_JOB):
+            conditions["run"] = run
+        return faults.arm(self.lab.points, point, action, times, **conditions)
+
+    def _notices(self) -> list[Json]:
+        return self.lab.ask("history", *self.job().locator, "--notices")
+
     def _inject(self, fault: Fault) -> Fired:
         began = time.time()
         self.lab.wait_until(f"{fault.name} strikes", lambda: fault.inject(self) is not False)
@@ -143,7 +161,7 @@ class Scene:
     @contextmanager
     def _mark(self, point: str) -> Iterator[faults.Fault]:
         """Note the first arrival at a point that has nothing to damage, and so goes on."""
-        mark = faults.arm(self.lab.points, point, "damage")
+        mark = self._arm(point, "damage", 1)
         try:
             yield mark
         finally:

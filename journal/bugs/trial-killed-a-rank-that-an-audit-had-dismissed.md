@@ -8,6 +8,8 @@ State: fixed
 
 **Cause.** Since machines change seats every hundredth step, a run no longer needs the same ranks and machines at every moment. Any fault that aims by `status` can meet that gap. The product was right.
 
-**Fix.** If an audit dismissed the ranks during a fault, and the history has no failure for it, the fault is injected once more. The checker demands a failure for that second blow, with no exception. A fault that meets no audit is judged as before.
+**Fix.** If the run moved to other ranks during a fault, without a failure, and the history has none for that fault, it is injected again. The checker demands a failure for the fourth blow at the latest. A fault that meets no move is judged as before.
 
-**Test.** `tests/faults/test_scene.py::test_a_fault_is_repeated_only_if_an_audit_may_have_spoilt_its_aim`
+The first fix knew only audits, and one repetition. A later record had three moves within eight seconds, two of them to try a suspect machine, so the leader now marks every move. It does so once the new ranks are up: a mark at the dismissal could fall just before a fault's start, with the old ranks still there to be struck.
+
+**Test.** `tests/faults/test_scene.py::test_a_fault_is_repeated_only_if_a_move_may_have_spoilt_its_aim`

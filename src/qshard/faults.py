@@ -83,7 +83,7 @@ def is_enabled() -> bool:
 
 
 def fault_context(**where: int | str) -> None:
-    """Say where this process is (node, rank, epoch, step, phase), for all its later points."""
+    """Say where this process is (node, run, rank, epoch, step, phase), for all its later points."""
     _context.update(where)
 
 

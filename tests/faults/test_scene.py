@@ -1,11 +1,13 @@
 """A fault lasts until it has struck, whatever else clients are told meanwhile."""
 
+import errno
 import time
 from random import Random
 from types import SimpleNamespace
 
 import pytest
 
+from faultlab.faults import processes
 from faultlab.faults.scene import Fault, Scene
 from faultlab.rig.jobs import Job
 from qshard import faults
@@ -31,17 +33,50 @@ def test_only_a_failed_attempt_of_the_struck_run_ends_a_cut(tmp_path, monkeypatc
         assert has_failed()
 
 
+def test_a_disk_stays_full_until_an_attempt_of_the_run_has_failed(tmp_path, monkeypatch):
+    def wait_until(_, condition):
+        first.errors.append("The cluster's ledger needs attention: No space left on device.\n")
+        assert not condition()
+        faults.fault_point("recovery", run="", retries=1)
+        assert not condition()
+        faults.fault_point("recovery", run="first", retries=1)
+        assert condition()
+        waits.append(condition)
+
+    def write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(faults, "_folder", str(tmp_path))
+    monkeypatch.setattr(processes, "os", SimpleNamespace(write=write))
+    first, waits = trainer("first"), []
+    sandbox = SimpleNamespace(inside=lambda path: path)
+    lab = SimpleNamespace(points=tmp_path, commands=[first], sandbox=sandbox, wait_until=wait_until)
+    processes.FULL_DISK.inject(Scene(lab, Random(0), lambda: Job("first"), tmp_path, "a cluster"))
+    assert waits
+
+
+def test_a_blow_spares_the_ranks_of_other_jobs(tmp_path, monkeypatch):
+    monkeypatch.setattr(faults, "_folder", str(tmp_path))
+    lab = SimpleNamespace(points=tmp_path, commands=[], commits=[], wait_until=lambda *_: None)
+    scene = Scene(lab, Random(0), lambda: Job("first"), tmp_path, "a cluster")
+    with scene.armed("remap.halfway", "damage", rank=1):
+        assert not faults.fault_point("remap.halfway", run="", rank=1)
+        assert not faults.fault_point("remap.halfway", run="second", rank=1)
+        assert faults.fault_point("remap.halfway", run="first", rank=1)
+
+
 @pytest.mark.parametrize(
-    ("meets_audit", "aborts", "blows"), [(True, False, 2), (True, True, 1), (False, False, 1)]
+    ("moves", "aborts", "blows"),
+    [(1, False, 2), (2, False, 3), (9, False, 4), (1, True, 1), (0, False, 1)],
 )
-def test_a_fault_is_repeated_only_if_an_audit_may_have_spoilt_its_aim(
-    tmp_path, monkeypatch, meets_audit, aborts, blows
+def test_a_fault_is_repeated_only_if_a_move_may_have_spoilt_its_aim(
+    tmp_path, monkeypatch, moves, aborts, blows
 ):
     def inject(_):
         time.sleep(0.001)
         times.append(time.time())
-        if meets_audit:
-            faults.fault_point("audit.reseating")
+        if len(times) <= moves:
+            faults.fault_point("ranks.moved")
 
     monkeypatch.setattr(faults, "_folder", str(tmp_path))
     times, record = [], []

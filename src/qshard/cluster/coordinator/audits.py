@@ -20,7 +20,6 @@ from qshard.cluster.coordinator.rehearsals import KnownRehearsal
 from qshard.cluster.coordinator.seating import Seats, has_moved, seats_of
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.cluster.protocol.orders import Load
-from qshard.faults import fault_point
 from qshard.procedures.procedure import Ask, Commit, Procedure
 from qshard.storage.advance import Advance
 from qshard.storage.ledger import DamagedError
@@ -154,7 +153,6 @@ class Audits:
             return False
         self._tried_step = self._job.step
         self._job.former_seats, self._is_last, self._began_at = authors, is_last, clock.now()
-        fault_point("audit.reseating")
         return True
 
     async def end(self, group: RankGroup) -> Reason:
@@ -204,7 +202,6 @@ class Audits:
         job.former_seats, self._authors, self._differed = {}, seats_of(group.counts), ""
         if self._is_last:
             return Reason.DONE
-        fault_point("audit.reseating")
         return Reason.OTHER_SEATS if launches > 1 else None
 
     def leavers(self, group: RankGroup) -> set[str]:

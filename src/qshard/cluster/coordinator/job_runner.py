@@ -116,7 +116,7 @@ class JobRunner:
 
     async def run_to_end(self, job: Job) -> None:
         """Launch ranks for the job to work on, and again after each failure or change of ranks."""
-        pause_s = None
+        pause_s, is_moving = None, False
         while True:
             has_ranks, began_at = False, clock.now()
             try:
@@ -132,6 +132,8 @@ class JobRunner:
                         await self._launch(job)
                     finally:
                         announcing.cancel()
+                    if is_moving:
+                        fault_point("ranks.moved", run=job.run)
                 assert self.group
                 has_ranks, job.state = True, "running"
                 self._watch_departures(job, self.group)
@@ -146,9 +148,11 @@ class JobRunner:
                 if reason is Reason.OTHER_SEATS and not self.reservation.claim.must:
                     self._changing_seats = seats_of(self.group.counts)
                 self.halt(reason is Reason.NEW_PLAN)
+                is_moving = True
                 await self.reservation.make_room(job)
             except RestartOnOtherRanks:
                 self.halt()
+                is_moving = True
             except AuditError as error:
                 if error.culprit:
                     job.announce("set_aside", self._health.miscomputed(error.culprit, clock.now()))
@@ -157,7 +161,7 @@ class JobRunner:
                 if isinstance(error, Failure) and error.cause == "defect" and not has_ranks:
                     # Placing a plan and building its tables give the same result every time.
                     raise QshardError(f"the job cannot be set up: {error}") from None
-                pause_s = self._recover(job, error, began_at)
+                pause_s, is_moving = self._recover(job, error, began_at), False
 
     def halt(self, is_between_plans: bool = False) -> None:
         """End the epoch. The job keeps its room."""
@@ -195,6 +199,7 @@ class JobRunner:
     def _note_handover(self, job: Job, group: RankGroup) -> None:
         job.machines = tuple(machine.name for machine in group.counts)
         self._stragglers.watch(list(group.counts))
+        fault_point("ranks.moved", run=job.run)
 
     def _finds_slow(self, job: Job, sets_aside: Callable[[Job, RankGroup], bool]) -> bool:
         """Look for slow machines, and mark those that are set aside as leaving."""
@@ -517,7 +522,7 @@ class JobRunner:
         ):
             for message in self._health.failed(error, names, clock.now(), job.key, worked_at):
                 job.announce("set_aside", message)
-        fault_point("recovery", retries=retries)
+        fault_point("recovery", run=job.run, retries=retries)
         # A full disk or a cut needs time to be mended. A dead process does not.
         slow = min(retries - job.causes.count("crash"), MAX_RETRIES)
         longest_s = self._timeouts.settle_s * (1 if self._private else 30)

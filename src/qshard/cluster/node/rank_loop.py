@@ -229,7 +229,7 @@ class Rank:
     def _begin_epoch(self, launch: orders.Launch) -> None:
         self._launch, self._ticket = launch, launch.ticket
         clear_fault_context(but="node")
-        fault_context(rank=self._rank, epoch=launch.epoch)
+        fault_context(run=launch.run, rank=self._rank, epoch=launch.epoch)
         fault_point("rank.start")
 
     def _make_worker(self) -> None:
