@@ -1,34 +1,17 @@
 import re
-from pathlib import Path
 
-import pytest
+from tests.support.links import ROOT, broken_links, links, prose
 
-ROOT = Path(__file__).parents[2]
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")])
 DEVELOPERS_INDEX = ROOT / "docs/internals/index.md"
 
 
-def prose(page):
-    return re.sub(r"^```.*?^```", "", page.read_text(), flags=re.DOTALL | re.MULTILINE)
-
-
-def links(page):
-    """The file and the anchor of each relative link."""
-    for target in re.findall(r"\]\((?!\w+:)([^)\s]+)\)", re.sub(r"`[^`\n]*`", "", prose(page))):
-        name, _, anchor = target.partition("#")
-        yield (page.parent / name).resolve() if name else page, anchor
-
-
-def anchors(page):
-    headings = re.findall(r"^#+ (.*)", prose(page), flags=re.MULTILINE)
-    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
-
-
-@pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
-def test_relative_links_resolve(page):
-    for path, anchor in links(page):
-        assert path.exists(), path
-        assert not anchor or anchor in anchors(path), f"{path}#{anchor}"
+def test_the_lint_step_finds_missing_files_and_headings(tmp_path):
+    (tmp_path / "a.md").write_text("# A heading\n[b](b.md) [c](c.md) `[code](d.md)`")
+    (tmp_path / "b.md").write_text("[a](a.md#a-heading) [other](a.md#another)")
+    assert broken_links(tmp_path) == [
+        f"a.md: no {tmp_path}/c.md",
+        f"b.md: no {tmp_path}/a.md#another",
+    ]
 
 
 def test_the_index_lists_every_page_of_the_manual():
