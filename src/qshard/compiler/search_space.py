@@ -21,7 +21,7 @@ from qshard.model.problem import Problem
 from qshard.model.search import CONJUGATE_VECTORS, LANCZOS_VECTORS, EigenSearch, Space
 from qshard.model.symmetry import kept_labels, label_of
 from qshard.numerics.gf2 import null_space, units
-from qshard.state.layout import MIN_SHARD_QUBITS, Shape
+from qshard.state.layout import MIN_SHARD_QUBITS, Shape, mask_of
 from qshard.state.sector import Sector, Storage
 
 log = logging.getLogger("qshard.api")
@@ -134,12 +134,18 @@ def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
     circuit = lower(problem.circuit)
     real = circuit.real and all(map(is_real, problem.operators))
     space = Space(real=real, vectors=1, reference=span.reference, flips=span.flips)
-    sector = None if storage == "full" else _sector_of(span, measured_flips(problem))
+    flips, relaxes = measured_flips(problem), bool(problem.relaxation)
+    sector = None if storage == "full" else _sector_of(span, flips, is_square=relaxes)
     if sector and not _conserves(circuit, span):
         log.info(
             "The circuit does not keep the same numbers of particles, so the full vector is stored."
         )
         sector = None
+    if relaxes and not sector:
+        raise InputError(
+            "orbitals can be optimised only in a sector. Use --storage auto, and no warm start "
+            "whose circuit changes the electrons of a spin"
+        )
     if sector:
         moves = (
             Rotation(flip, 0, (), 0) for flip in (*span.flips, span.reference ^ circuit.initial)
@@ -153,10 +159,15 @@ def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
     return space
 
 
-def _sector_of(span: Span, flips: np.ndarray) -> Sector | None:
-    """Find the sector of the span's counts. Of two, the first is that of the rows."""
+def _sector_of(span: Span, flips: np.ndarray, *, is_square: bool = False) -> Sector | None:
+    """Find the sector of the span's counts. Of two, the first is that of the rows.
+
+    If it `is_square`, the rows get half of any idle qubits.
+    """
     circuit = LoweredCircuit(span.qubits, span.reference, (), (), True, (), span.conserved)
     rows = span.conserved[0] if len(span.conserved) == 2 else None
+    if rows and is_square:
+        rows |= mask_of(range(span.qubits, MIN_SHARD_QUBITS, 2))
     return find_sector(circuit, max(span.qubits, MIN_SHARD_QUBITS), flips, rows)
 
 

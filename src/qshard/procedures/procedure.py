@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Literal, NamedTuple, TypeAlias
 
 from qshard.arrays import Floats
+from qshard.model.relaxation import RelaxedOrbitals
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.loss_terms import TargetState
@@ -164,6 +165,11 @@ class Procedure:
     def energy(self) -> float | None:
         """That of the run's result so far."""
         return self.entry.manifest.result.energy if self.entry.manifest else None
+
+    @property
+    def orbitals(self) -> RelaxedOrbitals | None:
+        """Those of the run's result so far, if they relax."""
+        return self.entry.manifest.orbitals if self.entry.manifest else None
 
     @property
     def has_converged(self) -> bool:

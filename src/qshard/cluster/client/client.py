@@ -42,6 +42,7 @@ from qshard.model.problem import Problem
 from qshard.model.search import Space
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.procedures import client_steps, evolution
+from qshard.procedures.kinds import procedure_at
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
 from qshard.storage.history import StoredAnswer
@@ -334,7 +335,7 @@ class Client:
         if entry.spec.relaxes:
             from qshard.chemistry.relaxed_problem import in_orbitals  # Few commands need chemistry.
 
-            problem = in_orbitals(problem, entry.manifest.orbitals if entry.manifest else None)
+            problem = in_orbitals(problem, procedure_at(entry).orbitals)
         return replace(problem, loss=None), params_of(entry)
 
     def shape(self, run: RunSnapshot) -> Shape | None:
