@@ -131,6 +131,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [late-terms.md](late-terms.md) | Lowering the floor of a sharded step |
 | | [kept-states.md](kept-states.md) | Keeping psi for the adjoint, and spare memory |
 | | [narrowing.md](narrowing.md) | Exponent bits that need not travel |
+| | [packing.md](packing.md) | A width for each value on a grid |
 | | [excursions.md](excursions.md) | Excursions: only the overflow pays for a lost rank |
 | | [launch.md](launch.md) | Launching on 512 machines |
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |

@@ -3,6 +3,8 @@
 **Problem.** Large steps wait for the wire, and for `uccsd-mp2` [no better plan was in sight](late-terms.md#the-least-bytes). Amplitudes must travel exactly, and their signs and
 mantissas are noise. But neighbours have similar exponents. An ideal code for each exponent by itself would leave 87 to 90% of the bytes.
 
+This code is now one codec of [the packer](packing.md).
+
 ## Options
 
 Only the last was built. The others are counts.
@@ -19,7 +21,7 @@ The transport takes 0.9, and so saves about as much. We therefore added no switc
 
 ## On states
 
-[measure.py](narrowing/measure.py) narrows the non-zeros of psi and H psi on one rank. The workloads' random angles were scaled down, since trained angles are small.
+[measure.py](narrowing/measure.py) packs the non-zeros of psi and H psi on one rank. The workloads' random angles were scaled down, since trained angles are small.
 
 | Workload | Scale of the angles | psi | H psi | Ideal, psi |
 | --- | --- | --- | --- | --- |

@@ -10,7 +10,7 @@ import qshard
 from benchmarks.shard_time import problem_in
 from qshard.compiler.planner import make_plan
 from qshard.exchange.primitive import addresses_of
-from qshard.kernels.movement.narrowing import narrow, widen
+from qshard.kernels.movement.packer import decode, encode, length_of
 from qshard.placement.placement import place
 from qshard.rank.program import Program
 from qshard.rank.state import LocalState
@@ -26,7 +26,7 @@ def shares(vector):
     values, left = vector[vector != 0], 0
     for chunk in np.split(values, range(WORDS, len(values), WORDS)):
         BODY[: len(chunk)] = chunk
-        left += narrow(ADDRESS, len(chunk)) or len(chunk)
+        left += length_of(encode(ADDRESS, len(chunk)), len(chunk))
     often = np.unique(np.frexp(values)[1], return_counts=True)[1] / len(values)
     return f"{left / len(values):.4f} (ideal {(53 - often @ np.log2(often)) / 64:.3f})"
 
@@ -48,7 +48,7 @@ def measure(folder):
 
 
 def round_trip():
-    widen(ADDRESS, narrow(ADDRESS, WORDS), WORDS)
+    decode(ADDRESS, WORDS, encode(ADDRESS, WORDS))
 
 
 BODY[:] = np.random.default_rng().normal(size=len(BODY))

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from faultlab.rig.processors import AVX2
+from faultlab.rig.processors import AVX2, GENERIC
 from qshard.exchange.primitive import addresses_of
 from qshard.kernels.movement import chunks
 from qshard.kernels.movement.blocks import ALL_BUT_SIGN
@@ -33,11 +33,12 @@ def test_every_pattern_of_zeros_is_packed_and_unpacked():
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="other machines never have AVX-512")
-def test_the_code_for_other_processors_does_the_same():
+@pytest.mark.parametrize("processor", [AVX2, GENERIC], ids=["avx2", "generic"])
+def test_the_code_for_other_processors_does_the_same(processor):
     test = test_every_pattern_of_zeros_is_packed_and_unpacked.__name__
     subprocess.run(
         [sys.executable, "-c", f"from tests.kernels.test_chunks import {test}; {test}()"],
         cwd=Path(__file__).parents[2],
-        env=os.environ | AVX2,
+        env=os.environ | processor,
         check=True,
     )

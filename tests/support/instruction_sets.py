@@ -8,7 +8,11 @@ from pathlib import Path
 from faultlab.rig.processors import AVX2
 
 
-def output_with_avx2(module):
+def output_with(processor, module):
     """The words that it prints."""
     command, root = [sys.executable, "-m", module], Path(__file__).parents[2]
-    return subprocess.check_output(command, env=os.environ | AVX2, cwd=root, text=True).split()
+    return subprocess.check_output(command, env=os.environ | processor, cwd=root, text=True).split()
+
+
+def output_with_avx2(module):
+    return output_with(AVX2, module)

@@ -48,6 +48,11 @@ class LinkWorker:
 
     @property
     def bytes_sent(self) -> int:
+        """As they would be without the packer."""
+        return int(self._state[loop.BYTES_SENT] + self._state[loop.BYTES_SAVED])
+
+    @property
+    def wire_bytes(self) -> int:
         return int(self._state[loop.BYTES_SENT])
 
     @property

@@ -131,6 +131,10 @@ class TcpTransport:
         return sum(worker.bytes_sent for worker in self._workers)
 
     @property
+    def wire_bytes(self) -> int:
+        return sum(worker.wire_bytes for worker in self._workers)
+
+    @property
     def progress(self) -> int:
         return sum(worker.progress for worker in self._workers)
 

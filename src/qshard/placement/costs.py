@@ -18,6 +18,8 @@ CORE_S_PER_BYTE = 0.9e-9
 """Processor time to send a byte over encrypted TCP and receive one, at a core speed of 1."""
 NARROWED_SHARE = 0.925
 """What TCP carries of the amplitudes' bytes, without the exponent bits that neighbours share."""
+_BITS_BESIDE_THE_SIZE = 2.5
+"""What the packer adds to a normally distributed value's mean size on a grid, with its sign."""
 MOST_CORE_SHARE = 0.75
 """If sending keeps more of the cores busy, remaps go whole. Passes beside them would find little
 idle time, and lose their cores to the links' threads (journal/busy-links.md)."""
@@ -29,6 +31,14 @@ WorkCounts: TypeAlias = Iterable[tuple[str, Floats]]
 """Kinds of work, each with the number of doubles that it is done for on each rank."""
 Rates: TypeAlias = Mapping[str, float]
 """The nanoseconds that each kind of work takes for one double."""
+
+
+def packed_share(grid_bits: float) -> float:
+    """Return what TCP carries of a dense random state that lies on a grid.
+
+    The root mean square of its values is 2^`grid_bits` steps.
+    """
+    return min((max(grid_bits, 1) + _BITS_BESIDE_THE_SIZE) / 64, NARROWED_SHARE)
 
 
 def most_links(threads: int) -> int:

@@ -20,15 +20,14 @@ from qshard.kernels.movement.blocks import (
     write_row,
 )
 from qshard.kernels.movement.checksum import Checksum, add_row, new_checksum
+from qshard.kernels.movement.compaction import read_expanded, write_compressed
 from qshard.kernels.movement.instructions import (
     lanes_with,
     prefetch_line,
     read_byte,
-    read_expanded,
     read_vector,
     splat_word,
     write_byte,
-    write_compressed,
     write_non_temporal,
     write_vector,
 )

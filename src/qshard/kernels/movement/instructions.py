@@ -6,14 +6,12 @@ can name places in all of them.
 
 import mmap
 import platform
-from collections.abc import Iterator
 from typing import Any
 
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import (
     DOUBLES,
     LANES,
@@ -21,7 +19,6 @@ from qshard.kernels.vector import (
     broadcast,
     call_llvm,
     instruction,
-    lane_flags,
     prefetch_address,
     transposed_rows,
     vector,
@@ -116,40 +113,6 @@ def lanes_with(builder: Any, value: Any, bits: Any) -> Any:
     kept = builder.and_(builder.bitcast(value, WORDS), broadcast(builder, bits))
     flags = builder.icmp_unsigned("!=", kept, WORDS(None))
     return builder.zext(builder.bitcast(flags, _I8), _I64)
-
-
-def _compressed_lanes(builder: Any, address: Any, lanes: Any) -> Iterator[tuple[Any, Any]]:
-    """Each lane's number, and a pointer to the word after those of the chosen lanes below it."""
-    for lane in range(LANES):
-        yield _I32(lane), pointer_to(builder, address, ir.DoubleType())
-        address = builder.add(address, builder.and_(builder.lshr(lanes, _I64(lane)), _I64(1)))
-
-
-@instruction(types.void, _int, vector, _int)
-def write_compressed(builder: Any, address: Any, value: Any, lanes: Any) -> None:
-    """Write the chosen lanes to consecutive words. The rest of 8 words may be overwritten.
-
-    LLVM's portable intrinsic for this gives wrong results on ARM with SVE.
-    """
-    if WIDE:
-        name, flags = "llvm.x86.avx512.mask.compress.v8f64", lane_flags(builder, lanes)
-        packed = call_llvm(builder, name, DOUBLES, value, DOUBLES(ir.Undefined), flags)
-        _store(builder, packed, pointer_to(builder, address, DOUBLES))
-        return
-    for lane, pointer in _compressed_lanes(builder, address, lanes):
-        builder.store(builder.extract_element(value, lane), pointer)
-
-
-@instruction(vector, _int, _int)
-def read_expanded(builder: Any, address: Any, lanes: Any) -> Any:
-    """Read consecutive words into the chosen lanes, and zero the rest. It may read a word more."""
-    flags, value = lane_flags(builder, lanes), DOUBLES(None)
-    if WIDE:
-        pointer = pointer_to(builder, address, ir.DoubleType())
-        return call_llvm(builder, "llvm.masked.expandload.v8f64", DOUBLES, pointer, flags, value)
-    for lane, pointer in _compressed_lanes(builder, address, lanes):
-        value = builder.insert_element(value, builder.load(pointer), lane)
-    return builder.select(flags, value, DOUBLES(None))
 
 
 @instruction(vector, _int)

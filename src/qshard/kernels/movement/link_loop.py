@@ -2,7 +2,7 @@
 
 On the wire a chunk is two records: its size in one word, and then its body. The size has a tag of
 its own, so a damaged one is refused before the receiver waits for that many bytes. A chunk is
-packed, narrowed, encrypted and sent while it is in the core's cache, and the reverse.
+gathered, packed, encrypted and sent while it is in the core's cache, and the reverse.
 """
 
 import errno
@@ -11,7 +11,7 @@ import select
 from qshard.arrays import Ints
 from qshard.kernels.movement.chunks import DENSE, body_capacity, body_words, pack, unpack
 from qshard.kernels.movement.instructions import call_pointer, read_word, write_word
-from qshard.kernels.movement.narrowing import code_words, narrow, widen
+from qshard.kernels.movement.packer import decode, encode, length_of, room_for
 from qshard.kernels.movement.records import TAG_WORDS, protect
 from qshard.kernels.movement.sockets import poll, receive, send
 from qshard.numerics.jit import entry, inlined
@@ -19,10 +19,8 @@ from qshard.numerics.jit import entry, inlined
 HEADER_WORDS = 1 + TAG_WORDS
 HEADER_BYTES = 8 * HEADER_WORDS
 MOST_CHUNKS_AHEAD = 1024
-_FEWEST_NARROWED_WORDS = 2048
-"""A shorter body would not save one packet."""
-_NARROWED_BIT = 32
-"""From here on, the word of a chunk's size has the length of its narrowed body, if any."""
+_PACKING_BIT = 32
+"""From here on, the word of a chunk's size has its body's packing: a codec, and a length."""
 
 (
     OUTBOX,  # the addresses of two buffers, each for a chunk and the next header
@@ -31,7 +29,8 @@ _NARROWED_BIT = 32
     OPENING_BYTES,  # sent before the peer has shown that it is ready
     LEAD_BYTES,  # how far this end may pack ahead of what the other has sent in return
     SEND_HOOK,  # the address of the fault hook's function, or 0
-    BYTES_SENT,  # before narrowing
+    BYTES_SENT,
+    BYTES_SAVED,  # by the packer
     PROGRESS,
     DESCRIPTOR,  # From here on it describes one job, which starts with zeros after `STOP`.
     FIRST,
@@ -43,9 +42,9 @@ _NARROWED_BIT = 32
     FILLED,  # bytes of the inbox
     LENGTH,  # of the chunk in the inbox, or 0 until its header has been read
     SIZE,
-    NARROWED,  # the words of its body, if that is narrowed
+    PACKING,
     ENDS,  # by chunk, in a ring: the bytes that were packed before it
-) = range(20)
+) = range(21)
 """A worker's `state`."""
 STATE_WORDS = ENDS + MOST_CHUNKS_AHEAD
 
@@ -71,11 +70,11 @@ def _packed_before(state: Ints, chunk: int) -> int:
 def _pack_next(state: Ints, cipher: Ints, outgoing: Ints, spec: Ints, sources: Ints) -> bool:
     (first, count), body = _rows_of(state, state[PACKED]), state[OUTBOX] + HEADER_WORDS
     size = pack(spec, sources, first, count, body)
-    packed = body_words(count, size)
-    narrowed = narrow(body, packed) if packed >= _FEWEST_NARROWED_WORDS else 0
-    words = narrowed or packed
-    state[BYTES_SENT] += 8 * (packed - words)
-    write_word(state[OUTBOX], size + (narrowed << _NARROWED_BIT))
+    unpacked = body_words(count, size)
+    packing = encode(body, unpacked)
+    words = length_of(packing, unpacked)
+    state[BYTES_SAVED] += 8 * (unpacked - words)
+    write_word(state[OUTBOX], size + (packing << _PACKING_BIT))
     is_sealed = protect(cipher, outgoing, spec, state[OUTBOX], 1, True)
     is_sealed &= protect(cipher, outgoing, spec, body, words, True)
     if state[SEND_HOOK]:
@@ -94,11 +93,11 @@ def _take_in(state: Ints, cipher: Ints, incoming: Ints, spec: Ints, targets: Int
     if 0 < state[LENGTH] <= state[FILLED]:
         first, count = _rows_of(state, state[UNPACKED])
         body, words = inbox + HEADER_WORDS, body_words(count, state[SIZE])
-        if not protect(cipher, incoming, spec, body, state[NARROWED] or words, False):
+        if not protect(cipher, incoming, spec, body, length_of(state[PACKING], words), False):
             return False
-        for word in range(HEADER_WORDS):  # Widening overwrites the next header.
+        for word in range(HEADER_WORDS):  # Decoding overwrites the next header.
             write_word(inbox + word, read_word(inbox + state[LENGTH] // 8 + word))
-        if state[NARROWED] and not widen(body, state[NARROWED], words):
+        if not decode(body, words, state[PACKING]):
             return False
         if not unpack(spec, targets, first, count, body, state[SIZE]):
             return False
@@ -107,14 +106,14 @@ def _take_in(state: Ints, cipher: Ints, incoming: Ints, spec: Ints, targets: Int
     if not state[LENGTH] and state[FILLED] == HEADER_BYTES:
         _, count = _rows_of(state, state[UNPACKED])
         is_intact = protect(cipher, incoming, spec, inbox, 1, False)
-        narrowed = (read_word(inbox) - DENSE) >> _NARROWED_BIT
-        size = read_word(inbox) - (narrowed << _NARROWED_BIT)
+        packing = (read_word(inbox) - DENSE) >> _PACKING_BIT
+        size = read_word(inbox) - (packing << _PACKING_BIT)
         words = body_words(count, size)
-        fits = size <= body_capacity(count) and 0 <= narrowed <= words + code_words(words)
-        if not (is_intact and fits):
+        length = length_of(packing, words)
+        if not (is_intact and size <= body_capacity(count) and 0 <= length <= room_for(words)):
             return False
-        state[SIZE], state[NARROWED] = size, narrowed
-        state[LENGTH] = 8 * (HEADER_WORDS + (narrowed or words) + TAG_WORDS)
+        state[SIZE], state[PACKING] = size, packing
+        state[LENGTH] = 8 * (HEADER_WORDS + length + TAG_WORDS)
     return True
 
 

@@ -1,11 +1,8 @@
-"""Leaves out of a chunk's body the exponent bits that neighbouring doubles share. Nothing is lost.
+"""The packer's codec for any doubles: it leaves out the exponent bits that neighbours share.
 
 A word's *order* is the highest eight bits of its exponent. If those of a *group* of 13 vectors lie
 within 8 of each other, their largest and each word's lowest three say all. The five bits that this
-frees in each lane of 12 vectors take that lane of the 13th.
-
-A narrowed body has its groups, then the words beyond the last whole group, and then a byte for
-each group: its largest order, or 0 if it is as it was. See journal/narrowing.md.
+frees in each lane of 12 vectors take that lane of the 13th. See journal/narrowing.md.
 """
 
 from functools import partial, reduce
@@ -14,20 +11,11 @@ from typing import Any
 from llvmlite import ir
 from numba import types
 
-from qshard.kernels.movement.instructions import (
-    pointer_to,
-    read_byte,
-    read_vector,
-    read_word,
-    write_byte,
-    write_vector,
-    write_word,
-)
+from qshard.kernels.movement.instructions import pointer_to
 from qshard.kernels.vector import LANES, WORDS, broadcast, call_llvm, instruction
-from qshard.numerics.jit import inlined, kernel
 
 _CARRIERS, _FREED_BITS = 12, 5
-GROUP_WORDS = LANES * (_CARRIERS + 1)
+GROUP_WORDS, PACKED_WORDS = LANES * (_CARRIERS + 1), LANES * _CARRIERS
 _ORDER_BIT, _FREED_BIT, _SIGN_BIT = 55, 58, 63
 _FREED = ((1 << _FREED_BITS) - 1) << _FREED_BIT
 _KEPT, _SIGN = (1 << _FREED_BIT) - 1, -(1 << _SIGN_BIT)
@@ -58,7 +46,7 @@ def _with_freed(builder: Any, words: Any, others: Any) -> Any:
 
 
 @instruction(_int, _int)
-def _code_of_group(builder: Any, address: Any) -> Any:
+def code_of_group(builder: Any, address: Any) -> Any:
     """Return the group's largest order, or 0 if the others lie too far below it."""
     orders = [
         builder.bitcast(builder.and_(words, _splat(0xFF << _ORDER_BIT)), _HALVES)
@@ -79,7 +67,7 @@ def _code_of_group(builder: Any, address: Any) -> Any:
 
 
 @instruction(types.void, _int, _int)
-def _narrow_group(builder: Any, source: Any, target: Any) -> None:
+def encode_group(builder: Any, source: Any, target: Any) -> None:
     """The target may overlap the source, if it does not lie behind it."""
     last = _load(builder, source, _CARRIERS)
     sign = builder.lshr(builder.and_(last, _splat(_SIGN)), _splat(_FREED_BITS))
@@ -90,7 +78,7 @@ def _narrow_group(builder: Any, source: Any, target: Any) -> None:
 
 
 @instruction(types.void, _int, _int, _int)
-def _widen_group(builder: Any, source: Any, target: Any, code: Any) -> None:
+def decode_group(builder: Any, source: Any, target: Any, code: Any) -> None:
     """The target may overlap the source, if it does not lie before it."""
     least_order = builder.sub(code, _I64(_WIDEST_SPREAD))
     least = broadcast(builder, builder.shl(least_order, _I64(_ORDER_BIT)))
@@ -108,66 +96,3 @@ def _widen_group(builder: Any, source: Any, target: Any, code: Any) -> None:
         _store(builder, target, number, restored(words))
     sign = builder.and_(builder.shl(carried, _splat(_FREED_BITS)), _splat(_SIGN))
     _store(builder, target, _CARRIERS, restored(builder.or_(carried, sign)))
-
-
-@inlined
-def code_words(words: int) -> int:
-    """Return how many words the groups' bytes take. A narrowed body can be so much longer."""
-    return (words // GROUP_WORDS + 7) >> 3
-
-
-@kernel
-def _move(source: int, target: int, words: int) -> None:
-    for done in range(words):
-        word = done if target < source else words - 1 - done
-        write_word(target + word, read_word(source + word))
-
-
-@kernel
-def narrow(body: int, words: int) -> int:
-    """Narrow a body in place, and return its length. If that is 0, it is as it was.
-
-    Behind the body there must be room for its `code_words`.
-    """
-    groups, codes, saved = words // GROUP_WORDS, body + words, 0
-    if groups:
-        write_word(codes + code_words(words) - 1, 0)
-    for group in range(groups):
-        source = body + group * GROUP_WORDS
-        code = _code_of_group(source)
-        write_byte(codes, group, code)
-        if code:
-            _narrow_group(source, source - saved)
-            saved += LANES
-        elif saved:
-            for address in range(source, source + GROUP_WORDS, LANES):
-                write_vector(address - saved, read_vector(address))
-    if not saved:
-        return 0
-    rest = body + groups * GROUP_WORDS
-    _move(rest, rest - saved, words % GROUP_WORDS + code_words(words))
-    return words - saved + code_words(words)
-
-
-@kernel
-def widen(body: int, length: int, words: int) -> bool:
-    """Undo `narrow` in place, with the same room. Returns whether the body has that `length`."""
-    groups, codes, saved = words // GROUP_WORDS, body + words, 0
-    if length < code_words(words):
-        return False
-    _move(body + length - code_words(words), codes, code_words(words))
-    for group in range(groups):
-        saved += LANES if read_byte(codes, group) else 0
-    if length != words - saved + code_words(words):
-        return False
-    rest = body + groups * GROUP_WORDS
-    _move(rest - saved, rest, words % GROUP_WORDS)
-    for group in range(groups - 1, -1, -1):
-        target, code = body + group * GROUP_WORDS, read_byte(codes, group)
-        if code:
-            saved -= LANES
-            _widen_group(target - saved, target, code)
-        elif saved:
-            for address in range(target + GROUP_WORDS - LANES, target - LANES, -LANES):
-                write_vector(address, read_vector(address - saved))
-    return True
