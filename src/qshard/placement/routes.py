@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.numerics.bit_tables import bit_counts
-from qshard.placement.costs import NARROWED_SHARE
 from qshard.state.ownership import Ownership
 from qshard.state.strings import BINOMIALS
 
@@ -21,8 +20,6 @@ class Transmission(NamedTuple):
     peers: int
     rounds: int = 1
     """So often a rank sends each peer a message, and waits for the answers."""
-    share: float = NARROWED_SHARE
-    """What TCP carries of the volumes. See `packed_share` for values on a grid."""
 
 
 class Routes:

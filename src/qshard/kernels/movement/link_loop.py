@@ -73,13 +73,13 @@ def _pack_next(state: Ints, cipher: Ints, outgoing: Ints, spec: Ints, sources: I
     unpacked = body_words(count, size)
     packing = encode(body, unpacked)
     words = length_of(packing, unpacked)
-    state[BYTES_SAVED] += 8 * (unpacked - words)
     write_word(state[OUTBOX], size + (packing << _PACKING_BIT))
     is_sealed = protect(cipher, outgoing, spec, state[OUTBOX], 1, True)
     is_sealed &= protect(cipher, outgoing, spec, body, words, True)
     if state[SEND_HOOK]:
         call_pointer(state[SEND_HOOK], count, body + words - 1)
     state[SENT], state[FULL] = 0, 8 * (HEADER_WORDS + words + TAG_WORDS)
+    state[BYTES_SAVED] += 8 * (unpacked - words) * is_sealed
     end = _packed_before(state, state[PACKED]) + state[FULL]
     state[PACKED] += 1
     state[ENDS + state[PACKED] % MOST_CHUNKS_AHEAD] = end
