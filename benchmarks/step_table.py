@@ -4,10 +4,13 @@
     python -m benchmarks.step_table traces
 
 Gather all machines' folders under one. Their clocks must agree to well within a phase's length.
+Ranks are looked at every 50 ms, so the shares of a phase that lasts under a second are rough.
 """
 
 import argparse
+import sys
 from collections import Counter, defaultdict
+from itertools import groupby
 from pathlib import Path
 from typing import get_args
 
@@ -21,25 +24,38 @@ _PERCENTS = 50, 90, 100
 _SAME_PHASE = {"basis": "hamiltonian", "singles": "hamiltonian"}
 
 
-def read_steps(folder):
-    """Return the ranks' traces by run and step. Of a step that was repeated, the last counts."""
-    decoder, steps = msgspec.json.Decoder(RequestTrace), defaultdict(dict)
-    traces = (
-        t for path in folder.rglob("*.jsonl") for t in decoder.decode_lines(path.read_bytes())
-    )
-    for trace in sorted(traces, key=lambda trace: trace.began):
-        if trace.step and trace.phases:
-            steps[trace.run, trace.step][trace.rank] = trace
-    return {key: [ranks[rank] for rank in sorted(ranks)] for key, ranks in steps.items()}
+def read_requests(folder):
+    """Return the ranks' traces of each request, in the order of time. Attempts are kept apart."""
+    requests = defaultdict(dict)
+    for path in folder.rglob("*.jsonl"):
+        for line in filter(None, path.read_bytes().splitlines()):
+            try:
+                trace = msgspec.json.decode(line, type=RequestTrace)
+            except msgspec.DecodeError as error:
+                print(f"A line of {path} is left out: {error}", file=sys.stderr)
+            else:
+                requests[trace.run, trace.step, trace.ticket][trace.rank] = trace
+    found = ([ranks[rank] for rank in sorted(ranks)] for ranks in requests.values())
+    return sorted(found, key=ends_of)
 
 
-def spans_of(trace):
-    """Return each phase's start and end. The first and last reach to the ends of the request."""
-    starts = {}
-    for name, start in trace.phases:
-        starts.setdefault(_SAME_PHASE.get(name, name), start if starts else trace.began)
+def ends_of(traces):
+    return min(each.began for each in traces), max(each.intervals[-1].end for each in traces)
+
+
+def spans_of(trace, began=0.0):
+    """Return each phase's start and end. The first and last reach to the ends of the request.
+
+    A phase that comes again gets a number. None starts before `began`, though the ranks went on
+    from a saved position.
+    """
+    starts, counts = {}, Counter()
+    for name, entered in groupby(trace.phases, lambda each: _SAME_PHASE.get(each[0], each[0])):
+        counts[name] += 1
+        label, start = f"{name} {counts[name]}".removesuffix(" 1"), next(entered)[1]
+        starts[label] = max(began, start if starts else min(start, trace.began))
     ends = [*list(starts.values())[1:], trace.intervals[-1].end]
-    return {name: (start, end) for (name, start), end in zip(starts.items(), ends, strict=True)}
+    return {name: (start, end) for (name, start), end in zip(starts.items(), ends, strict=False)}
 
 
 def seconds_in(trace, start, end):
@@ -62,11 +78,12 @@ def phase_rows(traces):
     Ranks wait for each other within a phase, and so end it together. The spread of the seconds
     that they computed shows the tail that this hides.
     """
-    began, spans = min(each.began for each in traces), [spans_of(each) for each in traces]
+    began = ends_of(traces)[0]
+    spans = [spans_of(each, began) for each in traces]
     kinds = *ACTIVITIES, "rank's CPU", "idle"
     yield ["Phase", "Ended by 50%, 90%, all, s", "Tail, s", "Computed: the same, s", *kinds]
-    for own in spans:
-        own["whole step"] = min(own.values())[0], max(own.values())[1]
+    for trace, own in zip(traces, spans, strict=True):
+        own["whole step"] = ends_of([trace])
     for phase in spans[0]:
         stays = [(trace, *own[phase]) for trace, own in zip(traces, spans, strict=True)]
         ends = np.percentile([end - began for _, _, end in stays], _PERCENTS)
@@ -84,7 +101,7 @@ def rank_rows(traces, count):
     """Yield the median rank's figures, and those of the ranks that others awaited longest."""
     awaited = sum((Counter(each.awaited_s) for each in traces), Counter())
     spent = [seconds_in(each, 0, np.inf) for each in traces]
-    names = "computing", "computing CPU", "sending", "idle"
+    names = "computing", "computing CPU", "sending", "disk", "frozen", "idle"
     figures = np.array(
         [
             [
@@ -97,9 +114,10 @@ def rank_rows(traces, count):
     )
     yield ["Rank", "Awaited by the mean rank, s", "Sent, GB", *(f"{each}, s" for each in names)]
     for name, share in ("median", 50), ("99th percentile", 99):
-        yield [name, *(f"{each:.1f}" for each in np.percentile(figures, share, axis=0))]
+        yield [name, *(f"{each:.3g}" for each in np.percentile(figures, share, axis=0))]
     for place in np.argsort(-figures[:, 0])[:count]:
-        yield [str(traces[place].rank), *(f"{each:.1f}" for each in figures[place])]
+        name = f"{traces[place].rank} on {traces[place].node}"
+        yield [name, *(f"{each:.3g}" for each in figures[place])]
 
 
 def markdown(rows):
@@ -107,15 +125,55 @@ def markdown(rows):
     return "\n".join(f"| {' | '.join(row)} |" for row in (head, ["---"] * len(head), *body))
 
 
+def heading(traces, before):
+    """Name a request, and account for the time since the run's request `before`, if any."""
+    first, (began, ended) = traces[0], ends_of(traces)
+    text = f"{title_of(first)}, step {first.step}, on {first.ranks or len(traces)} ranks"
+    if len(traces) < first.ranks:
+        return f"{text}: only {len(traces)} of them have a trace of it"
+    text += f": {ended - began:.3g} s"
+    if before:
+        text += f", after a gap of {began - ends_of(before)[1]:.3g} s"
+        text += " with a new launch (a fault, a move or an audit)" * (
+            first.epoch != before[0].epoch
+        )
+    return text
+
+
+def title_of(trace):
+    return f"{Path(trace.run).name or 'no run'} ({trace.kind})"
+
+
+def request_rows(requests):
+    """Yield the typical and the slowest seconds of each kind of request."""
+    seconds = defaultdict(list)
+    for traces in requests:
+        seconds[title_of(traces[0])].append(np.ptp(ends_of(traces)))
+    yield ["Requests", "Count", "Median, s", "99th percentile, s", "Slowest, s"]
+    for title, own in seconds.items():
+        yield [title, str(len(own)), *(f"{s:.3g}" for s in np.percentile(own, (50, 99, 100)))]
+
+
+def paragraphs(requests, awaited):
+    whole, last = [], {}
+    for traces in requests:
+        yield heading(traces, last.get(run := traces[0].run))
+        if len(traces) >= traces[0].ranks:
+            whole.append(traces)
+            last[run] = traces
+            yield markdown(phase_rows(traces))
+            yield markdown(rank_rows(traces, awaited))
+    yield markdown(request_rows(whole))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("folder", type=Path)
     parser.add_argument("--awaited", type=int, default=3, help="how many awaited ranks to list")
     given = parser.parse_args()
-    for (run, step), traces in read_steps(given.folder).items():
-        print(f"{Path(run).name}, step {step}, on {len(traces)} ranks", end="\n\n")
-        print(markdown(phase_rows(traces)), end="\n\n")
-        print(markdown(rank_rows(traces, given.awaited)), end="\n\n")
+    if not (requests := read_requests(given.folder)):
+        parser.error(f"there are no traces in {given.folder}")
+    print(*paragraphs(requests, given.awaited), sep="\n\n")
 
 
 if __name__ == "__main__":

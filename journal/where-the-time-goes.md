@@ -72,3 +72,17 @@ We expected the ends of the phases to show the tail, and then the arrivals at ea
     QSHARD_TRACE=traces qshard node --cluster cluster.toml --slots 2     # on each machine
     qshard train circuit.qasm FCIDUMP --params params.txt --cluster cluster.toml --run timed --steps 2 --ranks 512 --save-state never
     python -m benchmarks.step_table traces
+
+## An independent check of the tools
+
+A model that had not written them traced runs on four network namespaces, and compared the tables with the history and the kernel's counters.
+
+| Case | From the traces | Measured otherwise |
+| --- | --- | --- |
+| A molecule on 24 qubits: the step, computing and sending, s | 5.42, 3.1, 2.2 | 5.42, 3.13, 2.26 by the ranks' stopwatches |
+| Spare memory for kept states, and a save: computing, sending and disk, s | 0.3, 0.8, 0.1 | 0.25, 0.84, 0.05 |
+| A machine is killed: the gap, an audit and the repeated step, s | 2.53 + 1.35 + 1.23 | 5.12 from commit to commit |
+
+Tracing changed no bit. But [the tools had six faults](bugs/tracer-ended-runs-and-misread-faults.md), all outside the clean steps of the table above.
+A rank that is killed leaves no trace of that attempt, so a fault shows only as a gap with a new launch. The limit is still worked out by hand, from the bytes and a link's rate.
+The table has no row for single requests. The tool now prints their median and 99th percentile, but none was timed on separate machines.

@@ -1,10 +1,22 @@
 """A traced run's table accounts for every rank, phase and byte."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 
 import qshard
 from faultlab.rig.workloads import workload
+from qshard import faults
+from qshard.rank import trace as tracer
+from qshard.rank.progress import Timeline
+from qshard.rank.stopwatch import Stopwatch
 from qshard.rank.trace import FOLDER_VARIABLE, Interval, RequestTrace
+from tests.support import pauses
+from tests.support.clusters import descendant
+from tests.support.etcd import eventually
 
 step_table = pytest.importorskip("benchmarks.step_table")
 
@@ -14,10 +26,10 @@ def test_the_ranks_of_a_traced_run_record_each_step(tmp_path, monkeypatch):
     problem = workload("ladder", "full")
     inputs = problem.circuit, problem.hamiltonian, problem.params(0)
     qshard.train(*inputs, run=tmp_path / "run", steps=2, ranks=2, transport="tcp")
-    steps = step_table.read_steps(tmp_path / "traces")
+    steps = [each for each in step_table.read_requests(tmp_path / "traces") if each[0].step]
     rows = [each for each in qshard.history(tmp_path / "run") if hasattr(each, "bytes_sent")]
-    assert [step for _, step in steps] == [1, 2]
-    for traces, row in zip(steps.values(), rows, strict=True):
+    assert [traces[0].step for traces in steps] == [1, 2]
+    for traces, row in zip(steps, rows, strict=True):
         assert [each.rank for each in traces] == [0, 1]
         assert sum(each.bytes_sent for each in traces) == row.bytes_sent
         assert {"forward", "hamiltonian", "backward"} <= step_table.spans_of(traces[0]).keys()
@@ -33,3 +45,83 @@ def test_a_slow_rank_shows_though_all_end_together():
     assert cells["Tail, s"] == "0.0"
     assert cells["Computed: the same, s"] == "2.0, 6.8, 8.0"
     assert (cells["computing"], cells["awaiting a sum"]) == ("40%", "60%")
+
+
+def train(run, ranks=2):
+    problem = workload("ladder", "full")
+    inputs = problem.circuit, problem.hamiltonian, problem.params(0)
+    qshard.train(*inputs, run=run, steps=2, ranks=ranks, transport="tcp")
+    steps = [each for each in qshard.history(run) if isinstance(each, qshard.Committed)]
+    return [(each.energy, each.gradient_norm, each.retries) for each in steps]
+
+
+@pytest.fixture
+def traces(tmp_path, monkeypatch):
+    monkeypatch.setenv(faults.FOLDER_VARIABLE, str(tmp_path / "faults"))
+    monkeypatch.setenv(FOLDER_VARIABLE, str(folder := tmp_path / "traces"))
+    return folder
+
+
+def record(ticket, ranks=1, epoch=1):
+    """Trace an empty request of rank 0 in this process."""
+    mesh = SimpleNamespace(rank=0, ranks=ranks, step=1, bytes_sent=0, progress=0, waiting_on=())
+    timeline = Timeline(0, lambda: (0.0, 0))
+    with tracer.tracing(mesh, Stopwatch(), timeline, "n0", "run", epoch, ticket, "Step"):
+        timeline.enter("forward")
+
+
+def tickets_in(folder):
+    return [own[0].ticket for own in step_table.read_requests(folder)]
+
+
+def test_a_full_disk_for_traces_changes_nothing_in_a_run(tmp_path, traces, monkeypatch):
+    traces.mkdir()
+    (traces / "rank-1.jsonl").symlink_to("/dev/full")
+    traced = train(tmp_path / "traced")
+    monkeypatch.delenv(FOLDER_VARIABLE)
+    assert traced == train(tmp_path / "plain")
+
+
+def test_a_rank_keeps_only_its_latest_traces(traces, monkeypatch):
+    monkeypatch.setattr(tracer, "_FILE_BYTES", 1000)
+    for ticket in range(50):
+        record(ticket)
+    assert sum(each.stat().st_size for each in traces.iterdir()) < 2500
+    assert tickets_in(traces)[-3:] == [47, 48, 49]
+
+
+def test_a_line_that_was_cut_short_costs_no_other(traces, capsys):
+    record(1)
+    record(2)
+    (path,) = traces.iterdir()
+    path.write_bytes(path.read_bytes()[:-20])
+    record(3)
+    assert tickets_in(traces) == [1, 3] and "is left out" in capsys.readouterr().err
+
+
+def test_an_attempt_that_failed_is_not_mixed_with_the_next(traces):
+    record(1)
+    record(2, ranks=2)
+    record(3, epoch=2)
+    paragraphs = step_table.paragraphs(step_table.read_requests(traces), 0)
+    first, failed, last = (each for each in paragraphs if each.startswith("run"))
+    assert "launch" not in first and "only 1 of them" in failed and "a new launch" in last
+
+
+def test_a_stopped_rank_is_shown_as_frozen(tmp_path, traces):
+    held = pauses.arm(tmp_path / "faults", "remap.halfway", "pause", rank=1, step=2)
+    with ThreadPoolExecutor(1) as pool:
+        training = pool.submit(train, tmp_path / "run")
+        rank = descendant(eventually(lambda: held.firings or training.done())[0].pid)
+        time.sleep(1.5)
+        rank.resume()
+        training.result()
+    (step,) = (each for each in step_table.read_requests(traces) if each[0].step == 2)
+    assert step_table.seconds_in(step[1], 0, np.inf)["frozen"] >= 1.5
+
+
+def test_a_phase_that_comes_again_gets_its_own_time():
+    names = "forward", "basis", "hamiltonian", "backward", "forward", "hamiltonian", "backward"
+    phases, spent = [*zip(names, range(7), strict=True)], [Interval("computing", 7, 0, 0)]
+    spans = step_table.spans_of(RequestTrace("run", 1, 0, "", 0, phases, spent, 0, {}))
+    assert (spans["hamiltonian"], spans["backward"], spans["forward 2"]) == ((1, 3), (3, 4), (4, 5))

@@ -1,9 +1,11 @@
 """Records what a rank does in each request, by looking at it twenty times a second.
 
-Tracing is off unless `QSHARD_TRACE` names a folder, since its files grow with every step. Turn it
-on to see where a step's time goes, with `benchmarks.step_table` (journal/where-the-time-goes.md).
+Tracing is off unless `QSHARD_TRACE` names a folder, since it takes a thread and a write for each
+step. Turn it on to see where a step's time goes, with `benchmarks.step_table`
+(journal/where-the-time-goes.md).
 """
 
+import logging
 import os
 import sys
 import threading
@@ -11,6 +13,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import cache
 from pathlib import Path
 from traceback import walk_stack
 from typing import Literal, TypeAlias
@@ -25,11 +28,20 @@ from qshard.paths import local_path
 from qshard.permissions import make_private_folder, private_opener
 from qshard.rank.progress import Timeline
 from qshard.rank.stopwatch import Stopwatch
+from qshard.storage import position_files, shard_files
 
 FOLDER_VARIABLE = "QSHARD_TRACE"
 _LOOK_S = 0.05
+_FROZEN_S, _FROZEN_CPU_SHARE = 0.5, 0.25
+"""A look that comes so late, with so little of a core used meanwhile, shows a frozen process."""
+_FILE_BYTES = 4 << 20
+"""A rank's file is then set aside, in place of the one before."""
 
-RankActivity: TypeAlias = Literal["computing", "sending", "disk", "awaiting data", "awaiting a sum"]
+log = logging.getLogger(__name__)
+
+RankActivity: TypeAlias = Literal[
+    "computing", "sending", "disk", "awaiting data", "awaiting a sum", "frozen"
+]
 """A rank is sending while it is blocked in an exchange whose bytes move, in either direction."""
 
 
@@ -59,11 +71,23 @@ class RequestTrace(Struct):
     bytes_sent: int
     awaited_s: dict[int, float]
     """By peer: for how long it kept one of this rank's threads waiting."""
+    ranks: int = 0
+    epoch: int = 0
+    ticket: int = 0
+    """The same on all ranks, and another for each attempt."""
+    kind: str = "Step"
 
 
 @contextmanager
 def tracing(
-    mesh: Mesh, stopwatch: Stopwatch, timeline: Timeline, node: str, run: str
+    mesh: Mesh,
+    stopwatch: Stopwatch,
+    timeline: Timeline,
+    node: str,
+    run: str,
+    epoch: int,
+    ticket: int,
+    kind: str,
 ) -> Iterator[None]:
     """Trace the request that this thread answers inside, if tracing is on."""
     if not (folder := os.environ.get(FOLDER_VARIABLE)):
@@ -79,10 +103,28 @@ def tracing(
     to_unix = time.time() - time.monotonic()
     phases = [(name, at.compute_s + at.exchange_s + to_unix) for name, at in timeline.entered]
     found = sampler.intervals, mesh.bytes_sent - sent_before, sampler.awaited_s
-    trace = RequestTrace(run, mesh.step, mesh.rank, node, began, phases, *found)
+    request = mesh.ranks, epoch, ticket, kind
+    try:
+        _append(
+            path, RequestTrace(run, mesh.step, mesh.rank, node, began, phases, *found, *request)
+        )
+    except OSError as error:
+        _warn_once(f"no trace is written to {path.parent}: {error.strerror}")
+
+
+def _append(path: Path, trace: RequestTrace) -> None:
+    """Begin a new line first, since a full disk or a kill may have cut the last one short."""
     make_private_folder(path.parent)
     with open(path, "ab", opener=private_opener) as file:
-        file.write(msgspec.json.encode(trace) + b"\n")
+        file.write(b"\n" + msgspec.json.encode(trace))
+        is_full = file.tell() >= _FILE_BYTES
+    if is_full:
+        path.replace(path.with_suffix(".earlier.jsonl"))
+
+
+@cache
+def _warn_once(message: str) -> None:
+    log.warning("%s", message)
 
 
 class _Sampler(threading.Thread):
@@ -91,7 +133,7 @@ class _Sampler(threading.Thread):
     def __init__(self, mesh: Mesh, stopwatch: Stopwatch) -> None:
         super().__init__(daemon=True)
         self._mesh, self._stopwatch, self._subject = mesh, stopwatch, threading.get_ident()
-        self._is_finished = threading.Event()
+        self._is_finished, self._began = threading.Event(), _clocks()
         self.intervals: list[Interval] = []
         self.awaited_s = defaultdict[int, float](float)
 
@@ -100,24 +142,28 @@ class _Sampler(threading.Thread):
         self.join()
 
     def run(self) -> None:
-        before, progress, is_last = _clocks(), self._mesh.progress, False
+        before, progress, is_last = self._began, self._mesh.progress, False
         while not is_last:
             is_last = self._is_finished.wait(_LOOK_S)
             now, progress, earlier = _clocks(), self._mesh.progress, progress
-            activity = self._activity(has_moved=progress != earlier)
             wall_s, cpu_s, idle_s = (new - old for new, old in zip(now, before, strict=True))
+            is_frozen = wall_s > _FROZEN_S and cpu_s < _FROZEN_CPU_SHARE * wall_s
+            activity = "frozen" if is_frozen else self._activity(has_moved=progress != earlier)
             if self.intervals and self.intervals[-1].activity == activity:
                 last = self.intervals.pop()
                 cpu_s, idle_s = cpu_s + last.rank_cpu_s, idle_s + last.idle_s
             self.intervals.append(Interval(activity, now[0], round(cpu_s, 4), round(idle_s, 4)))
-            for peer in self._mesh.waiting_on:
+            for peer in () if is_frozen else self._mesh.waiting_on:
                 self.awaited_s[peer] += wall_s
             before = now
 
     def _activity(self, has_moved: bool) -> RankActivity:
         stack = walk_stack(sys._current_frames()[self._subject])
-        if any(frame.f_code.co_filename == collectives.__file__ for frame, _ in stack):
+        modules = {frame.f_globals.get("__name__") for frame, _ in stack}
+        if collectives.__name__ in modules:
             return "awaiting a sum"
+        if modules & {position_files.__name__, shard_files.__name__}:
+            return "disk"
         if (label := self._stopwatch.label) == "exchange":
             return "sending" if has_moved else "awaiting data"
         return "disk" if label == "save" else "computing"

@@ -272,7 +272,14 @@ class Rank:
         fault_point("rank.request")
         self._estimator.begin(request)
         worker, node = self._worker, self._setup.settings.name
-        with tracing(mesh, worker.stopwatch, worker.timeline, node, self._launch.run or ""):
+        names = (
+            node,
+            self._launch.run or "",
+            self._launch.epoch,
+            work.ticket,
+            type(request).__name__,
+        )
+        with tracing(mesh, worker.stopwatch, worker.timeline, *names):
             report = worker.handle(request, work.is_recorded, work.checksum)
         self._estimator.end()
         if self._gauge_writer:

@@ -1,0 +1,18 @@
+# The tracer could end a run, and its table misread faults
+
+State: fixed
+
+**Found by** an independent attempt (by a model) to break both, before any release had them.
+
+| How it showed | Fix |
+| --- | --- |
+| A folder for traces that took no write ended the run | The rank warns once, and goes on |
+| The files grew without bound, perhaps on the ledger's disk | A rank keeps two files of about 4 MiB |
+| A rank that was stopped for 3 s had been "sending" | A late look with no processor time counts as *frozen* |
+| One line that was cut short made the whole folder unreadable | It is named and left out, and each record begins a new line |
+| Ranks of different attempts at a step were mixed, and the time lost between them did not show | Records carry their request's ticket, and a heading gives the gap before it |
+| With several states, all sweeps after the first counted as its last phase | A phase that comes again gets a row of its own |
+
+**Cause.** Both were written for one measurement, of clean steps with one state.
+
+**Test.** `tests/benchmarks/test_step_table.py`
