@@ -75,7 +75,7 @@ def test_rounds_fit_the_memory_that_there_is(ranks):
     least = least_loan(phase.lent_stops, lean.ownership)
     for spare_bytes in 0, 3 * GIB, 40 * GIB:
         run = with_spare(plan, lean, spare_bytes).phases["hamiltonian"].actions[-1]
-        loan, rounds = run.loan or least, deal_of(run, phase, lean.ownership).rounds
+        loan, rounds = run.loan, deal_of(run, phase, lean.ownership).rounds
         assert loan.bytes <= least.bytes + spare_bytes
         assert max(max(own.lent.max(), own.borrowed.max()) for own in rounds) <= loan.doubles
         assert np.sum([own.borrowed for own in rounds]) == 4 * lean.ownership.stored_doubles

@@ -15,8 +15,8 @@ class CountedModes(Struct, frozen=True):
     """The modes that vary along one side of a stop's blocks."""
 
     modes: int = field(name="modes")
-    bounds: tuple[int, ...] = field(name="bounds")
-    """A block has the strings whose electron count is from one of these up to the next."""
+    groups: tuple[tuple[int, int], ...] = field(name="groups")
+    """A block has the strings with every second electron count from a group's first to its last."""
 
 
 class LentStop(Struct, frozen=True, kw_only=True):

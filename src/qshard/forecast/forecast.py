@@ -15,6 +15,7 @@ from qshard.forecast.step_time import step_time
 from qshard.placement.moves import PassRange, Remap, phase_of
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.traffic import Traffic
+from qshard.placement.walk import runs_in_a_step
 from qshard.units import COMPILING_BYTES
 
 _SPARE_START_STEPS = 1.0
@@ -124,7 +125,7 @@ def forecast(
     sent = np.zeros(ownership.ranks)
     unevenness = ownership.fullest_share
     for name in plan.chains[0]:
-        phase = plan.phases[name]
+        phase, runs = plan.phases[name], runs_in_a_step(plan, placement.phases, name)
         label = "forward" if name == "forward" else "hamiltonian"
         for action in placement.in_a_step(plan)[name].counted_actions:
             if isinstance(action, PassRange) and not action.is_forward:
@@ -134,7 +135,7 @@ def forecast(
                 if name == "hamiltonian":
                     layouts.add(frozenset(action.layout[ownership.shard_bits :]))
             is_early = name == "forward" and passes[label] < len(early)
-            share = plan.runs_of(name) * (early[passes[label]] if is_early else 1.0)
+            share = runs * (early[passes[label]] if is_early else 1.0)
             own = phase_of(action, plan, phase)
             volumes = between_ranks.sent(action, own) * share
             far += float((between_zones.sent(action, own) * share).sum()) if between_zones else 0

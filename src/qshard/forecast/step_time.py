@@ -12,6 +12,7 @@ from qshard.placement.routes import Transmission
 from qshard.placement.schedule.phases import PhaseScheduler
 from qshard.placement.schedule.prices import LinkTime, exchange_nanoseconds
 from qshard.placement.traffic import Traffic
+from qshard.placement.walk import runs_in_a_step
 from qshard.state.ownership import Ownership
 
 _POSTED_BYTES = 64 << 10
@@ -44,7 +45,7 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
         is_busy = sum(time.busy for time in times) > MOST_CORE_SHARE * sum(map(sum, times))
         schedule = scheduler.schedule(name, placed[name], in_pieces=not is_busy, may_pause=True)
         once = exchange_nanoseconds(schedule, phase, scheduler.workload, traffic, wire)
-        exchange += plan.runs_of(name) * once
+        exchange += runs_in_a_step(plan, placed, name) * once
     rounds = _COLLECTIVES * machines[-1].bit_length()
     computing_s = 1e-9 * scheduler.workload.step_nanoseconds(placed) / wire.cores
     refill_s = plan.shape.is_even * _REFILL_S * (plan.qubits // 2) ** 4 / hardware.core_speed

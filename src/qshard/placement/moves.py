@@ -60,10 +60,14 @@ class Loan(NamedTuple):
     doubles: int
     """Of each buffer."""
     pairs: int
+    displaces_psi: bool = False
+    """If so they lie in psi's memory. lam takes psi's values, and gives them up for the results
+    class by class. The forward sweep must then run again."""
 
     @property
     def bytes(self) -> int:
-        return 16 * self.doubles * self.pairs
+        """What they take beside the vectors."""
+        return 0 if self.displaces_psi else 16 * self.doubles * self.pairs
 
 
 class PassRange(Struct, frozen=True, tag=True):
@@ -74,7 +78,7 @@ class PassRange(Struct, frozen=True, tag=True):
     layout: Layout
     scope: Scope = "all"
     loan: Loan | None = None
-    """For a pass that lends psi, if it has more than its least buffers."""
+    """For a pass that lends psi."""
     role: Role = "own"
 
     @property
@@ -146,7 +150,8 @@ class RowShuffle(Upkeep, frozen=True):
     after: Layout
 
 
-RoundStage: TypeAlias = Literal["lend", "send", "compute", "return", "take back"]
+RoundStage: TypeAlias = Literal["open", "lend", "send", "compute", "return", "take back"]
+"""The first is done once for a pass that lends psi, and belongs to no round."""
 
 
 def stages_of(travels: bool) -> tuple[RoundStage, ...]:

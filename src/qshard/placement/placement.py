@@ -23,6 +23,7 @@ from qshard.placement.dealing import (
 )
 from qshard.placement.detours import with_detours
 from qshard.placement.excursions import allows_excursions, with_excursions
+from qshard.placement.lending.rounds import least_loan
 from qshard.placement.loads import in_turns
 from qshard.placement.moves import PassRange, Remap, Scope, Shuffle, phase_of
 from qshard.placement.passes.row import single_passes
@@ -337,6 +338,9 @@ def _place(
             phase, before = plan.phases[name], walk.layout
             phases[name] = walk.through(phase, _guides(plan, phases) if phase.marks else ())
             if phase.lent_stops:  # Its pass takes the shards wherever they are.
+                *before_it, run = phases[name].actions
+                lending = replace(run, loan=least_loan(phase.lent_stops, ownership))
+                phases[name] = replace(phases[name], actions=(*before_it, lending))
                 continue
             if walked is not ownership:
                 phases[name] = with_excursions(phase, phases[name], plan.shape, ownership)

@@ -28,7 +28,7 @@ from qshard.placement.passes.lent import stage_work
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
-from qshard.placement.walk import PlacedPhase
+from qshard.placement.walk import PlacedPhase, runs_in_a_step
 from qshard.state.layout import Parities
 from qshard.state.ownership import Ownership
 
@@ -74,9 +74,10 @@ class Workload:
             yield "backward", [("sector product trips", 2 * self._doubles)]
         for name in self.plan.chains[0]:
             part = "hamiltonian" if name in ("basis", "singles") else name
+            runs = runs_in_a_step(self.plan, phases, name)
             for action in phases[name].counted_actions:
                 once = self.of_action(action, phase_of(action, self.plan, self.plan.phases[name]))
-                work = [(kind, self.plan.runs_of(name) * counts) for kind, counts in once]
+                work = [(kind, runs * counts) for kind, counts in once]
                 yield "exchange" if isinstance(action, Remap) else part, work
 
     def nanoseconds(self, action: Action, phase: Phase) -> float:

@@ -1,13 +1,13 @@
 """Following the layout through a plan's passes, and inserting the moves that they need."""
 
 import copy
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.marks import Mark
-from qshard.arithmetic.plan import Phase
+from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.global_sets import Top, choose_global_sets
 from qshard.placement.moves import (
     Action,
@@ -50,6 +50,12 @@ class PlacedPhase(Struct, frozen=True):
         own = (action for excursion in self.excursions.values() for action in excursion)
         return *self._expanded(), *(action for action in own if not isinstance(action, PassRange))
 
+    @property
+    def displaces_psi(self) -> bool:
+        """Whether psi is lost in this phase, if lam is in use. See `Loan`."""
+        loans = (action.loan for action in self.actions if isinstance(action, PassRange))
+        return any(loan.displaces_psi for loan in loans if loan)
+
     def in_order(self, part: slice = slice(None)) -> Iterator[Action]:
         """Yield `part` of the actions with their excursions, each with the scope that it has."""
         if self.expansions:
@@ -64,6 +70,12 @@ class PlacedPhase(Struct, frozen=True):
     def _expanded(self, part: slice = slice(None)) -> Iterator[Action]:
         for index in range(len(self.actions))[part]:
             yield from self.expansions.get(index, self.actions[index : index + 1])
+
+
+def runs_in_a_step(plan: Plan, phases: Mapping[str, PlacedPhase], name: str) -> int:
+    """Count how often a step runs a phase. A displaced psi is computed again."""
+    is_repeated = name in ("forward", "basis") and any(own.displaces_psi for own in phases.values())
+    return plan.runs_of(name) + is_repeated
 
 
 class LayoutWalk:

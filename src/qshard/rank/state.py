@@ -48,7 +48,7 @@ from qshard.rank.tour_densities import TourTables
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
 from qshard.storage.places import AnyPlace
-from qshard.sweeps.workspace import Workspace
+from qshard.sweeps.workspace import Loans, Workspace
 
 MOST_TURNING_ERROR = 1e-11
 """Of a projection. Turning psi and turning it back moves it by about 1e-15."""
@@ -93,6 +93,8 @@ class LocalState:
         self.replay = mesh.replay = Replay(lambda: self.team.progress)
         self.executor = Executor(self)
         self.watch: NormWatch | None = None
+        self.has_applied_h = False
+        """Whether the forward sweep that is under way runs beside a finished lam."""
         self._set_up(program)
 
     def _set_up(self, program: Program) -> None:
@@ -124,6 +126,7 @@ class LocalState:
             energy_sum=zero_sums(),
             density_sums=zero_sums(TourTables.of(plan).sum_count if plan.shape.is_even else 0),
             partings=np.zeros((positions, PROJECTIONS), np.int64),
+            loans=Loans(self._vectors[-1]),
             stream=self._stream,
             exchange_buffers=self._exchange_buffers,
             exchange_rectangles=self._exchange_rectangles,
@@ -293,6 +296,18 @@ class LocalState:
             self.watch.watching(phase) if self.watch else nullcontext(),
         ):
             self.executor.run(self.schedule(phase, part, in_pieces), phase)
+        if self.work.lam is not None and self.program.placement.phases[phase].displaces_psi:
+            self._compute_psi_again(phase)
+
+    def _compute_psi_again(self, phase: str) -> None:
+        """Make psi what it was before the pass that displaced it. Its checksum must be the same."""
+        self.reset()
+        self.has_applied_h = True
+        self.run("forward", phase)
+        self.has_applied_h = False
+        self.run("basis", phase)
+        self.skip(phase)
+        self.replay.result_of(None, self.work.note_copy, self.work.psi, -1)
 
     def skip(self, phase: str) -> None:
         """Make only the moves of a phase that just measures, if the plan has it."""

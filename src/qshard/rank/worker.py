@@ -194,7 +194,8 @@ class Worker:
         """Describe the pause point at which the rank stands, once its sends have arrived."""
         self._state.executor.settle()
         state, now = self._state, self.timeline.now()
-        needs_lam = state.work.lam is not None and self._replay.phase != "forward"
+        is_early = self._replay.phase == "forward" and not state.has_applied_h
+        needs_lam = state.work.lam is not None and not is_early
         needs_lam |= bool(self._plan.loss)
         position = RankPosition(
             carried=self._carried,

@@ -89,6 +89,8 @@ class OpenRound:
 class Loans:
     """What a rank holds for lending psi. A successor needs none of it."""
 
+    second_vector: Floats | None = None
+    """It holds buffers that would displace psi, while lam is not in use."""
     rounds: dict[int, OpenRound] = field(default_factory=dict)
     _buffers: Floats | None = None
 

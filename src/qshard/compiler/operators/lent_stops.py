@@ -6,7 +6,7 @@ nothing if it fixes all of home's global qubits, and less if it fixes some.
 """
 
 from collections.abc import Iterator
-from itertools import accumulate, cycle
+from itertools import cycle
 from math import comb
 from typing import NamedTuple
 
@@ -20,7 +20,7 @@ from qshard.compiler.operators.rotated_tours import RotatedTour, Visit
 from qshard.compiler.operators.rotated_visits import fit_tour
 from qshard.numerics.gf2 import units
 from qshard.placement.costs import PLANNED
-from qshard.placement.lending.blocks import largest_block
+from qshard.placement.lending.blocks import largest_block, string_count
 from qshard.placement.passes.lent import MOVES_A_BLOCK
 from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, members_of
@@ -30,7 +30,7 @@ _MOST_SHARE = 0.36
 _BUFFERS = 5
 """Spare memory must hold so many largest blocks: two pairs, and one for tables and margins."""
 _TAIL_SHARE = 1 / 3
-"""The lowest counts share their blocks, up to this part of the strings of the commonest count."""
+"""The rarest counts of one parity share blocks, up to this part of the commonest count's size."""
 _FURTHER_HIDDEN = 0.4
 """Of the shorter of computing and sending, what rounds hide beyond what a tour in place does."""
 _FEWEST_MODES, _SPARE_BITS = 6, 6
@@ -102,9 +102,13 @@ def _stop(rows: int, columns: int, fixed: int) -> LentStop:
 
 def _counted(modes: int) -> CountedModes:
     size = modes.bit_count()
-    totals = accumulate(comb(size, count) for count in range(size))
-    tail = max(1, sum(total <= _TAIL_SHARE * comb(size, size // 2) for total in totals))
-    return CountedModes(modes, tuple(sorted({0, *range(tail, size + 2 - tail), size + 1})))
+    most = _TAIL_SHARE * comb(size, size // 2)
+    rare = (count for count in range(size // 2) if string_count(size, count % 2, count) <= most)
+    tail = max(rare, default=0)
+    low = [(count % 2, count) for count in range(max(0, tail - 1), tail + 1)]
+    high = [(size - last, size - first) for first, last in reversed(low)]
+    middle = [(count, count) for count in range(tail + 1, size - tail)]
+    return CountedModes(modes, (*low, *middle, *high))
 
 
 def _priced(stops: list[LentStop], shape: Shape, home: int) -> Lending:
@@ -116,7 +120,7 @@ def _priced(stops: list[LentStop], shape: Shape, home: int) -> Lending:
     computing, sending = rotated_tours.rotated_nanoseconds(tour), 0.0
     for stop in stops:
         moving = stop.rows.modes | stop.columns.modes
-        blocks = (len(stop.rows.bounds) - 1) * (len(stop.columns.bounds) - 1)
+        blocks = len(stop.rows.groups) * len(stop.columns.groups)
         sending += PLANNED.remap_nanoseconds(2, (moving & home).bit_count())
         computing += PLANNED_RATES["moves"] * MOVES_A_BLOCK * blocks / (1 << moving.bit_count())
     return Lending(stops, tour, computing + sending, _FURTHER_HIDDEN * min(computing, sending))

@@ -16,11 +16,14 @@ CORNER, FIRST_ROW, HEIGHT, FIRST_COLUMN, WIDTH, START, STRIDE = range(7)
 """The words of a piece. The last two place it in the buffers."""
 FIRST_TICKET, FIRST_PIECE, LINES_A_TICKET = range(3)
 """The rows of the table of groups. A last column closes the first two."""
+GATHER, ADD, TAKE, PUT = range(4)
+"""What is done. The last three find each piece at the same place in the other half of the buffers:
+they add it to the vector, take it from there, or put it there as if added to zero."""
 _AHEAD = 2
 """Rows. The processor cannot foresee where they lie."""
 
 
-@entry("void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[::1], b1, b1)")
+@entry("void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[::1], b1, i8)")
 def move_pieces(
     tickets: Ints,
     thread: int,
@@ -31,10 +34,10 @@ def move_pieces(
     rows: Ints,
     columns: Ints,
     by_rows: bool,
-    adds: bool,
+    mode: int,
 ) -> None:
-    """If it `adds`, each piece lies at the same place in the other half of the buffers."""
-    shift, group = len(buffers) // 2 if adds else 0, 0
+    """Move all pieces between the vector and the buffers."""
+    shift, group = 0 if mode == GATHER else len(buffers) // 2, 0
     while True:
         ticket = take(tickets)
         if ticket >= groups[FIRST_TICKET, groups.shape[1] - 1]:
@@ -60,8 +63,10 @@ def move_pieces(
                     prefetch(line, _AHEAD * piece[STRIDE] + column)
                 for column in range(len(offsets)):
                     prefetch(vector, later + offsets[column])
-                    if adds:
+                    if mode == ADD:
                         scattered[np.uint64(offsets[column])] += line[column]
+                    elif mode == PUT:
+                        scattered[np.uint64(offsets[column])] = 0.0 + line[column]
                     else:
                         line[column] = scattered[np.uint64(offsets[column])]
         finish(tickets)

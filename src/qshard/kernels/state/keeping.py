@@ -3,11 +3,24 @@
 from qshard.arrays import Floats, Ints
 from qshard.kernels.checksum import word_of
 from qshard.kernels.sector.direct.halves import END_COLUMN, FIRST_COLUMN, OFFSET, PACKED
+from qshard.kernels.state.sums import TICKET_DOUBLES
 from qshard.kernels.team import fetch_add, finish, take
+from qshard.kernels.vector import LANES, load, store
 from qshard.numerics.jit import entry
 
 NOWHERE = (1 << 32) - 1
 """In place of a column: the packed double is zero, and has no scattered one."""
+
+
+@entry("void(i8[::1], i8, f8[::1], f8[::1])")
+def copy_values(tickets: Ints, thread: int, source: Floats, target: Floats) -> None:
+    while True:
+        start = take(tickets) * TICKET_DOUBLES
+        if start >= len(source):
+            return
+        for index in range(start, min(start + TICKET_DOUBLES, len(source)), LANES):
+            store(target, index, load(source, index))
+        finish(tickets)
 
 
 @entry("void(i8[::1], i8, f8[::1], i8[:, ::1], i8, u4[::1], f8[::1], b1, i8, i8[::1])")

@@ -1,6 +1,5 @@
 """The blocks of a stop that psi is lent to, and the pieces of them that each shard holds."""
 
-from itertools import pairwise
 from math import comb
 from typing import NamedTuple
 
@@ -17,10 +16,14 @@ NEAR_BITS = 15
 """Doubles that differ only in these bits of their index are fetched from memory together."""
 
 
+def string_count(modes: int, first: int, last: int) -> int:
+    """Count the strings of so many modes with every second count from the first to the last."""
+    return sum(comb(modes, count) for count in range(first, last + 1, 2))
+
+
 def string_counts(side: CountedModes) -> list[int]:
     """Return the length of each group of a side's strings."""
-    size = side.modes.bit_count()
-    return [sum(comb(size, k) for k in range(*ends)) for ends in pairwise(side.bounds)]
+    return [string_count(side.modes.bit_count(), *group) for group in side.groups]
 
 
 def largest_block(rows: CountedModes, columns: CountedModes) -> int:
@@ -40,10 +43,11 @@ class BlockSide:
         self._local = self.bits & (1 << self._shard_bits) - 1
         self._global = members_of(self.bits >> self._shard_bits)
         size = self._local.bit_count()
-        before = np.cumsum([0, *(comb(size, count) for count in range(size + 1))])
         ones = bit_counts(np.arange(1 << len(self._global)))
-        self._ends = before[(np.array(side.bounds)[:, None] - ones).clip(0, size + 1)]
-        self._lengths = np.diff(self._ends, axis=0)
+        firsts, lasts = np.array(side.groups).T[..., None] - ones
+        self._firsts = _strings_before(size, firsts)
+        self._lengths = _strings_before(size, lasts + 2) - self._firsts
+        self.parities: Ints = np.array(side.groups)[:, 0] % 2
         self._of_shards = extract_bits(np.arange(ownership.shards), self._global)
         self.sizes: Ints = self._lengths.sum(axis=1)
 
@@ -53,7 +57,7 @@ class BlockSide:
 
     def firsts(self, groups: Ints, shards: Ints) -> Ints:
         """Return where they begin among the `offsets`."""
-        return self._look_up(self._ends, groups, shards)
+        return self._look_up(self._firsts, groups, shards)
 
     def places(self, groups: Ints, shards: Ints) -> Ints:
         """Return where they begin in their block."""
@@ -64,15 +68,25 @@ class BlockSide:
         return entries
 
     def offsets(self) -> Ints:
-        """List the local strings by their count, each as its offset in a shard."""
+        """List the local strings by their count, even ones first, each as its offset in a shard."""
         offsets = subset_table(units(self._local))
-        return offsets[np.argsort(bit_counts(offsets), kind="stable")]
+        counts = bit_counts(offsets)
+        return offsets[np.lexsort((counts, counts % 2))]
 
     def indices(self, group: int, offsets: Ints) -> Ints:
         """List a group's strings in their block's order, each as a physical index."""
-        prefixes = deposit_bits(np.arange(self._ends.shape[1]), self._global) << self._shard_bits
-        ranges = zip(prefixes.tolist(), *self._ends[group : group + 2].tolist(), strict=True)
+        firsts, ends = self._firsts[group], self._firsts[group] + self._lengths[group]
+        prefixes = deposit_bits(np.arange(len(firsts)), self._global) << self._shard_bits
+        ranges = zip(prefixes.tolist(), firsts.tolist(), ends.tolist(), strict=True)
         return np.concatenate([prefix | offsets[first:end] for prefix, first, end in ranges])
+
+
+def _strings_before(modes: int, counts: Ints) -> Ints:
+    """Return where the strings of each count would begin among the `offsets`."""
+    below = np.array([string_count(modes, count % 2, count - 2) for count in range(modes + 3)])
+    inside = np.minimum(np.maximum(counts, counts % 2), modes + 2 - (counts + modes) % 2)
+    places: Ints = below[inside] + counts % 2 * string_count(modes, 0, modes)
+    return places
 
 
 class BlockList(NamedTuple):
@@ -108,6 +122,11 @@ class StopBlocks:
     def sizes(self, blocks: BlockList) -> Ints:
         """Count each block's doubles."""
         return self.rows.sizes[blocks.row_groups] * self.columns.sizes[blocks.column_groups]
+
+    def parities(self, blocks: BlockList, row_spin: int) -> tuple[Ints, Ints]:
+        """Return each block's parities of electrons: on these bits of the rows, and the columns."""
+        of_rows = (bit_counts(blocks.fixed & row_spin) + self.rows.parities[blocks.row_groups]) % 2
+        return of_rows, self.columns.parities[blocks.column_groups]
 
     def families_of(self, blocks: BlockList) -> Ints:
         return extract_bits(blocks.fixed >> self._shard_bits, self._fixed_global)

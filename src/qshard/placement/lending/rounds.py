@@ -6,14 +6,16 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from qshard.arithmetic.lent import CountedModes, LentStop
+from qshard.arithmetic.lent import LentStop
 from qshard.arithmetic.plan import Phase
+from qshard.arithmetic.rotated import RotatedTerms
 from qshard.arrays import Floats, Ints
 from qshard.numerics.seals import sealed_cache
 from qshard.placement.lending.blocks import BlockList, StopBlocks, largest_block
 from qshard.placement.moves import Loan, PassRange
-from qshard.state.layout import Layout
+from qshard.state.layout import Layout, bits_of
 from qshard.state.ownership import Ownership
 
 _MOST_ROUNDS_A_STOP = 32
@@ -21,6 +23,12 @@ _MOST_ROUNDS_A_STOP = 32
 _FILLED = 0.95
 """Of a buffer, by the mean round at the first try."""
 _LINE_DOUBLES = 8
+_NO_TERMS = RotatedTerms()
+_MOST_PAIRS = 3
+"""One round then arrives and one leaves while a third is computed."""
+_BEST_SHARE, _BEST_BLOCKS = 0.27, 1.25
+"""A buffer is of use up to this share of a rank's vector, or else up to so many largest blocks.
+Smaller rounds are dealt less evenly. Of larger ones, the first and the last are hidden less."""
 
 
 class DealtRound(NamedTuple):
@@ -36,6 +44,8 @@ class DealtRound(NamedTuple):
     """By rank, the doubles of the blocks that it computes."""
     travels: bool
     """Whether any of them has holders other than its borrower."""
+    opens_a_class: bool = False
+    """Whether it is the first of the rounds whose results are added up apart from lam."""
 
 
 class Deal(NamedTuple):
@@ -49,45 +59,88 @@ class Deal(NamedTuple):
         return (sum(own.travels for own in self.rounds[: number + 1]) - 1) % pairs
 
 
+def loan_within(
+    stops: tuple[LentStop, ...], ownership: Ownership, room: int, displaces_psi: bool = False
+) -> Loan | None:
+    """Fill so many doubles with more pairs of buffers first, and then with larger ones."""
+    least = _least_doubles(stops, ownership)
+    if not (pairs := min(room // (2 * least), _MOST_PAIRS)):
+        return None
+    best = int(max(_BEST_SHARE * ownership.most_doubles, _BEST_BLOCKS * least))
+    doubles = min(best, room // (2 * pairs)) // _LINE_DOUBLES * _LINE_DOUBLES
+    return Loan(max(least, doubles), pairs, displaces_psi)
+
+
 def least_loan(stops: tuple[LentStop, ...], ownership: Ownership) -> Loan:
-    """Return the buffers without which the pass cannot run."""
+    """Return the buffers that need least memory: in psi's own, if that of every rank holds them."""
+    smallest = min(map(ownership.doubles_of, range(ownership.ranks)))
+    room = smallest - class_doubles(stops, ownership, smallest)
+    return loan_within(stops, ownership, room, True) or Loan(_least_doubles(stops, ownership), 1)
+
+
+def _least_doubles(stops: tuple[LentStop, ...], ownership: Ownership) -> int:
     blocks = (largest_block(stop.rows, stop.columns) for stop in stops)
     doubles = max(ownership.most_doubles // _MOST_ROUNDS_A_STOP, *blocks)
-    return Loan(doubles + -doubles % _LINE_DOUBLES, pairs=1)
+    return doubles + -doubles % _LINE_DOUBLES
 
 
-def deal(
-    stops: tuple[LentStop, ...], layout: Layout, ownership: Ownership, loan: Loan | None
-) -> Deal:
+def class_doubles(stops: tuple[LentStop, ...], ownership: Ownership, doubles: int) -> int:
+    """Return how much of a vector holds the sum of a class's results. One stop needs none.
+
+    A *class* is the blocks with the same two parities of electrons, and so a quarter of a shard
+    that has a mode of each spin.
+    """
+    if len(stops) == 1:
+        return 0
+    sizes = stops[-1].row_spin.bit_count(), stops[-1].columns.modes.bit_count()
+    return doubles >> sum(modes > ownership.global_bits for modes in (min(sizes), sum(sizes)))
+
+
+def deal(stops: tuple[LentStop, ...], layout: Layout, ownership: Ownership, loan: Loan) -> Deal:
     """Deal the blocks so that no round exceeds a buffer on any rank."""
-    sides = tuple((stop.rows, stop.columns) for stop in stops)
-    return _deal(sides, layout, ownership, (loan or least_loan(stops, ownership)).doubles)
+    sides = tuple(replace(stop, terms=_NO_TERMS) for stop in stops)
+    return _deal(sides, layout, ownership, loan.doubles, loan.displaces_psi and len(stops) > 1)
 
 
 def deal_of(run: PassRange, phase: Phase, ownership: Ownership) -> Deal:
     """Deal the blocks of a phase that lends psi, as it is placed."""
+    assert run.loan
     return deal(phase.lent_stops, run.layout, ownership, run.loan)
 
 
 @sealed_cache(4)
 def _deal(
-    sides: tuple[tuple[CountedModes, CountedModes], ...],
-    layout: Layout,
-    ownership: Ownership,
-    doubles: int,
+    sides: tuple[LentStop, ...], layout: Layout, ownership: Ownership, doubles: int, by_class: bool
 ) -> Deal:
     """Let the first two stops take turns, since their results give the same sum in either order.
 
     The first often stays at home, and then gives the cores work while the second travels.
     """
-    stops = [StopBlocks(rows, columns, layout, ownership) for rows, columns in sides]
-    by_stop, totals = list[list[DealtRound]](), np.zeros(ownership.ranks, np.int64)
-    for number, stop in enumerate(stops):
-        by_stop.append(_Dealer(number, stop, ownership).rounds(doubles, totals))
-        totals = totals + sum(own.borrowed for own in by_stop[-1])
-    shared = [(at / len(own), -own[at].stop, at) for own in by_stop[:2] for at in range(len(own))]
-    first = [by_stop[-stop][at] for _, stop, at in sorted(shared)]
-    return Deal(stops, first + [own for later in by_stop[2:] for own in later])
+    stops = [StopBlocks(side.rows, side.columns, layout, ownership) for side in sides]
+    dealers = [_Dealer(number, stop, ownership) for number, stop in enumerate(stops)]
+    rounds, totals = list[DealtRound](), np.zeros(ownership.ranks, np.int64)
+    lists = [
+        _classes(stop, side, sides[-1].row_spin, layout) if by_class else [stop.in_order()]
+        for stop, side in zip(stops, sides, strict=True)
+    ]
+    for one_class in zip(*lists, strict=True):
+        by_stop = list[list[DealtRound]]()
+        for dealer, blocks in zip(dealers, one_class, strict=True):
+            by_stop.append(dealer.rounds(blocks, doubles, totals))
+            totals = totals + sum(own.borrowed for own in by_stop[-1])
+        turns = [(k / len(own), -own[k].stop, k) for own in by_stop[:2] for k in range(len(own))]
+        first, *others = (by_stop[-stop][at] for _, stop, at in sorted(turns))
+        rounds += first._replace(opens_a_class=by_class), *others
+        rounds += (own for later in by_stop[2:] for own in later)
+    return Deal(stops, rounds)
+
+
+def _classes(stop: StopBlocks, side: LentStop, first_spin: int, layout: Layout) -> list[BlockList]:
+    """Divide a stop's blocks by the parities of the first spin and of the other."""
+    blocks = stop.in_order()
+    parities = stop.parities(blocks, bits_of(side.row_spin, layout))
+    first, other = parities if side.row_spin == first_spin else parities[::-1]
+    return [blocks.taken(np.flatnonzero(first + 2 * other == number)) for number in range(4)]
 
 
 class _Dealer:
@@ -106,9 +159,8 @@ class _Dealer:
         """The sets of ranks that hold a block between them."""
         self._team_of = np.array([numbers[tuple(own)] for own in holders])
 
-    def rounds(self, doubles: int, earlier: Ints) -> list[DealtRound]:
+    def rounds(self, blocks: BlockList, doubles: int, earlier: Ints) -> list[DealtRound]:
         """Find the fewest equal rounds that fit. `earlier` has what each rank has been dealt."""
-        blocks = self._stop.in_order()
         ends = self._stop.sizes(blocks).cumsum()
         count = -(-int(ends[-1]) // int(_FILLED * doubles * self._ownership.ranks))
         while True:

@@ -11,7 +11,7 @@ from qshard.arrays import Floats
 from qshard.placement.costs import WorkCounts
 from qshard.placement.lending.blocks import BlockList, string_counts
 from qshard.placement.lending.rounds import Deal, DealtRound, deal, deal_of, least_loan
-from qshard.placement.moves import LentRound, RoundStage
+from qshard.placement.moves import LentRound, Loan, RoundStage
 from qshard.placement.passes.rotated_full import (
     block_counts,
     chain_counts,
@@ -26,6 +26,7 @@ from qshard.state.ownership import Ownership
 
 _MOVES_TO_LEND, _MOVES_TO_ADD, _MOVES_TO_CHECK = 2.7, 3.2, 2.0
 """For a double: to gather it, to add its result, and for its copy's checksum and projection."""
+_MOVES_TO_OPEN = 1 + _MOVES_TO_CHECK
 MOVES_A_BLOCK = 250e3
 """Starting the kernels on a block takes as long as moving so many doubles."""
 _PIECE_DOUBLES, _ROW_DOUBLES, _COLUMN_DOUBLES = 17, 20, 45
@@ -48,17 +49,21 @@ def _stop_counts(stop: LentStop, vectors: int) -> WorkOfADouble:
 
 
 def _deal_at(stored: LentPass, site: Site) -> Deal:
+    assert site.loan
     return deal(stored.stops, site.layout, site.ownership, site.loan)
 
 
 def stage_work(action: LentRound, phase: Phase, holdings: Holdings) -> WorkCounts:
     """Count the work of one stage of a round."""
+    if action.stage == "open":
+        return [("moves", _MOVES_TO_OPEN * holdings.doubles)]
+    assert action.run.loan
     own = deal_of(action.run, phase, holdings.ownership).rounds[action.number]
-    return _stage_work(phase.lent_stops, own, phase.vectors, action.stage)
+    return _stage_work(phase.lent_stops, own, phase.vectors, action.stage, action.run.loan)
 
 
 def _stage_work(
-    stops: Sequence[LentStop], own: DealtRound, vectors: int, stage: RoundStage
+    stops: Sequence[LentStop], own: DealtRound, vectors: int, stage: RoundStage, loan: Loan
 ) -> WorkCounts:
     lent, borrowed = own.lent.astype(float), own.borrowed.astype(float)
     if stage == "compute":
@@ -66,15 +71,19 @@ def _stage_work(
         yield from ((kind, count * borrowed) for kind, count in counts)
         blocks = np.bincount(own.borrowers, minlength=len(borrowed))
         yield "moves", MOVES_A_BLOCK * blocks.astype(float)
-    elif stage in ("lend", "take back"):
-        yield "moves", (_MOVES_TO_LEND if stage == "lend" else _MOVES_TO_ADD) * lent
+    elif stage == "lend":
+        yield "moves", _MOVES_TO_LEND * lent
+    elif stage == "take back":
+        ends_a_class = loan.displaces_psi and 0 < own.stop == len(stops) - 1
+        yield "moves", (_MOVES_TO_ADD + ends_a_class * (_MOVES_TO_LEND + _MOVES_TO_ADD)) * lent
 
 
 def _work(stored: LentPass, site: Site) -> WorkCounts:
-    yield "moves", (1 + _MOVES_TO_CHECK) * site.holdings.doubles
+    assert site.loan
+    yield "moves", _MOVES_TO_OPEN * site.holdings.doubles
     for own in _deal_at(stored, site).rounds:
         for stage in "lend", "compute", "take back":
-            yield from _stage_work(stored.stops, own, site.phase.vectors, stage)
+            yield from _stage_work(stored.stops, own, site.phase.vectors, stage, site.loan)
 
 
 def _leaving(
@@ -116,14 +125,14 @@ def _scratch(stored: LentPass, setting: PassSetting) -> int:
 
 
 def _held(stored: LentPass, setting: PassSetting) -> int:
-    """Count the least buffers, and a rank's tables."""
+    """Count a rank's tables, and the least buffers if psi's memory is too small for them."""
     ownership = setting.ownership
     tables = _COLUMN_DOUBLES << stored.stops[-1].columns.modes.bit_count()
     for stop in stored.stops:
         moving = (stop.rows.modes | stop.columns.modes).bit_count()
-        groups = (len(stop.rows.bounds) - 1) * (len(stop.columns.bounds) - 1)
+        groups = len(stop.rows.groups) * len(stop.columns.groups)
         shards = ownership.most_doubles >> ownership.shard_bits
-        rows = (len(stop.columns.bounds) - 1) << stop.rows.modes.bit_count()
+        rows = len(stop.columns.groups) << stop.rows.modes.bit_count()
         pieces = groups * shards << (setting.shape.axes - moving)
         tables += _PIECE_DOUBLES * pieces + (_ROW_DOUBLES * rows * ownership.most_doubles >> moving)
     return least_loan(stored.stops, ownership).bytes // 8 + tables

@@ -15,6 +15,7 @@ from qshard.placement.schedule.phases import PhaseScheduler
 from qshard.placement.schedule.tasks import ComputeSlice, SendPiece, Wait, WorkSchedule
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
+from qshard.placement.walk import runs_in_a_step
 
 
 class LinkTime(NamedTuple):
@@ -66,7 +67,8 @@ def step_nanoseconds(
         arguments = scheduler.schedule(name, placed[name]), plan.phases[name], scheduler.workload
         for at, costs in enumerate(links):
             link = partial(_link_time, costs, ownership.most_doubles)
-            totals[at] += exchange_nanoseconds(*arguments, traffic, link)
+            once = exchange_nanoseconds(*arguments, traffic, link)
+            totals[at] += runs_in_a_step(plan, placed, name) * once
     return [float(f"{total:.6g}") for total in totals]  # No last digit may choose a plan.
 
 

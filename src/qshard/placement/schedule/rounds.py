@@ -45,7 +45,12 @@ def lent_tasks(
     Rounds are taken back in order. What follows a round's sending is listed only when its buffers
     are needed again, so that the link prefers to bring work over returning results.
     """
-    ownership, pairs = workload.holdings.ownership, run.loan.pairs if run.loan else 1
+    assert run.loan
+    ownership, pairs = workload.holdings.ownership, run.loan.pairs
+    opening = LentRound(run, 0, "open")
+    displaced = (Buffer(f"pair {number}") for number in range(pairs * run.loan.displaces_psi))
+    nanoseconds = workload.nanoseconds(opening, phase)
+    yield Task(opening, (Buffer("lam"), *displaced), nanoseconds=nanoseconds)
     dealt, waiting = deal_of(run, phase, ownership), deque[list[Task[Action]]]([[]])
     for number, own in enumerate(dealt.rounds):
         pair = Buffer(f"pair {dealt.pair_of(number, pairs)}")

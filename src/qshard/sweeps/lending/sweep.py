@@ -4,6 +4,7 @@ Only taking a round back changes the rank's vectors and sums. So rounds that are
 dropped at any pause point, and a rank that finds one missing lends it again.
 
 All copies of psi together must end with its checksum and its projection, once for each stop.
+If the buffers displace psi, it is lent from lam, and each piece there gives way to its last result.
 """
 
 from collections.abc import Callable
@@ -14,16 +15,17 @@ import numpy as np
 from qshard.arithmetic.lent import LentPass, LentStop
 from qshard.arrays import Floats, Ints
 from qshard.faults import memory_fault_point
-from qshard.kernels.hamiltonian.pieces import move_pieces
+from qshard.kernels.hamiltonian.pieces import ADD, CORNER, GATHER, PUT, TAKE, move_pieces
 from qshard.kernels.state.digest import KEY_MULTIPLIER
+from qshard.kernels.state.keeping import copy_values
 from qshard.kernels.state.projection import project_grid
 from qshard.kernels.state.sums import TICKET_DOUBLES, clear
 from qshard.numerics.bit_tables import deposit_bits, extract_bits
 from qshard.numerics.seals import sealed_cache
 from qshard.placement.lending.blocks import StopBlocks
-from qshard.placement.lending.rounds import deal, least_loan
+from qshard.placement.lending.rounds import class_doubles, deal
 from qshard.placement.moves import RoundStage, stages_of
-from qshard.state.layout import Layout, members_of
+from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.lending.pieces import RoundTables, round_tables
@@ -78,7 +80,8 @@ class LentSweep:
 
     def __init__(self, stored: LentPass, binding: Binding) -> None:
         self._layout, self._ownership = binding.layout, binding.ownership
-        self._loan = binding.loan or least_loan(stored.stops, binding.ownership)
+        assert binding.loan
+        self._loan, self._stored = binding.loan, stored.stops
         self._deal = deal(stored.stops, binding.layout, binding.ownership, self._loan)
         stops = zip(stored.stops, self._deal.stops, strict=True)
         self._stops = [_BoundStop(stop, blocks, binding.layout) for stop, blocks in stops]
@@ -86,11 +89,15 @@ class LentSweep:
         self.scratch_doubles = max(stop.scratch_doubles for stop in self._stops)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        self._open(work)
         for number in range(len(self._deal.rounds)):
             self.start(work, number, "take back")()
 
     def start(self, work: Workspace, number: int, stage: RoundStage) -> Callable[[], None]:
         """Start a stage, after any earlier ones that its round lacks. Return what finishes it."""
+        if stage == "open":
+            self._open(work)
+            return lambda: None
         stages = stages_of(self._deal.rounds[number].travels)
         if number not in work.loans.rounds:
             work.loans.rounds[number] = OpenRound(self._borrowing(work, number))
@@ -106,9 +113,16 @@ class LentSweep:
         return round_tables(stop, dealt, self._ownership, rank, self._loan.doubles)
 
     def _buffers(self, work: Workspace, number: int) -> Floats:
-        memory = work.loans.memory(self._loan.bytes // 8).reshape(self._loan.pairs, 2, -1)
-        pair: Floats = memory[self._deal.pair_of(number, self._loan.pairs)]
-        return pair
+        doubles, pairs, displaces_psi = self._loan
+        if displaces_psi:
+            vector = work.loans.second_vector if work.lam is None else work.psi
+            assert vector is not None
+            memory = vector[class_doubles(self._stored, self._ownership, len(vector)) :]
+        else:
+            memory = work.loans.memory(2 * doubles * pairs)
+        return memory[2 * doubles * self._deal.pair_of(number, pairs) :][: 2 * doubles].reshape(
+            2, -1
+        )
 
     def _borrowing(self, work: Workspace, number: int) -> Workspace:
         """Return a workspace with a round's buffers for vectors, and with sums of its own."""
@@ -122,7 +136,8 @@ class LentSweep:
         tables = self._tables(work.rank, number)
         match stage:
             case "lend":
-                self._move(work, number, work.psi, adds=False)
+                source = work.lam if self._loan.displaces_psi else None
+                self._move(work, number, work.psi if source is None else source, GATHER)
             case "send":
                 return self._exchange(work, number, tables.lent, tables.borrowed)
             case "compute" if tables.starts[-1]:
@@ -156,29 +171,60 @@ class LentSweep:
         return work.exchange_rectangles(sent + second, received + first, volume)
 
     def _take_back(self, work: Workspace, number: int) -> None:
-        if not number:
-            self._expect_copies(work)
-        if work.lam is not None:
-            if not number:
-                work.team.run(clear, work.lam)
-            self._move(work, number, work.lam, adds=True)
+        if work.lam is not None and self._loan.displaces_psi:
+            self._add_in_place_of_psi(work, number, work.lam)
+        elif work.lam is not None:
+            self._move(work, number, work.lam, ADD)
         borrowing = work.loans.rounds.pop(number).work
         for name in _SUMS:
             getattr(work, name)[:] += getattr(borrowing, name)
 
-    def _expect_copies(self, work: Workspace) -> None:
-        """Enter psi's checksum and projection, which each stop's copies will take out again."""
-        work.note_copy(work.psi, len(self._stops))
+    def _add_in_place_of_psi(self, work: Workspace, number: int, lam: Floats) -> None:
+        """Add up a class's results at the start of psi's memory, and put the last sums into lam."""
+        dealt = self._deal.rounds[number]
+        sums = work.psi[: class_doubles(self._stored, self._ownership, len(work.psi))]
+        if dealt.opens_a_class:
+            work.team.run(clear, sums)
+        is_last = dealt.stop == len(self._stops) - 1
+        for mode in (ADD, TAKE)[: 1 + is_last] if len(sums) else ():
+            self._move(work, number, sums, mode, self._bits_in_a_class(len(lam)))
+        if is_last:
+            self._move(work, number, lam, PUT)
+
+    def _bits_in_a_class(self, doubles: int) -> tuple[int, ...]:
+        """List the bits of a vector's offsets, but one of each spin: the class fixes its value."""
+        spins = self._stored[-1].row_spin, self._stored[-1].columns.modes
+        local = (bits_of(spin, self._layout) % (1 << self._ownership.shard_bits) for spin in spins)
+        return members_of((1 << doubles.bit_length()) - 1 - sum(bits & -bits for bits in local))
+
+    def _open(self, work: Workspace) -> None:
+        """Enter psi's checksum and projection, which each stop's copies will take out again.
+
+        So will a displaced psi, once it has been computed again.
+        """
+        is_displaced = work.lam is not None and self._loan.displaces_psi
+        if is_displaced:
+            work.team.run(copy_values, work.psi, work.lam)
+        elif work.lam is not None:
+            work.team.run(clear, work.lam)
+        work.note_copy(work.psi, len(self._stops) + is_displaced)
         own = np.zeros_like(work.projections)
         for _, grid in self._ownership.grids_of(work.rank, self._layout):
             starts, rows, columns = grid.relabelled(self._layout)
             _project(work, starts, rows * KEY_MULTIPLIER, columns * KEY_MULTIPLIER, own)
         work.projections -= len(self._stops) * own
 
-    def _move(self, work: Workspace, number: int, vector: Floats, adds: bool) -> None:
+    def _move(
+        self, work: Workspace, number: int, vector: Floats, mode: int, bits: tuple[int, ...] = ()
+    ) -> None:
+        """Move a round's pieces. With `bits`, the vector has only these bits of their offsets."""
         dealt, tables = self._deal.rounds[number], self._tables(work.rank, number)
         buffers, by_rows = self._buffers(work, number), self._deal.stops[dealt.stop].is_cut_by_rows
-        arguments = tables.pieces, tables.groups, *self._stops[dealt.stop].offsets, by_rows, adds
+        pieces, offsets = tables.pieces, self._stops[dealt.stop].offsets
+        if bits:
+            pieces, offsets = pieces.copy(), [extract_bits(own, bits) for own in offsets]
+            pieces[:, CORNER] = extract_bits(pieces[:, CORNER], bits)
+        arguments = pieces, tables.groups, *offsets, by_rows, mode
         threads = 1 + int(dealt.lent[work.rank]) // TICKET_DOUBLES
         work.team.run(move_pieces, vector, buffers.reshape(-1), *arguments, threads=threads)
 
