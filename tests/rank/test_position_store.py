@@ -1,12 +1,15 @@
 """Ranks on unequal machines go on from their files on their own disks, if all are intact."""
 
+import os
 import tracemalloc
+from contextlib import closing
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from qshard import codec
+from qshard.placement.costs import packed_share
 from qshard.placement.placement import place
 from qshard.rank.position_store import PositionStore
 from qshard.rank.program import Program
@@ -74,7 +77,41 @@ def test_a_large_file_takes_the_memory_of_one_piece(tmp_path):
     assert not position_files.PositionReader(tmp_path / "file", int).check(written)
     reader = position_files.PositionReader(tmp_path / "file", int)
     assert reader.read_header() == b"header"
-    reader.move_all([loaded])
+    reader.read_vectors([loaded])
     _, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert np.array_equal(loaded, vector) and peak_bytes < 2 * hashed_files.PIECE_BYTES
+
+
+def saved_and_loaded(path, vectors, alter=lambda data: data):
+    """Return the reader, with any problem, and what it read."""
+    written = position_files.write_position(path, b"header", vectors, int).so_far
+    path.write_bytes(alter(path.read_bytes()))
+    loaded = [np.full(len(vector), np.nan) for vector in vectors]
+    with closing(position_files.PositionReader(path, int)) as reader:
+        reader.read_header()
+        reader.read_vectors(loaded)
+    reader.require(written)
+    return reader, loaded
+
+
+@pytest.mark.parametrize("doubles", [0, 8, 600_008])
+@pytest.mark.parametrize("grid_bits", [40, 100])
+def test_vectors_are_saved_packed_and_synced(tmp_path, monkeypatch, doubles, grid_bits):
+    synced_bytes = []
+    monkeypatch.setattr(os, "fsync", lambda file: synced_bytes.append(os.fstat(file).st_size))
+    vectors = np.rint(np.random.default_rng(0).normal(size=(2, doubles)) * 2.0**grid_bits) / 2**99
+    reader, loaded = saved_and_loaded(tmp_path / "file", list(vectors))
+    assert not reader.problem and np.array(loaded).tobytes() == vectors.tobytes()
+    size_bytes = (tmp_path / "file").stat().st_size
+    assert size_bytes in synced_bytes
+    assert size_bytes == pytest.approx(packed_share(grid_bits) * vectors.nbytes, rel=0.005, abs=99)
+
+
+@pytest.mark.parametrize("byte", range(16, 24))
+def test_a_block_whose_packing_changes_after_the_check_is_refused(tmp_path, byte):
+    def alter(data):
+        return data[:byte] + bytes([data[byte] ^ 0x81]) + data[byte + 1 :]
+
+    reader, _ = saved_and_loaded(tmp_path / "file", [np.arange(100_000.0)], alter)
+    assert "short or altered" in reader.problem

@@ -47,7 +47,7 @@ LONG_CALLS = (
     (growing, "grown_plan"),
     (worker_module, "update"),
     (position_store, "write_position"),
-    (PositionReader, "move_all"),
+    (PositionReader, "read_vectors"),
     (Worker, "stand_by"),
 )
 """Those in which a rank spends its time, or waits for others."""

@@ -71,7 +71,7 @@ class PositionStore:
         def arrive() -> None:
             with worker.pausing(), closing(reader):
                 fault_point("handover.rank", stage="load")
-                reader.move_all(worker.vectors[: header.position.vectors])
+                reader.read_vectors(worker.vectors[: header.position.vectors])
                 reader.require(saved.files[self._rank])
                 memory_fault_point("position.loaded", worker.vectors[0])
                 if reader.problem:

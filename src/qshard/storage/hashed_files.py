@@ -3,14 +3,12 @@
 import errno
 import os
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-import numpy as np
 import xxhash
 
-from qshard.arrays import Bytes, Floats
 from qshard.faults import fault_point
 from qshard.permissions import private_opener
 from qshard.storage.disk import make_folder, sync_folder
@@ -54,13 +52,11 @@ class HashedFile:
                 self._offset += count
         self._on_progress()
 
-    def move_all(self, arrays: Sequence[Floats | Bytes]) -> None:
-        for data in (array.view(np.uint8).data for array in arrays):
-            for at in range(0, len(data), PIECE_BYTES):
-                self.move(data[at : at + PIECE_BYTES])
-
     def _note(self, error: OSError | UnavailableError) -> None:
         self.problem = f"{self.path}: {getattr(error, 'strerror', None) or error}"
+
+    def end_after(self, size_bytes: int) -> None:
+        """Take note that the file has only so many bytes more, where it could have had more."""
 
     def _access(self, piece: memoryview) -> int:
         raise NotImplementedError
@@ -106,6 +102,9 @@ class HashedWriter(HashedFile):
     def __init__(self, path: Path, size_bytes: int, on_progress: Callable[[], None]) -> None:
         super().__init__(path, on_progress)
         self._size_bytes, self._synced = size_bytes, 0
+
+    def end_after(self, size_bytes: int) -> None:
+        self._size_bytes = self._offset + size_bytes
 
     def _access(self, piece: memoryview) -> int:
         if not self._offset:

@@ -54,13 +54,13 @@ def _grid_notes(words: int) -> int:
     return _CODES + _byte_words(2 * (words // _GRID_GROUP))
 
 
-@inlined
+@entry("i8(i8)")
 def room_for(words: int) -> int:
     """Return how many words a body needs, with the room for its notes."""
     return words + _grid_notes(words)
 
 
-@inlined
+@entry("i8(i8, i8)")
 def length_of(packing: int, words: int) -> int:
     """Return the packed length of a body of so many words."""
     return packing >> _CODEC_BITS if packing else words
