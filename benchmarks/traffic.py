@@ -27,7 +27,7 @@ from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import make_plan
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
-from qshard.placement.costs import NARROWED_SHARE, NETWORK_EFFICIENCY
+from qshard.placement.costs import NETWORK_EFFICIENCY, UNROUNDED_SHARE
 from qshard.placement.placement import Placement, place
 from qshard.placement.traffic import Traffic
 
@@ -89,7 +89,7 @@ def row_of(measure: bool, folder: Path, ranks: int) -> list[str]:
     ownership, busiest = placement.ownership, busiest_link(plan, placement)
     vector_bytes, sector = 8 * ownership.stored_doubles, ownership.sector
     fullest = ownership.fullest_share
-    rate = NETWORK_EFFICIENCY * _HARDWARE.network_bytes_per_s / NARROWED_SHARE
+    rate = NETWORK_EFFICIENCY * _HARDWARE.network_bytes_per_s / UNROUNDED_SHARE
     wire_s, compute_s = 8 * ownership.most_doubles * busiest / rate, found.compute_seconds
     family, _, qubits = folder.name.rpartition("-")
     target = TARGETS.get(family, {}).get(ranks) if qubits == "38" else None

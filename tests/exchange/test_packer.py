@@ -21,7 +21,7 @@ from qshard.kernels.movement.packer import (
     room_for,
 )
 from qshard.kernels.team import Team
-from qshard.placement.costs import NARROWED_SHARE, packed_share
+from qshard.placement.costs import UNROUNDED_SHARE, packed_share
 from tests.support.instruction_sets import output_with
 from tests.support.meshes import run_through_relay
 
@@ -133,7 +133,7 @@ def test_unrounded_amplitudes_shrink_as_the_forecast_says(zeros):
     values[: int(zeros * CHUNK)] = 0
     codec, bits = codec_and_bits(values)
     assert codec == EXPONENTS
-    assert bits / 64 == pytest.approx(zeros + (1 - zeros) * NARROWED_SHARE, abs=0.001)
+    assert bits / 64 == pytest.approx(zeros + (1 - zeros) * UNROUNDED_SHARE, abs=0.001)
 
 
 @pytest.mark.parametrize("grid_bits", [2, 5, 10.5, 30.25, 44, 46.75, 50, 58, 70])
@@ -170,7 +170,7 @@ def test_a_value_off_the_grid_costs_only_its_group():
 def test_values_off_the_grid_in_most_groups_leave_the_other_codec():
     values = on_grid(1e-6 * np.random.default_rng(4).normal(size=CHUNK), 2.0**-60)
     values[1::100] = 1e-12 / 3
-    assert codec_and_bits(values) == (EXPONENTS, pytest.approx(64 * NARROWED_SHARE, abs=0.1))
+    assert codec_and_bits(values) == (EXPONENTS, pytest.approx(64 * UNROUNDED_SHARE, abs=0.1))
 
 
 @pytest.mark.parametrize("step", [2.0**-60, 2.0**-100])

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from qshard.arithmetic.plan import Plan
 from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
-from qshard.placement.costs import MOST_CORE_SHARE, NARROWED_SHARE, NETWORK_EFFICIENCY, most_links
+from qshard.placement.costs import MOST_CORE_SHARE, NETWORK_EFFICIENCY, most_links
 from qshard.placement.moves import Action, Remap
 from qshard.placement.placement import Placement
 from qshard.placement.rates import NANOSECONDS
@@ -71,21 +71,20 @@ class _Wire:
         """The seconds that one of a schedule's nanoseconds stands for."""
         self._rank_bytes = 8 * ownership.most_doubles
         self._bytes_per_s = NETWORK_EFFICIENCY * hardware.network_bytes_per_s / together
-        self._bytes_per_s /= NARROWED_SHARE
         self._hardware, self._slowness = hardware, ownership.slowness
         self._links = 1 + hardware.link_growth * (self._slowness.max() / self._slowness - 1)
         """Each rank's rate, in units of that of the ranks with the fewest cores."""
         self._trip_s_per_byte = NANOSECONDS["sector remaps" if ownership.sector else "moves"] / 8e9
 
     def __call__(self, action: Action, transmission: Transmission) -> LinkTime:
-        hardware, (volumes, peers, rounds) = self._hardware, transmission
+        hardware, (volumes, peers, rounds, share) = self._hardware, transmission
         # The computing time has a remap's trip through memory, which sending takes the place of.
         counted_s = self._trip_s_per_byte if isinstance(action, Remap) else 0
         sent, messages = float(volumes.max()) * self._rank_bytes, rounds * peers
         is_posted = sent < messages * _POSTED_BYTES
         trips = rounds * (1 if is_posted else -(-peers // _LINKS_IN_FLIGHT))
         for_cores = float((volumes * self._slowness).max()) * self._rank_bytes
-        for_link = float((volumes / self._links).max()) * self._rank_bytes
+        for_link = share * float((volumes / self._links).max()) * self._rank_bytes
         bytes_s = for_cores * max(0, hardware.core_s_per_byte - counted_s) / self.cores
         messages_s = messages * hardware.core_s_per_message / hardware.core_speed
         latency_s = trips * hardware.round_trip_s

@@ -16,8 +16,8 @@ NETWORK_EFFICIENCY = 0.9
 PLANNED_BYTES_PER_S = 25e9 / 8
 CORE_S_PER_BYTE = 0.9e-9
 """Processor time to send a byte over encrypted TCP and receive one, at a core speed of 1."""
-NARROWED_SHARE = 0.925
-"""What TCP carries of the amplitudes' bytes, without the exponent bits that neighbours share."""
+UNROUNDED_SHARE = 0.925
+"""What TCP carries of unrounded amplitudes, without the exponent bits that neighbours share."""
 _BITS_BESIDE_THE_SIZE = 2.5
 """What the packer adds to a normally distributed value's mean size on a grid, with its sign."""
 MOST_CORE_SHARE = 0.75
@@ -38,7 +38,7 @@ def packed_share(grid_bits: float) -> float:
 
     The root mean square of its values is 2^`grid_bits` steps.
     """
-    return min((max(grid_bits, 1) + _BITS_BESIDE_THE_SIZE) / 64, NARROWED_SHARE)
+    return min((max(grid_bits, 1) + _BITS_BESIDE_THE_SIZE) / 64, UNROUNDED_SHARE)
 
 
 def most_links(threads: int) -> int:
@@ -71,8 +71,12 @@ class Costs(Struct, frozen=True):
     @property
     def idle_nanoseconds(self) -> float:
         """Return about how much other work the cores can do while one double is sent."""
-        on_the_wire = NARROWED_SHARE * self.sent_nanoseconds
+        on_the_wire = UNROUNDED_SHARE * self.sent_nanoseconds
         return max(on_the_wire - 8e9 * CORE_S_PER_BYTE, (1 - MOST_CORE_SHARE) * on_the_wire)
+
+    def idle_nanoseconds_at(self, share: float) -> float:
+        """The same if TCP carries only this share. The packer takes what the cipher then saves."""
+        return max(self.idle_nanoseconds - (UNROUNDED_SHARE - share) * self.sent_nanoseconds, 0)
 
     def remap_nanoseconds(self, vectors: int, swapped_bits: int) -> float:
         """On the wire, for each double of one vector. One part in 2^swapped_bits stays."""

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.numerics.bit_tables import bit_counts
+from qshard.placement.costs import UNROUNDED_SHARE
 from qshard.state.ownership import Ownership
 from qshard.state.strings import BINOMIALS
 
@@ -20,6 +21,8 @@ class Transmission(NamedTuple):
     peers: int
     rounds: int = 1
     """So often a rank sends each peer a message, and waits for the answers."""
+    share: float = UNROUNDED_SHARE
+    """What TCP carries of the volumes. See `packed_share` for values on a grid."""
 
 
 class Routes:

@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any, NamedTuple, TypeAlias
 
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.placement.costs import NARROWED_SHARE, Costs, Rates
+from qshard.placement.costs import UNROUNDED_SHARE, Costs, Rates
 from qshard.placement.moves import Action, PassRange, phase_of
 from qshard.placement.passes.row import single_passes
 from qshard.placement.placement import Placement
@@ -74,8 +74,8 @@ def step_nanoseconds(
 
 def _link_time(costs: Costs, doubles: int, action: Action, sent: Transmission) -> LinkTime:
     vectors, waits = float(sent.volumes.max()), sent.rounds * costs.hop_nanoseconds / doubles
-    busy = NARROWED_SHARE * costs.sent_nanoseconds - costs.idle_nanoseconds
-    return LinkTime(vectors * costs.idle_nanoseconds + waits, vectors * busy)
+    busy = UNROUNDED_SHARE * costs.sent_nanoseconds - costs.idle_nanoseconds
+    return LinkTime(vectors * costs.idle_nanoseconds_at(sent.share) + waits, vectors * busy)
 
 
 def waiting_nanoseconds(schedule: WorkSchedule[Any], idle: Sequence[float]) -> float:
