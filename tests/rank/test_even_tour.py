@@ -65,7 +65,7 @@ def fingerprint(plan, ranks, params, **options):
 
 @pytest.mark.parametrize(
     ("kind", "row_bits"),
-    [("closed", 0), ("closed", 2), ("closed", 3), ("open", 1), ("in pieces", 2)],
+    [("closed", 0), ("closed", 2), ("closed", 3), ("open", 1), ("in pieces", 2), ("in pieces", 0)],
 )
 def test_answers_are_right_and_the_same_on_fewer_ranks_and_on_more(kind, row_bits):
     (problem, params), plan, ranks = problem_of(kind), planned(kind, row_bits), 1 << row_bits
@@ -83,20 +83,23 @@ def test_answers_are_right_and_the_same_on_fewer_ranks_and_on_more(kind, row_bit
         assert fingerprint(plan, others, params, threads=threads) == expected
 
 
-def test_cores_with_too_many_members_to_unroll_are_measured_too():
+@pytest.mark.parametrize("row_bits", [0, 1])
+def test_cores_with_too_many_members_to_unroll_are_measured_too(row_bits):
     rng = np.random.default_rng(0)
     problem = Problem(doubles_then_singles(rng, 17, (2, 2), doubles=40), pinned.molecule(17) * 0.01)
     request = Evaluate(rng.normal(size=len(problem.circuit.parameters)), True)
-    plans = even_plan(problem, 0), rotated_plan(problem, 0)
+    plans = even_plan(problem, row_bits), rotated_plan(problem, 0)
     assert_close(*(outcome_of(plan, 1, request).gradient for plan in plans))
 
 
-def test_rounded_coefficients_beside_a_weak_repulsion_are_not_taken_for_damage():
+@pytest.mark.parametrize("row_bits", [0, 1])
+def test_rounded_coefficients_beside_a_weak_repulsion_are_not_taken_for_damage(row_bits):
     (problem, params), strong = problem_of("closed"), random_molecule(np.random.default_rng(0), 7)
     weak = Molecule.from_integrals(0.0, strong.one_body[0], 1e-6 * strong.two_body[0], (3, 3))
     terms = jordan_wigner(weak)
     rounded = PauliSum(terms.constant, terms.x, terms.z, terms.coefficients.round(15))
-    found = outcome_of(even_plan(Problem(problem.circuit, rounded), 0), 1, Evaluate(params, True))
+    plan = even_plan(Problem(problem.circuit, rounded), row_bits)
+    found = outcome_of(plan, 1, Evaluate(params, True))
     energy, gradient = reference.energy_and_gradient(problem.circuit, rounded, params)
     assert_close([found.energy, *found.gradient], [energy, *gradient])
 
@@ -139,14 +142,16 @@ def a_measured_sum(worker):
     worker._state.work.density_sums[40, 3] ^= 1
 
 
-@pytest.mark.parametrize("gradient", [False, True])
+@pytest.mark.parametrize(("row_bits", "gradient"), [(2, False), (2, True), (0, True)])
 @pytest.mark.parametrize(
     "strike",
     [damage.psi_by(1e-8), damage.lam_by(1e-7), a_zero_of("psi"), a_zero_of("lam"), a_measured_sum],
     ids=["psi", "lam", "odd psi", "odd lam", "sum"],
 )
-def test_damage_between_any_two_passes_is_detected_or_harmless(strike, gradient, tmp_path):
-    plan, request = planned("closed", 2), Evaluate(problem_of("closed")[1], gradient)
+def test_damage_between_any_two_passes_is_detected_or_harmless(
+    strike, row_bits, gradient, tmp_path
+):
+    plan, request = planned("closed", row_bits), Evaluate(problem_of("closed")[1], gradient)
     found = damage.strike_at_each_moment(Program(plan, place(plan, 1)), [request], strike, tmp_path)
     assert "in hamiltonian" in dict(found) and not damage.missed(found)
 
@@ -169,15 +174,15 @@ def test_a_fit_that_one_rank_gets_wrong_is_detected(number, monkeypatch):
         run_on_mesh(serve, [4])
 
 
-@pytest.mark.parametrize("table", [0, 2, 5])
-def test_measurements_that_disagree_with_the_energy_are_detected(table, monkeypatch):
+@pytest.mark.parametrize(("row_bits", "table"), [(2, 0), (2, 1), (2, 3), (0, 0), (0, 1)])
+def test_measurements_that_disagree_with_the_energy_are_detected(row_bits, table, monkeypatch):
     def spoiled(sums, to_floats=last_singles.to_floats):
         (values := to_floats(sums))[28 * table] += 1e-6
         return values
 
     monkeypatch.setattr(last_singles, "to_floats", spoiled)
     with pytest.raises(CorruptionError, match="density matrices"):
-        outcome_of(planned("closed", 2), 1, Evaluate(problem_of("closed")[1], True))
+        outcome_of(planned("closed", row_bits), 1, Evaluate(problem_of("closed")[1], True))
 
 
 if __name__ == "__main__":

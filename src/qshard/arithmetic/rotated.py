@@ -12,8 +12,9 @@ Only the entries [..., r, s] with r >= s are read.
 
 The passes of an *even tour* apply only the terms that keep the one parity in their `reached`. Each
 ends by zeroing the odd half of both vectors. With lam they also add to *tables* of exact sums,
-which have one sum for each pair of orbitals r >= s. A spin's own terms A add <A psi| r+ s |psi> to
-one table, and <psi| r+ s |A psi> to the next. A basis adds <n_i r+ s> to one for each orbital i.
+which have one sum for each pair of orbitals r >= s. A spin's own terms A add <A psi| r+ s - s+ r
+|psi> to one table, or <A psi| n_r |psi> where r = s. A basis adds <n_i r+ s> to one for each
+orbital i. A tour may also be one *whole* pass. That applies all terms, and measures with H for A.
 """
 
 from typing import Self
@@ -24,8 +25,8 @@ from msgspec.structs import replace
 from qshard.arrays import Floats, Ints
 from qshard.state.layout import Pass, mask_of
 
-ROWS_TABLE, COLUMNS_TABLE, FIRST_BASIS_TABLE = 0, 2, 4
-"""The first of an even tour's tables for each spin's own terms, and for its bases."""
+ROWS_TABLE, COLUMNS_TABLE, FIRST_BASIS_TABLE = range(3)
+"""An even tour's tables for each spin's own terms, and the first of those for its bases."""
 
 
 class RotatedBasis(Struct, frozen=True, kw_only=True):
@@ -100,7 +101,7 @@ class RotatedPass(Pass, frozen=True, kw_only=True, tag="RotatedPass"):
     overwrites: bool = field(name="overwrites", default=False)
     """Set on an operator's first pass, before which lam holds garbage."""
     first_table: int | UnsetType = field(name="first_table", default=UNSET)
-    """In an even tour. The pass then has only blocks and `overwrites`, or only bases."""
+    """In an even tour. Unless the pass is whole, it has only blocks and `overwrites`, or bases."""
 
     @property
     def turns_psi(self) -> bool:
@@ -109,6 +110,10 @@ class RotatedPass(Pass, frozen=True, kw_only=True, tag="RotatedPass"):
     @property
     def measures(self) -> bool:
         return self.first_table is not UNSET
+
+    @property
+    def is_whole_tour(self) -> bool:
+        return self.measures and bool(self.terms.row_bases and self.terms.column_blocks)
 
     @property
     def column_blocks(self) -> tuple[SpinBlock, ...]:

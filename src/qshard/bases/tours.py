@@ -64,7 +64,8 @@ def with_weights(
     if _holds_own_terms(chains[0]):
         chains[0] = rows[0].bases
     between = integrals.two_body[1].swapaxes(1, 2)
-    chains, missed = fit_between(chains, between, parity_by_side(passes[0], sector))
+    parity = (0, 0) if _holds_own_terms(chains[0]) else parity_by_side(passes[0], sector)
+    chains, missed = fit_between(chains, between, parity)
     stops[0] = replace(stops[0], constant=float(integrals.constant[0]), column_blocks=columns)
     terms = (replace(stop, row_bases=chain) for stop, chain in zip(stops, chains, strict=True))
     filled = tuple(

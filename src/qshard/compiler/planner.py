@@ -114,8 +114,12 @@ class Planner:
             self.circuit = with_pool(self._own, self._pool)
         self.vectors = 1 + (gradient and problem.hamiltonian is not None)
         self._layout, self._gradient = layout, gradient
-        self._plan, self._spare_doubles = cache(self._make_plan), 0
+        self._spare_doubles, self._may_be_even = 0, True
+        self._forget_plans()
         self._real = self.circuit.real and all(map(is_real, problem.operators))
+
+    def _forget_plans(self) -> None:
+        self._plan, self._chosen = cache(self._make_plan), dict[tuple[int, int, bool], Plan]()
 
     def with_operations(self, operations: tuple[Operation, ...]) -> "Planner":
         """For those of `loaded` in another order. Its plans serve only to compare costs."""
@@ -123,7 +127,7 @@ class Planner:
         other.loaded = replace(self.loaded, operations=operations)
         if not self.loaded.start:
             other._own = other.loaded
-        other._plan = cache(other._make_plan)
+        other._forget_plans()
         for derived in "_tapering", "halving", "halved":
             vars(other).pop(derived, None)
         return other
@@ -132,6 +136,12 @@ class Planner:
         """Return one whose plans may need so many more on each rank, to lend psi to H's stops."""
         other = copy.copy(self)
         other._spare_doubles = doubles
+        return other
+
+    def without_even_storage(self) -> "Planner":
+        """Return one that chooses as this does, but never even storage, which needs more memory."""
+        other = copy.copy(self)
+        other._may_be_even = False
         return other
 
     @cached_property
@@ -160,7 +170,8 @@ class Planner:
         if not self.may_choose_half:
             return None
         other = copy.copy(self)
-        other.storage, other._plan = "half", cache(other._make_plan)
+        other.storage = "half"
+        other._forget_plans()
         with suppress(CannotHalveError, RefusedError):
             return (
                 other
@@ -227,8 +238,12 @@ class Planner:
 
     def plan(self, ranks: int) -> Plan:
         """Return the plan whose step is quickest at `PLANNED` and `PLANNED_RATES`."""
-        if self._must_be_even:
-            return self._even_plan(ranks)
+        key = ranks, 0 if self.shapes(ranks)[0].sector else self._spare_doubles, self._may_be_even
+        if key not in self._chosen:
+            self._chosen[key] = (self._even_plan if self._must_be_even else self._best_plan)(ranks)
+        return self._chosen[key]
+
+    def _best_plan(self, ranks: int) -> Plan:
         splits = self._splits_to_plan(self.shapes(ranks), ranks)
         plans = (plan for shape in splits for plan in self._plans_on(shape, ranks))
         best = _best_of([PlacedPlan(plan, ranks) for plan in plans])
@@ -252,7 +267,8 @@ class Planner:
 
     def _plans_on(self, shape: Shape, ranks: int) -> list[Plan]:
         """List a split's plans: that of the whole circuit, one with an even tour, or both."""
-        if self.may_choose_half and not self.problem.is_analysed and even_may_pay(shape, ranks):
+        is_free = self._may_be_even and self.may_choose_half and not self.problem.is_analysed
+        if is_free and even_may_pay(shape, ranks):
             with suppress(CannotHalveError):
                 is_surely_quicker = self.halving.judge_even_tour(shape)
                 even = self._plan(replace(shape, is_even=True))

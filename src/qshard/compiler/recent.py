@@ -1,4 +1,4 @@
-"""Remembers how operators were planned, since one often meets many circuits in turn."""
+"""Remembers searches. An operator often meets many circuits, and a circuit many rank counts."""
 
 from collections.abc import Callable
 from functools import lru_cache, wraps

@@ -1,4 +1,4 @@
-"""Chooses half storage for machines that are too small for the quickest plan, and lent psi for
+"""Chooses leaner storage for machines that are too small for the quickest plan, and lent psi for
 those with room to spare.
 
 Only the size of a machine's memory counts, and never what is free at the moment. So two runs that
@@ -27,7 +27,7 @@ _CLOSE_CALL_BYTES = 1 << 30
 def plan_within_memory(
     planner: Planner, machines: Machines, threads: int | None, plan_by: Callable[[Planner], Plan]
 ) -> Plan:
-    """Return the quickest plan, unless the machines hold only that of half storage."""
+    """Return the quickest plan, unless the machines hold only a leaner one."""
     if not (machines.sizes and planner.may_choose_half):
         return plan_by(planner)
     if (whole_bytes := planner.state_bytes(machines.most_ranks)) < _FEWEST_BYTES:
@@ -35,6 +35,8 @@ def plan_within_memory(
     sizes = machines.sizes()
     room = sum(machine.memory_bytes for machine in sizes)
     quickest = plan_by(planner) if whole_bytes <= room else None
+    if quickest and quickest.shape.is_even and not _holds(sizes, quickest, machines, threads):
+        quickest = plan_by(planner.without_even_storage())
     if quickest and _holds(sizes, quickest, machines, threads):
         _warn_if_in_use(planner, machines, quickest)
         return quickest

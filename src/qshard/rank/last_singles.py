@@ -21,7 +21,7 @@ from qshard.rank.state import LocalState
 from qshard.rank.tour_densities import TourTables
 from qshard.state.ownership import even_bounds
 
-_TEST_ANSWER = -2.276334964960114
+_TEST_ANSWER = -1.8621642995878813
 
 
 def add_singles_derivatives(state: LocalState, norm: float) -> float:

@@ -19,6 +19,7 @@ class TourTables(NamedTuple):
     """What tells the meaning of an even tour's sums."""
 
     chains: list[BasisChain]
+    """Empty for a whole tour, whose tables have the slopes themselves."""
     parity: tuple[int, int]
     orbitals: int
     electrons: tuple[int, int]
@@ -28,7 +29,8 @@ class TourTables(NamedTuple):
         passes, sector = plan.phases["hamiltonian"].passes, plan.shape.sector
         assert sector
         parity, orbitals = parity_by_side(passes[0], sector), sector.row_axes.bit_count()
-        return cls(chains_of(passes), parity, orbitals, sector.counts[0])
+        chains = chains_of(passes) if len(passes) > 1 else []
+        return cls(chains, parity, orbitals, sector.counts[0])
 
     @property
     def sum_count(self) -> int:
@@ -39,16 +41,17 @@ class TourTables(NamedTuple):
         """Return the `orbital_gradients`, and the operator's expectation by the same sums."""
         r, s = np.tril_indices(self.orbitals)
         tables = sums.reshape(-1, len(r)) * (1 - 2 * ((r + s) & 1))
+        own, focks = tables[[at.ROWS_TABLE, at.COLUMNS_TABLE]], np.zeros_like(integrals.one_body)
+        focks[:, r, s] = own
+        energy = math.fsum((own[:, r == s].T / self.electrons).ravel().tolist())
+        if not self.chains:
+            return 2 * (focks - focks.swapaxes(1, 2)), energy / 2
         bases, repulsion = tables[at.FIRST_BASIS_TABLE :], integrals.two_body[1]
         density = density_between(self.chains, bases, self.orbitals, self.parity)
-        gradients, energies = [], [inner(repulsion, density)]
-        for spin, first in enumerate((at.ROWS_TABLE, at.COLUMNS_TABLE)):
+        for spin, fock in enumerate(focks):
             left, right = (
                 np.moveaxis(both, 2 * spin, 0).reshape(self.orbitals, -1)
                 for both in (repulsion, density)
             )
-            fock = product(left, right.T)
-            fock[r, s] += tables[first] - tables[first + 1]
-            gradients.append(2 * (fock - fock.T))
-            energies.append(math.fsum(tables[first, r == s].tolist()) / self.electrons[spin])
-        return np.array(gradients), math.fsum(energies)
+            fock += product(left, right.T)
+        return 2 * (focks - focks.swapaxes(1, 2)), energy + inner(repulsion, density)

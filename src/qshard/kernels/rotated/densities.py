@@ -1,8 +1,9 @@
-"""Measures <y| r+ s |x> for two panels and all orbitals r >= s, lane by lane.
+"""Measures <x| r+ s |x> in a panel, or <y| r+ s - s+ r |x> between two, lane by lane.
 
 It takes the cores as a hop between the spins does, and multiplies their members with each other
 where that multiplies them with weights. Each lane's sums then enter exact ones by themselves, so
-it does not matter which rows share a band.
+it does not matter which rows share a band. Storing the sums takes longer than their products, so
+both terms of a difference share one store.
 """
 
 from itertools import product
@@ -43,20 +44,20 @@ from qshard.numerics.jit import inlined, kernel
 
 _CORE_BYTES = 4 * at.SCHEDULE_ENTRIES
 _FREE_REGISTERS = 29 if WIDE else 0
-"""For the members of x, and the sums that stay in registers through a chunk."""
+"""For the members, and the sums that stay in registers through a chunk."""
 
 
 class _ProductLoop:
     """Emits the loop over a chunk's cores. The sums among upper members need no memory."""
 
-    def __init__(self, builder: Any, members: int, upper: Any, sums: Any) -> None:
-        self._builder, self._members, self._sums = builder, members, sums
+    def __init__(self, builder: Any, members: int, panels: int, upper: Any, sums: Any) -> None:
+        self._builder, self._members, self._panels, self._sums = builder, members, panels, sums
         self._lower = at.lower_members(members)
         self._upper = [self._read(upper, number) for number in range(members - self._lower)]
         pairs = [(i, j) for j in range(self._lower, members) for i in range(self._lower, j + 1)]
         self._places = {
             (i, j): builder.add(self._upper[j - self._lower][2], self._upper[i - self._lower][1])
-            for i, j in pairs[: max(0, _FREE_REGISTERS - members)]
+            for i, j in pairs[: max(0, _FREE_REGISTERS - panels * members)]
         }
         self._held = {
             pair: cgutils.alloca_once_value(builder, emit_load(builder, PART, place))
@@ -75,14 +76,15 @@ class _ProductLoop:
                     (schedule, _CORE_BYTES),
                 )
             )
+            panels = (own_x, own_y)[: self._panels]
             for fetch in at.FETCH, at.SECOND_FETCH:
                 ahead = builder.load(pointer_to(builder, I32, scheduled, 4 * fetch))
-                for panel, string in product((own_x, own_y), range(at.STRINGS_A_FETCH)):
+                for panel, string in product(panels, range(at.STRINGS_A_FETCH)):
                     place = pointer_to(builder, F64, panel, builder.sext(ahead, I64), LINE * string)
                     prefetch_address(builder, place, 2)
             members = [self._read(listed, number) for number in range(self._lower)] + self._upper
             for part in PART_OFFSETS:
-                self._add_products(own_x, own_y, members, part)
+                self._add_products(panels, members, part)
         for pair, place in self._places.items():
             emit_store(builder, builder.load(self._held[pair]), place)
 
@@ -93,24 +95,29 @@ class _ProductLoop:
         column, row = (emit_load(builder, I16, table, place + k) for k in (at.COLUMN, at.ROW))
         return builder.sext(offset, I64), column, emit_opaque(builder, builder.add(self._sums, row))
 
-    def _add_products(self, x: Any, y: Any, members: list[tuple[Any, Any, Any]], part: int) -> None:
-        builder, sources = self._builder, []
+    def _add_products(
+        self, panels: tuple[Any, ...], members: list[tuple[Any, Any, Any]], part: int
+    ) -> None:
+        builder, values = self._builder, []
         for j, (offset, _, row) in enumerate(members):
-            sources.append(emit_load(builder, PART, x, offset, part))
-            target = emit_load(builder, PART, y, offset, part)
-            for i, source in enumerate(sources):
-                signed = builder.fneg(source) if (i + j) % 2 else source
-                if held := self._held.get((i, j)):
-                    builder.store(emit_fma(builder, signed, target, builder.load(held)), held)
+            values.append([emit_load(builder, PART, panel, offset, part) for panel in panels])
+            for i in range(j + 1):
+                place, held = (row, members[i][1], part), self._held.get((i, j))
+                total = builder.load(held) if held else emit_load(builder, PART, *place)
+                for term in range(len(panels) if i < j else 1):
+                    source, target = values[i][term], values[j][-1 - term]
+                    signed = builder.fneg(source) if (i + j + term) % 2 else source
+                    total = emit_fma(builder, signed, target, total)
+                if held:
+                    builder.store(total, held)
                 else:
-                    place = row, members[i][1], part
-                    total = emit_fma(builder, signed, target, emit_load(builder, PART, *place))
                     emit_store(builder, total, *place)
 
 
-@instruction(types.void, *[types.int64] * 8)
+@instruction(types.void, *[types.int64] * 9)
 def _add_unrolled(
     builder: Any,
+    panels: Any,
     members: Any,
     upper: Any,
     sums: Any,
@@ -120,8 +127,9 @@ def _add_unrolled(
     schedule: Any,
     cores: Any,
 ) -> None:
-    for size in cases(builder, members, range(1, at.MOST_UNROLLED + 1)):
-        _ProductLoop(builder, size, upper, sums).emit(x, y, lower, schedule, cores)
+    for count in cases(builder, panels, range(1, 3)):
+        for size in cases(builder, members, range(1, at.MOST_UNROLLED + 1)):
+            _ProductLoop(builder, size, count, upper, sums).emit(x, y, lower, schedule, cores)
 
 
 @inlined
@@ -131,20 +139,26 @@ def _add_in_loops(group: int, core: int, lower: int, upper: int, x: int, y: int,
     lower, upper = lower + at.MEMBER_BYTES * cut * core, upper - at.MEMBER_BYTES * cut
     for j in range(word_at(group, at.MEMBERS)):
         member = (lower if j < cut else upper) + at.MEMBER_BYTES * j
-        target = load_at(y + LINE * core + (entry_at(member, 0) << 32 >> 32))
-        row, target = sums + short_at(member + at.ROW, 0), target * splat(1.0 - 2 * (j & 1))
+        own, sign = LINE * core + (entry_at(member, 0) << 32 >> 32), splat(1.0 - 2 * (j & 1))
+        row = sums + short_at(member + at.ROW, 0)
         for i in range(j + 1):
             member = (lower if i < cut else upper) + at.MEMBER_BYTES * i
-            source = load_at(x + LINE * core + (entry_at(member, 0) << 32 >> 32))
+            other = LINE * core + (entry_at(member, 0) << 32 >> 32)
             place = row + short_at(member + at.COLUMN, 0)
-            store_at(place, fma(source, target, load_at(place)))
-            target = target * splat(-1.0)
+            total = fma(sign * load_at(x + other), load_at(y + own), load_at(place))
+            sign = sign * splat(-1.0)
+            if x != y and i < j:
+                total = fma(sign * load_at(y + other), load_at(x + own), total)
+            store_at(place, total)
 
 
 @kernel
 def measure_pairs(group: int, x: int, y: int, pairs: int, sums: int) -> None:
-    """Write a vector for each pair r >= s to `sums`. It holds (-1)^(r + s) <y| r+ s |x>."""
-    members = word_at(group, at.MEMBERS)
+    """Write a vector for each pair r >= s to `sums`. It holds (-1)^(r + s) <y| r+ s |x>.
+
+    If x and y are two panels, the same with s+ r is subtracted where r > s.
+    """
+    members, panels = word_at(group, at.MEMBERS), 1 if x == y else 2
     clear(sums, pairs)
     for number in range(word_at(group, at.CHUNK_COUNT)):
         chunk = word_at(group, at.CHUNKS) + 8 * at.CHUNK_WORDS * number
@@ -153,7 +167,8 @@ def measure_pairs(group: int, x: int, y: int, pairs: int, sums: int) -> None:
         upper = word_at(group, at.UPPER) + word_at(chunk, at.FIRST_UPPER)
         schedule = word_at(group, at.SCHEDULE) + _CORE_BYTES * word_at(chunk, at.FIRST_CORE)
         if members <= at.MOST_UNROLLED:
-            _add_unrolled(members, upper, sums, x + anchor, y + anchor, lower, schedule, cores)
+            own_x, own_y = x + anchor, y + anchor
+            _add_unrolled(panels, members, upper, sums, own_x, own_y, lower, schedule, cores)
         else:
             for core in range(cores):
                 _add_in_loops(group, core, lower, upper, x + anchor, y + anchor, sums)

@@ -12,8 +12,8 @@ WorkOfADouble: TypeAlias = Iterator[tuple[str, float]]
 _MOST_HELD_MEMBERS = 10
 _SPILL_SHARE, _LOOP_FACTOR = 0.08, 4.0
 """A core's products take longer for each member beyond the registers, and far longer in a loop."""
-_MEASURING_SHARE = 0.85
-"""What measuring all pairs r >= s takes, in units of a hop."""
+_DENSITY_HOPS, _TRANSITION_HOPS = 0.85, 1.1
+"""What measuring all pairs r >= s takes in one vector and between two, in units of a hop."""
 
 
 class SpinFilling(NamedTuple):
@@ -50,7 +50,9 @@ def stop_work(
     yield from blocks_work(stop.terms.column_blocks, columns, vectors)
     if stop.measures:
         yield "rotated layers", vectors  # Zeroing a half takes as long.
-        yield from _measuring_work(columns, between or 2)
+        densities = 0 if stop.is_whole_tour else between
+        yield from _measuring_work(columns, densities, bool(stop.terms.column_blocks))
+        yield from _measuring_work(rows, 0, stop.is_whole_tour)
 
 
 def rows_work(own: RotatedRowsPass, rows: SpinFilling, vectors: int) -> WorkOfADouble:
@@ -58,11 +60,12 @@ def rows_work(own: RotatedRowsPass, rows: SpinFilling, vectors: int) -> WorkOfAD
     yield from blocks_work(own.blocks, rows, vectors)
     if own.measures:
         yield "rotated trips", vectors + 1
-        yield from _measuring_work(rows, 2)
+        yield from _measuring_work(rows, 0, 1)
 
 
-def _measuring_work(spin: SpinFilling, times: int) -> WorkOfADouble:
-    return spin.hop_work("rotated products", spin.orbitals, _MEASURING_SHARE * times)
+def _measuring_work(spin: SpinFilling, densities: int, transitions: int) -> WorkOfADouble:
+    hops = _DENSITY_HOPS * densities + _TRANSITION_HOPS * transitions
+    return spin.hop_work("rotated products", spin.orbitals, hops)
 
 
 def blocks_work(blocks: Sequence[SpinBlock], spin: SpinFilling, vectors: int) -> WorkOfADouble:

@@ -42,6 +42,7 @@ class Holdings:
 
     def __init__(self, ownership: Ownership) -> None:
         self.ownership, self.ranks = ownership, ownership.ranks
+        self._reached: dict[tuple[object, ...], Floats] = {}
 
     @property
     def stored(self) -> SectorFormat:
@@ -71,19 +72,35 @@ class Holdings:
     def reached(self, conditions: Parities, among: NDArray[np.bool_] | None = None) -> Floats:
         """The doubles whose physical index meets them all, in the shards flagged by prefix.
 
-        In a sector, a parity of several local bits is taken to halve their number.
+        In a sector, a parity of several local bits is taken to halve their number. Most gates
+        differ only in which local bits they test, so results are remembered.
         """
-        shard_bits = self.ownership.shard_bits
-        local = (1 << shard_bits) - 1
+        local = (1 << self.ownership.shard_bits) - 1
         solved, on_prefixes = eliminate(conditions, local)
-        if self.ownership.sector:
-            prefixes = self.matrices.prefixes
+        halvings, counts = len(solved), list[tuple[int, int]]()
+        if stored := self.ownership.sector:
             fixed, ones, _ = fixed_by(conditions)
-            halvings = len(solved) - (fixed & local & ~self.stored.imaginary_mask).bit_count()
-            shares = self._shares_with(fixed, ones) / (1 << halvings)
+            halvings -= (fixed & local & ~stored.imaginary_mask).bit_count()
+            for side in stored.row_mask, stored.column_mask:
+                counts.append(((side & fixed).bit_count(), (side & ones).bit_count()))
+        key = halvings, *counts, *sorted(on_prefixes), among is None or among.tobytes()
+        if key not in self._reached:
+            self._reached[key] = self._count_reached(halvings, counts, on_prefixes, among)
+        return self._reached[key].copy()
+
+    def _count_reached(
+        self,
+        halvings: int,
+        counts: list[tuple[int, int]],
+        on_prefixes: list[tuple[int, int]],
+        among: NDArray[np.bool_] | None,
+    ) -> Floats:
+        shard_bits = self.ownership.shard_bits
+        if self.ownership.sector:
+            prefixes, shares = self.matrices.prefixes, self._shares_with(counts) / (1 << halvings)
         else:
             prefixes = np.arange(self.ownership.shards)
-            shares = np.full(len(prefixes), 1 / (1 << len(solved)))
+            shares = np.full(len(prefixes), 1 / (1 << halvings))
         for mask, value in on_prefixes:
             shares *= parities(prefixes & (mask >> shard_bits)) == value
         if among is not None:
@@ -99,17 +116,14 @@ class Holdings:
             return 1.0
         return squeezed(self.doubles, self.reached(conditions)) / self.doubles
 
-    def _shares_with(self, fixed: int, ones: int) -> Floats:
-        """Of each matrix: the amplitudes that have just `ones` among the local bits `fixed`."""
+    def _shares_with(self, counts: list[tuple[int, int]]) -> Floats:
+        """Return each matrix's share in which each side has so many fixed bits, with such ones."""
         stored, matrices = self.stored, self.matrices
         shares = np.ones(len(matrices.doubles))
-        for side, counts in (
-            (stored.row_mask, matrices.row_ones),
-            (stored.column_mask, matrices.column_ones),
-        ):
-            left = counts - (side & ones).bit_count()
-            strings = BINOMIALS[(side & ~fixed).bit_count(), left] * (left >= 0)
-            shares *= strings / BINOMIALS[side.bit_count(), counts]
+        sides = (stored.row_bits, matrices.row_ones), (stored.column_bits, matrices.column_ones)
+        for (bits, held), (fixed, ones) in zip(sides, counts, strict=True):
+            strings = BINOMIALS[bits - fixed, held - ones] * (held >= ones)
+            shares *= strings / BINOMIALS[bits, held]
         return shares
 
     def evenly(self, total: float) -> Floats:

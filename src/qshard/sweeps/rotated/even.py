@@ -1,6 +1,6 @@
 """The steps that an even tour adds to a pass: they measure panels, and zero their odd halves."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from math import comb, isqrt
 from typing import NamedTuple
 
@@ -15,7 +15,8 @@ from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import parities
 from qshard.state.layout import Shape
-from qshard.sweeps.rotated.steps import PanelStep
+from qshard.sweeps.rotated.fetches import fetches_of
+from qshard.sweeps.rotated.steps import PanelStep, groups_of, hop_step
 
 
 class EvenHalf(NamedTuple):
@@ -65,10 +66,12 @@ def density_step(between: PanelStep, orbitals: int, table: int, rows: Ints | int
     return PanelStep(at.MEASURE, slot, slot, pairs, between.table, rows, pairs * table)
 
 
-def transition_steps(hop: PanelStep, orbitals: int, table: int) -> Iterator[PanelStep]:
-    """Yield the steps that measure between the slots of a hop between the spins, both ways."""
-    yield density_step(hop, orbitals, table, 0)._replace(target=hop.target)
-    yield density_step(hop, orbitals, table + 1, 0)._replace(source=hop.target)
+def transition_step(slots: tuple[int, int], panel: Ints, orbitals: int, table: int) -> PanelStep:
+    """Return the step that measures between psi and lam, in slots that hold these strings."""
+    groups = groups_of(panel, orbitals)
+    (fetches,) = fetches_of(orbitals, groups, len(panel))
+    hop = hop_step(slots, orbitals, groups[0], None, fetches)
+    return density_step(hop, orbitals, table, 0)._replace(target=hop.target)
 
 
 def measured_sums(steps: Iterable[PanelStep]) -> range:

@@ -4,6 +4,9 @@ The first trip makes bands. One trip by columns then turns the vectors to the la
 way back each basis takes a trip by bands for the terms between the spins, and one by columns for
 the rows' own terms and the turn. The last trip applies the columns' own terms, and restores rows.
 
+A whole even tour applies the columns' own terms in the plain basis's trip instead. lam is then
+complete in the last trip by columns and in the last by bands, which measure it.
+
 With two vectors, the energy is the change of their overlap. With one, each hop gives its own.
 """
 
@@ -12,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qshard.arithmetic.rotated import RotatedTerms
+from qshard.arithmetic.rotated import COLUMNS_TABLE, ROWS_TABLE, RotatedTerms
 from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.vector import LANES
@@ -22,7 +25,7 @@ from qshard.sweeps.rotated.even import (
     density_step,
     keep_steps,
     lane_masks,
-    transition_steps,
+    transition_step,
 )
 from qshard.sweeps.rotated.fetches import fetches_of
 from qshard.sweeps.rotated.orders import Entries, padded, sort_for_panel
@@ -86,6 +89,7 @@ class Itinerary:
     ) -> None:
         panel, self._entries = sort_for_panel(column_strings)
         self._half, self._panel = half, panel
+        self._is_whole = bool(half and terms.row_bases and terms.column_blocks)
         self._row_orbitals, self._column_orbitals = row_orbitals, column_orbitals
         self._width, self._groups = len(panel), groups_of(panel, column_orbitals)
         self._fetches = (
@@ -120,8 +124,8 @@ class Itinerary:
         for basis in reversed(self._bases):
             parts.append(Trip(self._between(rows, basis, has_lam)))
             parts.append(Trip(list(self._way_back(rows, basis, after)), by_columns=True))
-        last = *self._own_terms(has_lam), *self._keep_even(rows, after), *self.leave(has_lam)
-        parts.append(Trip(list(last)))
+        parts.insert(len(parts) - self._is_whole, Trip(list(self._own_terms(has_lam))))
+        parts.append(Trip([*self._even_steps(rows, after), *self.leave(has_lam)]))
         trips: list[Trip] = []
         for part in parts:
             if trips and trips[-1].by_columns == part.by_columns:
@@ -148,15 +152,16 @@ class Itinerary:
             scaled = constant_steps(slots, np.sort(self._entries)[:width], self._constant)
             yield from scaled if has_lam else energy_steps(scaled, at.PSI, width)
         yield from self._blocks[has_lam]
-        if self._half and has_lam and self._blocks[has_lam]:
-            (hop,) = self._lane_hops((at.PSI, at.LAM))
-            yield from transition_steps(hop, self._column_orbitals, self._half.first_table)
 
-    def _keep_even(self, rows: _MatrixRows, vectors: list[int]) -> list[PanelStep]:
+    def _even_steps(self, rows: _MatrixRows, vectors: list[int]) -> Iterator[PanelStep]:
+        """Measure the columns if their own terms are here, and zero the odd halves."""
         if not (half := self._half):
-            return []
+            return
+        if at.LAM in vectors and self._blocks[True]:
+            slots = at.PSI, at.LAM
+            yield transition_step(slots, self._panel, self._column_orbitals, COLUMNS_TABLE)
         odd_lanes = lane_masks(half.odd_rows(rows.placed))
-        return keep_steps(vectors, half.odd_columns(self._panel), odd_lanes)
+        yield from keep_steps(vectors, half.odd_columns(self._panel), odd_lanes)
 
     def _lane_hops(self, slots: tuple[int, int]) -> list[PanelStep]:
         return [
@@ -189,7 +194,7 @@ class Itinerary:
         orbitals, pairs = basis.between.shape
         slots = at.PSI, at.LAM if has_lam else at.Y
         hops = self._lane_hops(slots)
-        measured = hops if self._half and has_lam else []
+        measured = hops if self._half and has_lam and not self._is_whole else []
         return [
             PanelStep(at.WEIGH_LANES, *slots, pairs, rows.placed, basis.between, orbitals),
             *(noting_overlap(hops) if has_lam else energy_steps(hops, at.PSI, self._width)),
@@ -213,6 +218,8 @@ class Itinerary:
         yield from (rows.load(vector, slot) for vector, slot in held)
         if at.LAM in vectors:
             yield from noting_overlap(hops)
+            if self._is_whole and basis is self._bases[0]:
+                yield transition_step((at.X, at.Y), rows.panel, self._row_orbitals, ROWS_TABLE)
         else:
             yield from energy_steps(hops, at.X, len(rows.panel))
         for vector, slot in held:

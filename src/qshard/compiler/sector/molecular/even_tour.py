@@ -19,6 +19,7 @@ from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass, RotatedTerms
 from qshard.arithmetic.sector_molecular import MolecularPass
 from qshard.bases.algebra import norm_bound
 from qshard.bases.chains import spanning_chains
+from qshard.bases.own import on_chain
 from qshard.bases.tours import fit_own, parity_by_side, with_weights
 from qshard.compiler.recent import remembered
 from qshard.compiler.sector.molecular.rotated import blocks_for, can_rotate
@@ -60,11 +61,9 @@ def plan_even_tour(
     The tour ends in the layout of the entry. The columns' own terms come first, so that lam holds
     nothing else when they are measured.
     """
-    sector, rows = shape.sector, shape.sides[1]
+    sector = shape.sector
     assert sector
-    size, (up, down) = rows.axes.bit_count(), sector.counts[0]
-    layouts = row_layouts(rows, home_of(shape, entry_global_mask), closed=True)
-    stops = with_room(layouts, rows) if shape.global_bits else layouts
+    size, (_, down) = sector.row_axes.bit_count(), sector.counts[0]
     tables = integrals.one_body, integrals.two_body[1], *map(integrals.between_pairs, (0, 1))
     columns_own = RotatedPass(
         tile=sector.column_axes,
@@ -76,6 +75,30 @@ def plan_even_tour(
         overwrites=True,
         first_table=at.COLUMNS_TABLE,
     )
+    if shape.global_bits:
+        passes = _stops_after(columns_own, shape, entry_global_mask)
+    else:
+        passes = (_whole_tour(columns_own, size),)
+    own = [fit_own(passes, integrals, spin) for spin in (0, 1)]
+    return with_weights(passes, integrals, own, sector)
+
+
+def _whole_tour(columns_own: RotatedPass, orbitals: int) -> RotatedPass:
+    """Give the pass all other terms too. With nothing to send, the odd ones cost less than the
+    density matrix does, and the rows' own terms can share the turns of the bases."""
+    (chain,) = spanning_chains(orbitals, ((1 << orbitals) - 1,))
+    terms = replace(columns_own.terms, row_bases=on_chain(chain, orbitals).bases)
+    return replace(columns_own, terms=terms, first_table=at.ROWS_TABLE)
+
+
+def _stops_after(
+    columns_own: RotatedPass, shape: Shape, entry_global_mask: int
+) -> tuple[MolecularPass, ...]:
+    """Return this pass, one for each stop's terms between the spins, and one for the rows' own."""
+    sector, rows = shape.sector, shape.sides[1]
+    assert sector
+    size, (up, _) = rows.axes.bit_count(), sector.counts[0]
+    stops = with_room(row_layouts(rows, home_of(shape, entry_global_mask), closed=True), rows)
     of_rows, _ = parity_by_side(columns_own, sector)
     chains = spanning_chains(size, turned_orbitals(stops, rows), parity=of_rows)
     firsts = accumulate((size * len(chain) for chain in chains), initial=at.FIRST_BASIS_TABLE)
@@ -83,7 +106,7 @@ def plan_even_tour(
         RotatedPass(
             tile=sector.column_axes,
             global_axes=stop,
-            reached=(parity,),
+            reached=columns_own.reached,
             terms=RotatedTerms(row_bases=chain),
             first_table=first,
         )
@@ -93,10 +116,8 @@ def plan_even_tour(
     rows_own = RotatedRowsPass(
         tile=0,
         global_axes=stops[-1],
-        reached=(parity,),
+        reached=columns_own.reached,
         blocks=blocks_for(size, comb(size, up)),
         first_table=at.ROWS_TABLE,
     )
-    passes = replace(columns_own, global_axes=stops[0]), *between, rows_own
-    own = [fit_own(passes, integrals, spin) for spin in (0, 1)]
-    return with_weights(passes, integrals, own, sector)
+    return replace(columns_own, global_axes=stops[0]), *between, rows_own

@@ -69,6 +69,8 @@ def _scan(
         gate, wait = pending[seen], 0
         for edge in range(starts[gate], starts[gate + 1]):
             wait |= waits[edges[edge]]
+            if wait == _BLOCKED:
+                break
         if wait != _BLOCKED and flips[gate] & top:
             volume = _direct_volume(touched[gate], flips[gate] & top)
             if volume <= prices[DEAREST] and direct < rule[MOST_DIRECT]:

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.compiler.gates.footprints import FLIPS, PAULI_X, PAULI_Z, READS
-from qshard.kernels.bits import parity
-from qshard.numerics.gf2 import units
+from qshard.kernels.bits import parity, trailing_zeros
+from qshard.numerics.gf2 import union
 from qshard.numerics.jit import compiled, entry
 
 _USUAL_PREDECESSORS = 16
@@ -66,35 +66,58 @@ class GateGraph:
         """Sets of one axis from each of `choices`, without which most `pending` gates can run."""
         needs = _inherited(self.starts, self.edges, self.flips, pending)
         *_, (masks, _) = _heaviest(needs, self.weights[pending], choices, count)
-        return masks
+        found: list[int] = masks.tolist()
+        return found
 
     def _find_cones(self, unbroken: int) -> list[tuple[int, float]]:
         """For several sizes, the constraints to keep whose cone is heaviest, and its weight."""
         choices = [unbroken] * min(unbroken.bit_count(), max(_CONE_SIZES))
         found = enumerate(_heaviest(self._needs, self.weights, choices, _CONE_BEAM), 1)
-        return [(masks[0], weight) for size, (masks, weight) in found if size in _CONE_SIZES]
+        return [(int(masks[0]), weight) for size, (masks, weight) in found if size in _CONE_SIZES]
+
+
+@entry("i8(i8[::1], f8[::1], i8[::1], i8, i8[::1], f8[::1], f8[::1])")
+def _widened(
+    needs: Ints, weights: Floats, beam: Ints, allowed: int, wider: Ints, gains: Floats, sums: Floats
+) -> int:
+    """Find the masks with one `allowed` bit more that most weight does not need, and count them.
+
+    They are written to `wider` by falling gain, and ties by rising mask. The weights are multiples
+    of a power of two, so any order of adding gives the same `sums`.
+    """
+    count = 0
+    for mask in beam:
+        sums[:] = 0.0
+        for gate in range(len(needs)):
+            free = 0 if needs[gate] & mask else allowed & ~mask & ~needs[gate]
+            while free:
+                sums[trailing_zeros(free)] += weights[gate]
+                free &= free - 1
+        free = allowed & ~mask
+        while free:
+            found, gain, place = mask | (free & -free), sums[trailing_zeros(free)], count
+            free &= free - 1
+            while place and (gain, -found) > (gains[place - 1], -wider[place - 1]):
+                place -= 1
+            if place < len(wider) and not (place and wider[place - 1] == found):
+                count = min(count + 1, len(wider))
+                for later in range(count - 1, place, -1):
+                    wider[later], gains[later] = wider[later - 1], gains[later - 1]
+                wider[place], gains[place] = found, gain
+    return count
 
 
 def _heaviest(
     needs: Ints, weights: Floats, choices: Sequence[int], width: int
-) -> Iterator[tuple[list[int], float]]:
-    """A beam search for masks that the most weight does not need, with a bit more at each step.
-
-    The weights are multiples of a power of two, so any order of adding gives the same sums.
-    """
-    kinds, kind_of = np.unique(needs, return_inverse=True)
-    sums, beam = np.bincount(kind_of, weights, len(kinds)), np.zeros(1, np.int64)
+) -> Iterator[tuple[Ints, float]]:
+    """A beam search for masks that the most weight does not need, with a bit more at each step."""
+    may_count = ~needs & union(choices) != 0
+    needs, weights = needs[may_count], weights[may_count]
+    beam, gains, sums = np.zeros(1, np.int64), np.empty(width), np.empty(64)
     for allowed in choices:
-        bits = np.array(units(allowed))
-        is_free = beam[:, None] & kinds == 0
-        left = np.flatnonzero(is_free.any(axis=0))
-        kinds, sums = kinds[left], sums[left]
-        gains = (is_free[:, left] * sums) @ (kinds[:, None] & bits == 0)
-        is_new = beam[:, None] & bits == 0
-        wider, firsts = np.unique((beam[:, None] | bits)[is_new], return_index=True)
-        gains = gains[is_new][firsts]
-        beam = wider[np.argsort(-gains, kind="stable")[:width]]
-        yield beam.tolist(), float(gains.max())
+        wider = np.empty(width, np.int64)
+        beam = wider[: _widened(needs, weights, beam, allowed, wider, gains, sums)]
+        yield beam, float(gains[0])
 
 
 @compiled

@@ -10,9 +10,10 @@ import numpy as np
 from qshard.arithmetic.gate_passes import RealRotation
 from qshard.arithmetic.reach import fixed_by, reached_by, reached_share, stored_parities
 from qshard.arithmetic.sector_gates import as_direct_pass
-from qshard.arrays import Ints
+from qshard.arrays import Floats, Ints
+from qshard.compiler.recent import remembered
 from qshard.compiler.sector.stages.graph import GateGraph
-from qshard.compiler.sector.stages.search import Prices, StageSearch
+from qshard.compiler.sector.stages.search import Path, Prices, StageSearch
 from qshard.compiler.sector.stages.spin_swaps import (
     can_swap_spins,
     is_transposed,
@@ -24,7 +25,7 @@ from qshard.numerics.gf2 import Basis, dot, union, units
 from qshard.placement.costs import PLANNED
 from qshard.placement.dealing import split
 from qshard.placement.planned_rates import PLANNED_RATES
-from qshard.state.layout import Parities, Shape
+from qshard.state.layout import Parities, Shape, Side
 
 _CHUNK_GATES = 8192
 """So many gates are searched at a time, so that time and memory grow only with their number."""
@@ -105,12 +106,11 @@ def plan_segments(
     for first in range(0, len(body), _CHUNK_GATES):
         own = body[first : first + _CHUNK_GATES]
         effort = min(_MOST_EFFORT, 4 * shape.stored_doubles) * len(flips[own]) // len(rotations)
-        found = []
+        effort, found = is_trained * effort // len(choices), []
         for splits in choices:
             cut = union(side.axes for sides in splits for side in sides if side.global_bits)
-            graph = GateGraph(footprints[own], flips[own] & cut, breaks[own], touched[own])
-            search = StageSearch(graph, splits, prices, shares)
-            found.append((search.cheapest(top, unbroken, is_trained * effort), graph))
+            tables = footprints[own], flips[own] & cut, breaks[own], touched[own]
+            found.append(_searched(tables, splits, prices, shares, top, unbroken, effort))
         path, graph = min(found, key=lambda each: each[0].price)
         stages = put_off_until_swaps(path.stages(), graph, flips[own], shape)
         for (mask, _), alike in groupby(stages, lambda each: (each.top, each.unbroken)):
@@ -129,6 +129,21 @@ def plan_segments(
     if is_transposed(top, shape):
         segments[-1:] = _ending_untransposed(segments[-1], flips, shape)
     return SegmentedSweep(list(_joined(segments)), sent)
+
+
+@remembered
+def _searched(
+    tables: tuple[Ints, Ints, Ints, Floats],
+    splits: Sequence[tuple[Side, ...]],
+    prices: Prices,
+    shares: Sequence[float],
+    top: int,
+    unbroken: int,
+    effort: int,
+) -> tuple[Path, GateGraph]:
+    """Search the graph of these tables. The estimate of a split asks the same as later plans."""
+    graph = GateGraph(*tables)
+    return StageSearch(graph, splits, prices, shares).cheapest(top, unbroken, effort), graph
 
 
 def _highest_axes(shape: Shape) -> int:

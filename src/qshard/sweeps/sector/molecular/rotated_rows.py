@@ -19,11 +19,10 @@ from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.rotated.blocks import steps_by_part
-from qshard.sweeps.rotated.even import EvenHalf, keep_steps, lane_masks, transition_steps
-from qshard.sweeps.rotated.fetches import fetches_of
+from qshard.sweeps.rotated.even import EvenHalf, keep_steps, lane_masks, transition_step
 from qshard.sweeps.rotated.orders import padded, sort_for_panel
 from qshard.sweeps.rotated.program import Trip, TripProgram
-from qshard.sweeps.rotated.steps import PanelStep, groups_of, hop_step
+from qshard.sweeps.rotated.steps import PanelStep
 from qshard.sweeps.sector.borrowing import RoundMemory
 from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule
 from qshard.sweeps.sector.molecular.same_spin import PanelProduct, SameSpinSweep, side_tables
@@ -123,13 +122,11 @@ class _RotatedProduct(PanelProduct):
 
 def _even_steps(half: EvenHalf, panel: Ints, orbitals: int, places: Ints) -> list[PanelStep]:
     """Measure between a borrowed panel and its finished result, and zero that one's odd half."""
-    width, groups = len(panel), groups_of(panel, orbitals)
-    (fetches,), entries = fetches_of(orbitals, groups, width), sort_for_panel(panel)[1]
-    hop = hop_step((at.X, at.Y), orbitals, groups[0], None, fetches)
+    width, entries = len(panel), sort_for_panel(panel)[1]
     return [
         PanelStep(at.GATHER, at.PSI, at.X, width, entries, detail=places),
         PanelStep(at.GATHER, at.LAM, at.Y, width, entries, detail=places),
-        *transition_steps(hop, orbitals, half.first_table),
+        transition_step((at.X, at.Y), panel, orbitals, half.first_table),
         *(PanelStep(at.DISCARD, slot, length=width) for slot in (at.X, at.Y)),
         *keep_steps([at.LAM], half.odd_rows(panel), 0, places),
     ]
