@@ -17,7 +17,6 @@ MOST_GROWTH = {
     ("uccsd-34", 128): 1.4,
     ("uccsd-34", 256): 1.4,
     ("uccsd-34", 512): 1.75,
-    ("uccsd-44", 256): 1.4,
 }
 """These even tours get one more stop, and are most of what their steps send. On 512 ranks, nine of
 17 orbitals name only 511 shards, so that plan needs two more global bits, not one."""
