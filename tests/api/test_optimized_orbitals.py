@@ -211,7 +211,7 @@ def test_a_stored_run_becomes_a_casscf_object_for_nevpt2(lih, cluster):
     wanted = mrpt.NEVPT(casscf(field, (2, 2))).kernel()
     assert_allclose(mrpt.NEVPT(cas).kernel(), wanted, rtol=0, atol=1e-6)
     with pytest.raises(qshard.RefusedError, match="needs the whole CI vector"):
-        qshard.to_casscf(run, max_memory=1e-4, cluster=cluster)
+        mrpt.NEVPT(qshard.to_casscf(run, max_memory=1e-4, cluster=cluster)).kernel()
 
 
 def test_a_run_that_goes_on_is_judged_in_its_new_orbitals(lih, tmp_path, cluster):

@@ -20,6 +20,7 @@ RELEASED = tomllib.loads((ROOT / "tests/compat/manual.toml").read_text())
 # Ground-state energies by exact diagonalisation, and how close each ansatz must come.
 EXPECTED = {
     "spin_chain.py": (-12.381490, 0.02),
+    "casscf.py": (-38.909400, 1e-6),
     "deflation.py": (-1.412899, 1e-3),
     "quench.py": (-3.619321, 1e-5),
     "dissociation.py": (0.0, 1.6e-3),

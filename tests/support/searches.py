@@ -32,9 +32,9 @@ def search_plan(system, ranks, warm=None, **wanted):
     return planner_for(problem, None, gradient=False, storage="auto").plan(ranks)
 
 
-def application(progress, params=()):
-    data = codec.encode(Application(progress, np.array(params, float), polishes=POLISHES))
-    return Operate("exact", progress.applications + 1, data, ("vector 0",))
+def application(progress, params=(), integrals=None):
+    request = Application(progress, np.array(params, float), polishes=POLISHES, integrals=integrals)
+    return Operate("exact", progress.applications + 1, codec.encode(request), ("vector 0",))
 
 
 def search_on(worker, mesh, steps=None, params=()):

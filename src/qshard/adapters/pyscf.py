@@ -2,13 +2,15 @@
 
 import dataclasses
 import math
-from typing import Any, Self, Unpack, cast
+from functools import partial
+from typing import Any, Literal, Self, Unpack, cast
 
 import numpy as np
 from msgspec.structs import replace
 from pyscf import ao2mo, fci, gto
 from scipy.sparse.csgraph import connected_components
 
+from qshard.adapters.pyscf_exact import exact_states
 from qshard.adapters.pyscf_target import Wishes, memory_limit, with_target_of
 from qshard.adapters.pyscf_vectors import CiVector, StateWithoutMatrix, for_arrays_only, state_of
 from qshard.api.analysis import analyze
@@ -17,16 +19,18 @@ from qshard.api.ci_matrix import ci_matrix
 from qshard.api.connection import Connection, Resources, log, options_of
 from qshard.api.lowest_state import StateSearch, TrainedState
 from qshard.api.lowest_states import followed_states, lowest_states
+from qshard.api.measured_states import measured_state
 from qshard.api.molecules import AnsatzSettings
 from qshard.api.several_states import MOST_STATES
 from qshard.api.transition import transition
 from qshard.api.verdict import momentum_operators
 from qshard.api.wanted import resolve
-from qshard.arrays import Floats, Numbers
-from qshard.chemistry import Ansatz, AnsatzName, Molecule, from_ladder_terms, qubit_map
+from qshard.arrays import Numbers
+from qshard.chemistry import Ansatz, AnsatzName, Molecule
 from qshard.chemistry.ansatz.builder import MolecularBuilder
 from qshard.chemistry.ansatz.jastrow import rotate_real_orbitals
 from qshard.chemistry.orbital_matching import transform_indices
+from qshard.chemistry.pyscf_densities import DensitySolver, MeasuredState, ordered
 from qshard.chemistry.pyscf_integrals import without_noise
 from qshard.chemistry.states.pyscf_labels import electrons_of
 from qshard.cluster.protocol.options import Options, check_schedule
@@ -36,11 +40,12 @@ from qshard.model.numbers import number_array
 __all__ = ["CiVector", "FciSolver", "TrainedState"]
 
 _ROUNDING = 1e-13
+_ROUGH_RESIDUAL = 1e-5
 _BYTES_FOR_AN_AMPLITUDE = 32
 """The matrix, and the copies that are made of it while it is read and its Sz is lowered."""
 
 
-class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
+class FciSolver(DensitySolver):
     """`mc.fcisolver = FciSolver()` makes a CASCI or CASSCF find its state with qshard.
 
     With `nroots`, `state_average_` or `state_specific_`, one circuit finds several states.
@@ -50,6 +55,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
     of its runs may take `steps` steps. `spin_penalty` holds the lowest total spin, with at least
     that weight. Small active spaces are simulated in this process, unless a `cluster`, ranks or a
     storage is given. All others use one cluster, which ends with `close`, `with` or the process.
+    With "exact" as the ansatz, each solution is a new search of `qshard.exact`, on ranks.
     As for PySCF's solvers, the first argument may be the `Mole` instead.
     """
 
@@ -57,7 +63,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
 
     def __init__(
         self,
-        ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
+        ansatz: AnsatzName | Literal["exact"] | AnsatzSettings | Fields | None = None,
         *,
         steps: int = 2000,
         spin_penalty: float = 0.0,
@@ -69,6 +75,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         super().__init__(mol)
         self._usual_memory = self.max_memory
         self._call_memory: float | None = None
+        self._is_exact, self._last_exact = ansatz == "exact", cast(Molecule | None, None)
+        ansatz = None if self._is_exact else ansatz
         self.ansatz = completed(AnsatzSettings, ansatz, {"name": "adapt"})
         self.steps, self.spin_penalty = steps, spin_penalty
         self._last: TrainedState | None = None
@@ -122,7 +130,14 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         ci0 = ci0[0] if isinstance(ci0, list | tuple) else ci0
         given = state_of(ci0)
         molecule = self._molecule(h1e, eri, norb, nelec, ecore, wishes)
-        molecule = with_target_of(self, wishes, molecule, given.molecule if given else ci0)
+        start = (
+            given.molecule if given else self._last_exact if isinstance(ci0, MeasuredState) else ci0
+        )
+        molecule = with_target_of(self, wishes, molecule, start)
+        self.norb, self.nelec = norb, molecule.electrons
+        if self._is_exact:
+            self.eci, self.ci = self._exact_answer(molecule, wishes.nroots, nelec, False)
+            return self.eci, self.ci
         earlier = given or self._last  # After a large step, PySCF passes no state.
         question = resolve(molecule, wishes.nroots, any_spin=True)
         observables = momentum_operators(question, self.ansatz.spin_order)
@@ -132,7 +147,6 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         self.converged = self._last.doubt is None
         if self._last.doubt:
             log.warning("warning: the active space has not converged: %s.", self._last.doubt)
-        self.norb, self.nelec = norb, molecule.electrons
         self.eci, self.ci = self._answer(states, nelec)
         return self.eci, self.ci
 
@@ -146,9 +160,12 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         ecore: float = 0,
         **keywords: Any,
     ) -> tuple[Any, Any]:
-        """For CASSCF's inner iterations: a few steps, on the circuit as it is."""
+        """For CASSCF's inner iterations: a few steps on the circuit as it is, or a rough search."""
         earlier = state_of(ci0[0] if isinstance(ci0, list | tuple) else ci0) or self._last
         wishes = Wishes.of(self, keywords)
+        if self._last_exact and self._last_exact.orbitals == norb:
+            molecule = _like(self._last_exact, self._molecule(h1e, eri, norb, nelec, ecore, wishes))
+            return self._exact_answer(molecule, wishes.nroots, nelec, True)
         is_alike = earlier and (earlier.molecule.orbitals, earlier.count) == (norb, wishes.nroots)
         if not (earlier and is_alike and len(earlier.params)):
             # PySCF's classes for several states override `kernel`, and expect this one's answer.
@@ -161,55 +178,6 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
             states = [self._search(molecule).followed(molecule, earlier)]
         self._last = states[0]
         return self._answer(states, nelec)
-
-    def make_rdm12(
-        self,
-        fcivec: Any,
-        norb: Any = None,
-        nelec: Any = None,
-        link_index: Any = None,
-        reorder: bool = True,
-    ) -> tuple[Floats, Floats]:
-        """Summed over spin, in PySCF's order. Real integrals see only these real parts."""
-        state = state_of(fcivec)
-        if state is None:
-            return super().make_rdm12(fcivec, norb, nelec, link_index, reorder)  # type: ignore[no-any-return]
-        one, two = state.analysis.one_rdm, state.analysis.two_rdm
-        assert one is not None and two is not None
-        one, two = _ordered(one, two, reorder)
-        return one.real.copy(), two.real.copy()
-
-    def make_rdm1(
-        self, fcivec: Any, norb: Any = None, nelec: Any = None, link_index: Any = None
-    ) -> Floats:
-        """Summed over spin."""
-        if state_of(fcivec) is None:
-            return super().make_rdm1(fcivec, norb, nelec, link_index)  # type: ignore[no-any-return]
-        return FciSolver.make_rdm12(self, fcivec)[0]
-
-    def make_rdm1s(self, fcivec: Any, norb: int, nelec: Any, link_index: Any = None) -> Any:
-        """Of the alpha and of the beta electrons."""
-        if not isinstance(fcivec, TrainedState):
-            return super().make_rdm1s(fcivec, norb, nelec, link_index)
-        order = self.ansatz.spin_order
-        qubits, pairs = qubit_map(norb, order)[0], np.triu_indices(norb)
-        hops = (
-            from_ladder_terms([(0.5, [(p, 1), (q, 0)]), (0.5, [(q, 1), (p, 0)])])
-            for p, q in zip(qubits[pairs[0]].tolist(), qubits[pairs[1]].tolist(), strict=True)
-        )
-        found = analyze(
-            fcivec.circuit,
-            None,
-            fcivec.params,
-            observables=hops,
-            spin_order=order,
-            **self._resources,
-        )
-        alpha, total = np.zeros((norb, norb)), FciSolver.make_rdm1(self, fcivec)
-        alpha[pairs] = alpha[pairs[::-1]] = found.observables
-        wanted, own = (a - b for a, b in (electrons_of(self, nelec), fcivec.molecule.electrons))
-        excess = (2 * alpha - total) * (wanted / own if own else 1)  # It is proportional to Sz.
-        return (total + excess) / 2, (total - excess) / 2
 
     def trans_rdm12(
         self,
@@ -233,7 +201,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         order = self.ansatz.spin_order
         found = transition(*pair, density_matrices=True, spin_order=order, **self._resources)
         assert found.one_rdm is not None and found.two_rdm is not None
-        return _ordered(found.one_rdm, found.two_rdm, reorder)
+        return ordered(found.one_rdm, found.two_rdm, reorder)
 
     def trans_rdm1(
         self, cibra: Any, ciket: Any, norb: Any = None, nelec: Any = None, link_index: Any = None
@@ -242,14 +210,6 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         if not (isinstance(cibra, TrainedState) or isinstance(ciket, TrainedState)):
             return super().trans_rdm1(cibra, ciket, norb, nelec, link_index)
         return FciSolver.trans_rdm12(self, cibra, ciket, norb, nelec)[0]
-
-    def spin_square(self, fcivec: Any, norb: Any = None, nelec: Any = None) -> tuple[float, float]:
-        """S^2, and the multiplicity 2S + 1."""
-        if (state := state_of(fcivec)) is None:
-            return super().spin_square(fcivec, norb, nelec)  # type: ignore[no-any-return]
-        sector = state.analysis.sector
-        assert sector and sector.spin_squared is not None
-        return sector.spin_squared, float(np.sqrt(4 * sector.spin_squared + 1))
 
     def states_transform_ci_for_orbital_rotation(
         self, fcivec: Any, norb: int, nelec: Any, u: Any
@@ -263,6 +223,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
                 f"the transformation has the shape {u.shape}, and must be a {norb} by {norb} "
                 "matrix, or one for each spin. pyscf.fci.addons.transform_ci takes other shapes"
             )
+        if isinstance(fcivec, MeasuredState) and _is_rotation(u, norb):
+            return fcivec.rotated(u.real)
         if (state := state_of(fcivec)) is None or not _is_rotation(u, norb):
             return super().transform_ci_for_orbital_rotation(fcivec, norb, nelec, u)
         old = state.molecule
@@ -286,16 +248,13 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         """The state as PySCF's own solvers hold it, even if it is too large for `max_memory`."""
         if not isinstance(ci, TrainedState):
             return np.array(ci)
-        subject, norb = (ci.circuit, ci.molecule, ci.params), ci.molecule.orbitals
+        subject = ci.circuit, ci.molecule, ci.params
         matrix: Numbers
         if ci.matrix is None:
             matrix = ci_matrix(*subject, spin_order=self.ansatz.spin_order, **self._resources)
         else:
             matrix = ci.matrix.copy()
-        alpha, beta = ci.molecule.electrons
-        while alpha > electrons_of(self, self.nelec if nelec is None else nelec)[0]:
-            matrix, alpha, beta = _lowered(matrix, norb, alpha, beta), alpha - 1, beta + 1
-        return matrix
+        return self._at_sz(ci.molecule, self.nelec if nelec is None else nelec, matrix)
 
     def _search(self, molecule: Molecule) -> StateSearch:
         check_schedule(self.steps, None)
@@ -319,17 +278,49 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         vectors = [self._vector(state, nelec) for state in states]
         return (energies, vectors) if len(states) > 1 else (energies[0], vectors[0])
 
-    def _vector(self, state: TrainedState, nelec: Any) -> CiVector | TrainedState:
-        """Give the state as the real array that PySCF's routines need, if `max_memory` allows."""
-        size = math.prod(math.comb(state.molecule.orbitals, n) for n in electrons_of(self, nelec))
+    def _measured(self, ci: object, *, with_spins: bool) -> MeasuredState | None:
+        state = state_of(ci)
+        if state is None or (with_spins and state is not ci):
+            return super()._measured(ci, with_spins=with_spins)
+        subject, order = (state.circuit, None, state.params), self.ansatz.spin_order
+        again = partial(analyze, *subject, spin_order=order, **self._resources)
+        return measured_state(state.analysis, again if with_spins else None)
+
+    def _exact_answer(
+        self, molecule: Molecule, count: int, nelec: Any, is_rough: bool
+    ) -> tuple[Any, Any]:
+        question = resolve(molecule, count, is_search=True, any_spin=True)
+        searched = cast(Molecule, question.system)
+        tolerance = _ROUGH_RESIDUAL * molecule.energy_unit if is_rough else None
+        as_matrix = self._lack_of_room(molecule, nelec) or partial(self._at_sz, searched, nelec)
+        energies, vectors = exact_states(question, tolerance, self._resources, as_matrix)
+        self._last_exact, self.converged = molecule, True
+        return (np.array(energies), vectors) if count > 1 else (np.float64(energies[0]), vectors[0])
+
+    def _at_sz(self, molecule: Molecule, nelec: Any, matrix: Numbers) -> Numbers:
+        """Lower a matrix from the molecule's Sz, which is its spin, to the one that PySCF wants."""
+        alpha, beta = molecule.electrons
+        while alpha > electrons_of(self, nelec)[0]:
+            matrix = _lowered(matrix, molecule.orbitals, alpha, beta)
+            alpha, beta = alpha - 1, beta + 1
+        return matrix
+
+    def _lack_of_room(self, molecule: Molecule, nelec: Any) -> str:
+        """Say why `max_memory` forbids a CI matrix, if it does."""
+        size = math.prod(math.comb(molecule.orbitals, n) for n in electrons_of(self, nelec))
         needed_mb = size * _BYTES_FOR_AN_AMPLITUDE / 1e6
         allowed_mb = self.max_memory if self._call_memory is None else self._call_memory
-        if needed_mb > allowed_mb:
-            cause = (
-                f"its {size:,} determinants take {math.ceil(needed_mb):,} MB, and max_memory "
-                f"leaves {int(allowed_mb):,} MB. Raise max_memory, and run the CAS object again"
-            )
-            self._has_state_without_matrix = True
+        if needed_mb <= allowed_mb:
+            return ""
+        self._has_state_without_matrix = True
+        return (
+            f"its {size:,} determinants take {math.ceil(needed_mb):,} MB, and max_memory "
+            f"leaves {int(allowed_mb):,} MB. Raise max_memory, and run the CAS object again"
+        )
+
+    def _vector(self, state: TrainedState, nelec: Any) -> CiVector | TrainedState:
+        """Give the state as the real array that PySCF's routines need, if `max_memory` allows."""
+        if cause := self._lack_of_room(state.molecule, nelec):
             return StateWithoutMatrix(**vars(state), cause=cause)
         if np.iscomplexobj(matrix := self.ci_matrix(state, nelec)):
             cause = "it must be real, and this state is complex. Use the ansatz adapt or uccsd"
@@ -338,11 +329,6 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         vector = cast(CiVector, matrix.view(CiVector))
         vector.state, vector.flags.writeable = state, False
         return vector
-
-
-def _ordered(one: Numbers, two: Numbers, reorder: bool) -> tuple[Any, Any]:
-    """Apply PySCF's `reorder`: <p†q r†s> has one more term than <p†r† s q>."""
-    return one, two if reorder else two + np.einsum("qr,sp->pqrs", np.eye(len(one)), one)
 
 
 def _is_rotation(u: Numbers, orbitals: int) -> bool:

@@ -2,13 +2,12 @@
 
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, NoReturn
+from typing import Any
 
-import numpy as np
 from pyscf import fci
 
 from qshard.api.lowest_state import TrainedState
-from qshard.errors import RefusedError
+from qshard.chemistry.pyscf_densities import WithoutMatrix
 
 
 class CiVector(fci.FCIvector):  # type: ignore[misc]
@@ -25,25 +24,11 @@ class CiVector(fci.FCIvector):  # type: ignore[misc]
         return getattr(self.state, name)
 
 
-class NoMatrixError(RefusedError, AttributeError):
-    """A routine needs a CI matrix that is not held. `hasattr` takes this for a plain no."""
-
-
 @dataclass(frozen=True, eq=False)
-class StateWithoutMatrix(TrainedState):
-    """`mc.ci` where it cannot be an array. A routine that takes it for one learns the cause."""
+class StateWithoutMatrix(TrainedState, WithoutMatrix):
+    """`mc.ci` of a circuit, where it cannot be an array."""
 
     cause: str = ""
-
-    def __array__(self, *_: object, **__: object) -> NoReturn:
-        raise NoMatrixError(
-            f"this routine of PySCF needs the whole CI vector, as NEVPT2 does, but {self.cause}"
-        )
-
-    def __getattr__(self, name: str) -> NoReturn:
-        if not name.startswith("_") and hasattr(np.ndarray, name):
-            self.__array__()
-        raise AttributeError(f"this state has no attribute {name!r}")
 
 
 class _HiddenMethod(partial[Any]):

@@ -1,5 +1,6 @@
 """What a run with optimised orbitals gives: its nuclear gradient, and PySCF's CASSCF object."""
 
+from functools import partial
 from math import comb
 from typing import Any, Unpack
 
@@ -8,6 +9,7 @@ import numpy as np
 from qshard.api.analysis import analyze
 from qshard.api.ci_matrix import ci_matrix
 from qshard.api.connection import Connection, Resources, RunLike, run_ref, started
+from qshard.api.measured_states import measured_state
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import ALL_ORBITALS, ORBITAL_ORDER, OWN_TERMS, noted_orbitals, orbitals_of
 from qshard.arrays import Floats
@@ -20,7 +22,7 @@ from qshard.chemistry.pyscf_gradient import (
     require_same_field,
 )
 from qshard.cluster.client.client import RunSnapshot
-from qshard.errors import InputError, RefusedError
+from qshard.errors import InputError
 from qshard.units import size
 
 STATIONARY_ORBITALS = 2e-4
@@ -48,23 +50,23 @@ def gradient_of_run(
     with started(resources) as (connection, _):
         resources["cluster"] = connection
         snapshot = connection.client.snapshot(run_ref(run))
-        cas, count = _without_vector(connection, snapshot, mean_field, is_compared)
+        cas, weights = _without_vector(connection, snapshot, mean_field, is_compared)
         if not cas.converged:
             raise InputError("a nuclear gradient needs angles and orbitals that have converged")
         analyses = [
             analyze(run=snapshot, state=state, density_matrices=True, largest=0, **resources)
-            for state in range(count)
+            for state in range(len(weights))
         ]
         trained = connection.client.status(snapshot).energy
-    penalty = trained - np.array([found.energy for found in analyses]).mean()
-    if penalty > _LARGEST_PENALTY:
+    penalty = trained - np.average([found.energy for found in analyses], weights=weights)
+    if snapshot.entry.manifest and penalty > _LARGEST_PENALTY:
         raise InputError(
             f"penalties still add {1000 * penalty:.2g} mHa, so the energy without them is not "
             "stationary, as a nuclear gradient needs. Train an ansatz that reaches a pure spin, "
             "such as adapt with a smaller --pool-gain"
         )
     ones, twos = zip(*((found.one_rdm, found.two_rdm) for found in analyses), strict=True)
-    one_rdm, two_rdm = (np.real(matrices).mean(axis=0) for matrices in (ones, twos))
+    one_rdm, two_rdm = (np.average(np.real(matrices), 0, weights) for matrices in (ones, twos))
     gradient = nuclear_gradient_of(cas, one_rdm, two_rdm)
     if mean_field is not None:
         require_known_derivatives(cas, one_rdm)
@@ -80,39 +82,49 @@ def to_casscf(
 ) -> Any:
     """Return a run with optimised orbitals as PySCF's CASSCF object, for NEVPT2 and the like.
 
-    The object has the run's orbitals, energy and whole CI vector, and PySCF's own solver. A vector
-    that takes over a quarter of `max_memory` (in MB, by default PySCF's) is refused. If the run
-    began from a `mean_field` with density fitting, X2C or a field, give that. A run of several
-    states gives a state-averaged object, with a vector for each.
+    The object has the run's orbitals, energy and whole CI vector, and PySCF's own solver. If the
+    vector takes over a quarter of `max_memory` (in MB, by default PySCF's), it has only the density
+    matrices, which suffice for MC-PDFT. If the run began from a `mean_field` with density fitting,
+    X2C or a field, give that. A run of several states gives a state-averaged object.
     """
     with started(resources) as (connection, _):
         resources["cluster"] = connection
         snapshot = connection.client.snapshot(run_ref(run))
-        cas, count = _without_vector(connection, snapshot, mean_field)
-        cas.max_memory = cas.fcisolver.max_memory = max_memory or cas.max_memory
+        cas, weights = _without_vector(connection, snapshot, mean_field)
+        count, allowed_mb = len(weights), max_memory or cas.max_memory
         needed = 8 * count * comb(cas.ncas, cas.nelecas[0]) * comb(cas.ncas, cas.nelecas[1])
-        if 4 * needed > 1e6 * cas.max_memory:
-            raise RefusedError(
-                f"refused: PySCF needs the whole CI vector, whose {size(needed)} are over a "
-                f"quarter of max_memory={cas.max_memory:g} MB. Raise that if this machine has the "
-                "room. qshard.analyze and qshard.nuclear_gradient need no vector"
-            )
-        vectors = [ci_matrix(run=snapshot, state=state, **resources) for state in range(count)]
-        if any(map(np.iscomplexobj, vectors)):
-            raise InputError("PySCF's CASSCF needs a real state, as uccsd and adapt make")
-        analyses = (analyze(run=snapshot, state=k, largest=0, **resources) for k in range(count))
-        energies = np.array([found.energy for found in analyses])
-    cas.ci, cas.e_tot = vectors if count > 1 else vectors[0], float(energies.mean())
+        is_large, vectors, energies = 4 * needed > 1e6 * allowed_mb, list[Any](), np.zeros(count)
+        cause = (
+            f"its {size(needed)} are over a quarter of max_memory={allowed_mb:g} MB. Raise that "
+            "if this machine has the room. For MC-PDFT, give its object this one's fcisolver"
+        )
+        for state in range(count):
+            analyze_state = partial(analyze, run=snapshot, state=state, largest=0, **resources)
+            found = analyze_state(density_matrices=is_large)
+            energies[state] = found.energy
+            if is_large:
+                vectors.append(measured_state(found, analyze_state, cause))
+            elif np.iscomplexobj(matrix := ci_matrix(run=snapshot, state=state, **resources)):
+                raise InputError("PySCF's CASSCF needs a real state, as uccsd and adapt make")
+            else:
+                vectors.append(matrix)
+    if is_large:
+        from qshard.chemistry.pyscf_densities import SolverOfGivenStates  # It imports PySCF.
+
+        cas.fcisolver = SolverOfGivenStates(cas.mol, vectors[0])
+    else:
+        cas.max_memory = cas.fcisolver.max_memory = allowed_mb
+    cas.ci, cas.e_tot = vectors if count > 1 else vectors[0], float(energies @ weights)
     if count > 1:
-        cas.state_average_([1 / count] * count).fcisolver.e_states = energies
+        cas.state_average_(weights).fcisolver.e_states = energies
     cas.e_cas = cas.e_tot - cas.get_h1eff()[1]
     return cas
 
 
 def _without_vector(
     connection: Connection, run: RunSnapshot, mean_field: Any, is_compared: bool = False
-) -> tuple[Any, int]:
-    """Build the run's CASSCF object, and count its states."""
+) -> tuple[Any, list[float]]:
+    """Build the run's CASSCF object, and list its states' weights."""
     problem, _ = connection.client.result(run)
     basis, electrons = orbitals_of(problem), ChemistryNotes.of(problem).electrons
     if not (problem.orbitals and basis and electrons):
@@ -134,7 +146,8 @@ def _without_vector(
         )
     is_stationary = problem.orbitals.gradient_norm < STATIONARY_ORBITALS
     cas.converged = is_stationary and connection.client.status(run).converged
-    return cas, len(problem.starts) or 1
+    count = len(problem.starts) or 1
+    return cas, [*((problem.search and problem.search.weights) or [1 / count] * count)]
 
 
 def _may_hide_charges(system: Any) -> bool:

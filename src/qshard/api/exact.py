@@ -2,17 +2,22 @@
 
 import os
 import shlex
+from collections.abc import Sequence
 from typing import Any, Literal, Unpack, overload
+
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.api.connection import Connection, Resources, log, run_name, run_ref, started
 from qshard.api.inputs import read_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import orbitals_of
+from qshard.api.relaxed_search import checked_weights, relaxing_start
+from qshard.api.relaxed_solution import any_nuclear_gradient, in_final_orbitals
 from qshard.api.run_states import ResultAtStep, RunState, state_of
 from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.same_target import has_target
-from qshard.api.sameness import in_orbitals_of, require_same
+from qshard.api.sameness import in_orbitals_of, relaxation_differences, require_same
 from qshard.api.search_problem import System, Wanted, require_whole_search, search_problem
 from qshard.api.search_results import measured_roots, wanted_states
 from qshard.api.search_runs import recipe_of, start_search
@@ -20,12 +25,14 @@ from qshard.api.sources import load_system
 from qshard.api.spin_order import known_order, order_of_new_search, order_of_search
 from qshard.api.wanted import Question, resolve
 from qshard.api.warm_start import is_start_of
+from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.foreign import is_fermionic, is_foreign_molecule
 from qshard.chemistry.molecule import electron_counts
 from qshard.chemistry.operators import total_spin
 from qshard.chemistry.states.momenta import require_same_component
 from qshard.chemistry.states.survey import state_name
+from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
 from qshard.errors import InputError
@@ -52,13 +59,19 @@ class ExactStates(ResultAtStep, frozen=True, eq=False):
     spins: list[float | None]
     """The total spin S of each, where the Hamiltonian keeps it and it is known."""
     applications: int
-    """Of H to a vector. Each is one step of the run."""
+    """Of H to a vector. Each is one step of the run, and so is each move of the orbitals."""
     converged: bool
     """False if the run reached its `steps` first. The last energy, if any, is an upper bound."""
     state: str | None
     """What was asked for, such as "singlet of symmetry A1"."""
     run: str
     status: RunStatus
+    weights: list[float] | None = None
+    """With optimised orbitals, as are the next two: each state's share of the energy."""
+    mo_coeff: Floats | None = None
+    """The core and active orbitals, as columns."""
+    nuclear_gradient: Floats | None = None
+    """Of the states' weighted energy, with a row for each atom, in hartree a bohr."""
 
     def __getitem__(self, state: int) -> RunState:
         return RunState(self.snapshot or self.run, range(len(self.energies))[state])
@@ -73,6 +86,8 @@ def exact(
     warm_start: FilePath | RunState | None = None,
     electrons: tuple[int, int] | None = None,
     spin_order: SpinOrder | None = None,
+    optimize_orbitals: bool | None = None,
+    weights: Sequence[float] | None = None,
     tolerance: float | None = None,
     vectors: int | None = None,
     steps: int | None = None,
@@ -93,6 +108,8 @@ def exact(  # type: ignore[misc]
     warm_start: FilePath | RunState | None = None,
     electrons: tuple[int, int] | None = None,
     spin_order: SpinOrder | None = None,
+    optimize_orbitals: bool | None = None,
+    weights: Sequence[float] | None = None,
     tolerance: float | None = None,
     vectors: int | None = None,
     steps: int | None = None,
@@ -115,6 +132,8 @@ def exact(  # type: ignore[misc]
             of any total spin. ffsim's Hamiltonians need them.
         spin_order: Of the qubits. By default it is the warm start's, or the only one in which an
             operator keeps its `electrons`, or interleaved.
+        optimize_orbitals: Relax all of a molecule's orbitals for the states, which is CASSCF.
+        weights: Of the states in the energy that those orbitals lower. By default they are equal.
         tolerance: The residual to reach. By default 1e-10, which makes the energies right to 1e-8.
             A state that lies d lower than one that is found is missed by a chance of tolerance / d.
         vectors: How many the ranks hold. One state needs 2, for Lanczos's method, and in 4 it
@@ -127,6 +146,8 @@ def exact(  # type: ignore[misc]
     """
     check_schedule(steps, save_state)
     states, vectors = checked_counts(states, vectors)
+    if shares := checked_weights(weights, states):
+        states = checked_counts(len(shares), vectors)[0]
     if tolerance is not None and not (tolerance := real_number(tolerance, "the tolerance")) > 0:
         raise InputError(f"--tolerance is {tolerance}, but must be above 0")
     electrons = None if electrons is None else electron_counts(electrons)
@@ -149,13 +170,20 @@ def exact(  # type: ignore[misc]
                 loaded, count, is_search=True, has_run=bool(entry), any_spin=any_spin
             )
             loaded = question.system
+        relaxing, notes = None, dict[str, str]()
+        if bool(earlier and earlier.relaxation) if optimize_orbitals is None else optimize_orbitals:
+            question, relaxing, notes = relaxing_start(question, earlier)
+            loaded = question.system
+        elif shares:
+            raise InputError("--weights is for --optimize-orbitals")
         if warm_start is not None and not isinstance(warm_start, RunState):
             warm_start = RunState(warm_start)
         if entry and earlier:
             if electrons and isinstance(loaded, PauliSum):  # Release 0.4.1 did not ask the terms.
                 spin_order = spin_order or order_of_search(loaded, electrons, known_order(earlier))
-            settings = states, spin_order, vectors, tolerance
+            settings = states, spin_order, vectors, tolerance, shares
             others = _other_choices(earlier, loaded, electrons, *settings)
+            others += relaxation_differences(earlier, relaxing)
             may_round = isinstance(loaded, Molecule) and loaded.is_from_geometry
             again = _with_settings_of(earlier, question or loaded, electrons)
             require_same(run, earlier, again, others, may_round)
@@ -175,21 +203,27 @@ def exact(  # type: ignore[misc]
                 warm = state_of(connection, options, origin, warm_start.state)
             order = spin_order or order_of_new_search(loaded, electrons, warm)
             choices = electrons, options.storage or "auto", vectors, tolerance
-            wanted = Wanted(states or 1, order, *choices)
-            events = start_search(
-                connection, options, ref, question or loaded, wanted, warm, steps, save_state
-            )
+            wanted = Wanted(count := states or 1, order, *choices)
+            wanted = wanted._replace(orbitals=relaxing, weights=shares or (1 / count,) * count)
+            goal = question or loaded, wanted, warm, steps, save_state
+            events = start_search(connection, options, ref, *goal, notes=notes)
         if detach:
             return detach_from(connection, events)
         if question:
             question.report_lower_state()  # Meanwhile the ranks start.
         status = follow(connection, events, on_step)
         roots = measured_roots(connection, options, end := client.snapshot(events.run))
+        relaxed = client.result(end)[0] if relaxing else None
         if question and status.converged:
+            question = in_final_orbitals(question, relaxed) if relaxed else question
             question.require_enough([*wanted_states(connection, options, end, question)])
         if tolerance and status.converged and max(x.residual for x in roots) > 2 * tolerance:
             log.warning("warning: rounding or broken symmetry keeps a residual above --tolerance.")
-        return _result(roots, end.name, loaded, status)._at(end)
+        found = _result(roots, end.name, loaded, status)
+        if relaxed:
+            resources |= {"cluster": connection, "storage": None, "layout": None}
+            found = _with_orbitals(found, relaxed, end, resources)
+        return found._at(end)
 
 
 def checked_counts(states: int | None, vectors: int | None) -> tuple[int | None, int | None]:
@@ -240,13 +274,14 @@ def _other_choices(
 ) -> list[str]:
     """Name the choices that are not a stored search's. One that is not given stays as it is."""
     assert earlier.search and earlier.space
-    (states, order, vectors, tolerance), count = given, earlier.search.count
+    (states, order, vectors, tolerance, weights), count = given, earlier.search.count
     differs = {
         "filling, spin or symmetry": earlier.notes[KIND] != recipe_of(system, electrons)
         or not (isinstance(system, PauliSum) or has_target(earlier, system)),
         "--states": states not in (None, count),
         "--spin-order": order not in (None, ChemistryNotes.order_of(earlier) or order),
         "--vectors": vectors not in (None, earlier.space.vectors, earlier.space.vectors + 1),
+        "--weights": weights not in ((), earlier.search.weights),
         "--tolerance": tolerance is not None
         and earlier.search.tolerances != (tolerance, tolerance),
     }
@@ -265,6 +300,19 @@ def _began_at(
     warm = state_of(connection, options, connection.client.snapshot(origin), given.state)
     has_circuit = codec.encode(warm.problem.circuit) == codec.encode(search.circuit)
     return has_circuit and is_start_of(entry.spec.initial_params, [warm.params])
+
+
+def _with_orbitals(
+    found: ExactStates, relaxed: Problem, run: RunSnapshot, resources: Resources
+) -> ExactStates:
+    assert relaxed.search and relaxed.search.weights
+    basis = orbitals_of(relaxed)
+    return replace(
+        found,
+        weights=[*relaxed.search.weights],
+        mo_coeff=basis.mo_coeff if basis else None,
+        nuclear_gradient=any_nuclear_gradient(run, basis, resources) if found.converged else None,
+    )
 
 
 def _result(roots: list[Eigenvalue], name: str, system: System, status: RunStatus) -> ExactStates:

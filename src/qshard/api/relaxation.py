@@ -150,18 +150,35 @@ def with_common_symmetry(
     """
     molecule, asked = aim.system, question.system
     assert isinstance(molecule, Molecule) and isinstance(asked, Molecule)
+    may_drop = earlier is None and aim.penalties.lz
+    if may_drop and first_intruder(asked, question.states, by_guesses=True) is None:
+        aim = aim._replace(penalties=replace(aim.penalties, lz=0.0))
+    molecule, found = with_lasting_irreps(molecule, asked, found, earlier)
+    return aim._replace(system=molecule), found
+
+
+def with_lasting_irreps(
+    molecule: Molecule, asked: Molecule, found: AllOrbitals, earlier: Problem | None
+) -> tuple[Molecule, AllOrbitals]:
+    """Label all orbitals, and the molecule's active ones, with the irreps that they will keep."""
     if earlier is None:
         found = found._replace(irreps=kept_irreps(found, molecule.energy_unit))
-        if aim.penalties.lz and first_intruder(asked, question.states, by_guesses=True) is None:
-            aim = aim._replace(penalties=replace(aim.penalties, lz=0.0))
     elif (stored := earlier.relaxation) and len(stored.irreps) == len(found.irreps):
         if asked.point_group and any(found.irreps) and not any(stored.irreps):
             _require_no_group(asked, found, earlier.circuit, stored)
         found = found._replace(irreps=stored.irreps)
     if molecule.target.irrep is None or any(found.irreps):
         active = found.irreps[found.core :][: molecule.orbitals]
-        aim = aim._replace(system=replace(molecule, relaxing_irreps=active))
-    return aim, found
+        molecule = replace(molecule, relaxing_irreps=active)
+    return molecule, found
+
+
+def penalty_on_lz_needed() -> FixedOrbitalsError:
+    """Word the refusal of a state above others of its Abelian irrep."""
+    return FixedOrbitalsError(
+        "this state needs a penalty on Lz, which would change with them. Name its irrep "
+        "in D2h or C2v, for the lowest state of that"
+    )
 
 
 def with_relaxation(
@@ -171,10 +188,7 @@ def with_relaxation(
     assert isinstance(molecule, Molecule)
     notes = ChemistryNotes.of(problem)
     if notes.penalties.lz:
-        raise FixedOrbitalsError(
-            "this state needs a penalty on Lz, which would change with them. Name its irrep "
-            "in D2h or C2v, for the lowest state of that"
-        )
+        raise penalty_on_lz_needed()
     require_own_integrals(molecule, found)
     irreps, active = found.irreps, found.irreps[found.core :][: molecule.orbitals]
     if molecule.target.irrep is None and mixes_irreps(problem.circuit, active, notes.spin_order):

@@ -7,7 +7,8 @@ from qshard.api.connection import Resources, log
 from qshard.api.orbitals import orbitals_of
 from qshard.api.solution import Solution
 from qshard.api.wanted import Question
-from qshard.chemistry import Molecule
+from qshard.arrays import Floats
+from qshard.chemistry import Molecule, OrbitalBasis
 from qshard.chemistry.molecule import SYMMETRY_TOLERANCE
 from qshard.chemistry.symmetry import asymmetry
 from qshard.cluster.client.client import RunSnapshot
@@ -38,16 +39,23 @@ def in_final_orbitals(question: Question, problem: Problem) -> Question:
 
 def with_nuclear_gradient(solution: Solution, run: RunSnapshot, resources: Resources) -> Solution:
     """Doubt a solution whose orbitals are not stationary. Give any other its gradient."""
-    basis = solution.orbital_basis
     orbitals = run.entry.manifest and run.entry.manifest.orbitals
     if orbitals and solution.status.converged and orbitals.gradient_norm >= STATIONARY_ORBITALS:
         doubt = f"the gradient by its orbitals is still {orbitals.gradient_norm:.1e}"
         log.warning("warning: the run has not converged: %s.", doubt)
         return replace(solution, converged=False, doubt=solution.doubt or doubt)
+    gradient = any_nuclear_gradient(run, solution.orbital_basis, resources)
+    return replace(solution, nuclear_gradient=gradient)
+
+
+def any_nuclear_gradient(
+    run: RunSnapshot, basis: OrbitalBasis | None, resources: Resources
+) -> Floats | None:
+    """Compute a run's nuclear gradient, if its orbitals have atoms. Say why if that fails."""
     if not (basis and basis.mole):
-        return solution
+        return None
     try:
-        return replace(solution, nuclear_gradient=gradient_of_run(run, None, resources, True))
+        return gradient_of_run(run, None, resources, True)
     except (InputError, RefusedError) as error:
         log.warning("warning: the nuclear gradient is left out: %s.", error)
-        return solution
+        return None

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from qshard.api.inputs import load_operator, load_problem
 from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import with_orbitals
+from qshard.api.relaxation import with_relaxation
 from qshard.api.wanted import Question, resolve
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map, reference_occupation
 from qshard.chemistry.axial import axial_momentum
@@ -23,6 +24,7 @@ from qshard.chemistry.operators import (
 from qshard.chemistry.selected_ci import Couplings
 from qshard.chemistry.states.guesses import MOST_SYMMETRIES, Guess, joint_energies, lowest_guesses
 from qshard.chemistry.states.rivals import clearing_shifts
+from qshard.chemistry.surroundings import AllOrbitals
 from qshard.chemistry.symmetry import symmetry_labels, target_labels
 from qshard.compiler.search_space import (
     Span,
@@ -45,6 +47,8 @@ System = Molecule | SpinLattice | PauliSum
 
 _TOLERANCES = 1e-10, 1e-6
 """Residuals: for the energy, and for the state that Lanczos's method makes afterwards."""
+_REBUILT = 100
+"""The ratio of those two, if orbitals relax for that state."""
 _ACCURACY = 5e-9
 _LEAST_UNIT = 1e-5
 """Of the largest term. With a smaller one, the preconditioner would mostly magnify rounding."""
@@ -70,6 +74,10 @@ class Wanted(NamedTuple):
     tolerance: float | None = None
     memory_bytes: Callable[[], float] = lambda: math.inf
     """Gives the size of all machines together, whatever is free at the moment."""
+    orbitals: AllOrbitals | None = None
+    """Those among which a molecule's active orbitals relax, if they do."""
+    weights: tuple[float, ...] = ()
+    """Of each state in the energy that they lower."""
 
 
 def search_problem(
@@ -100,6 +108,9 @@ def search_problem(
     stand_in = basis_state_circuit(span.qubits, span.reference)
     problem = load_problem(stand_in, system, order, checks_fit=False)
     problem = replace(problem, circuit=warm or problem.circuit)
+    if wanted.orbitals:
+        assert isinstance(system, Molecule)
+        problem = with_relaxation(problem, system, wanted.orbitals)
     space = space_holding(problem, span, wanted.storage)
     vectors = vector_count(space, span.qubits, search, wanted.vectors, wanted.memory_bytes)
     space = replace(space, vectors=vectors)
@@ -174,10 +185,14 @@ def _of_molecule(
     if molecule.spinors:
         span = within_counts(span.qubits, span.reference, [sum(span.conserved)])
         return span, _plain_search(hamiltonian, span, wanted)
-    search, axial = _plain_search(hamiltonian, span, wanted), axial_momentum(molecule)
+    search = _plain_search(hamiltonian, span, wanted)
+    axial = None if wanted.orbitals else axial_momentum(molecule)
     if not molecule.on_sites:
         least, most = (molecule.energy_unit * tolerance for tolerance in _TOLERANCES)
         search = replace(search, unit=molecule.energy_scale, tolerances=(least, most))
+    if wanted.orbitals:
+        least = search.tolerances[0]
+        search = replace(search, weights=wanted.weights, tolerances=(least, _REBUILT * least))
     if molecule.restricted:
         search = replace(search, spin_squared=spin_squared_operator(molecule.orbitals, order))
     if target.multiplicity:
@@ -199,6 +214,8 @@ def _of_molecule(
     if len(guesses) < wanted.states:
         return allowed, search
     span, search = _with_guesses(hamiltonian, symmetry, allowed, search, guesses)
+    if wanted.orbitals:  # In other orbitals, states of any symmetry may be the lowest.
+        span, search = span._replace(flips=allowed.flips), replace(search, known=())
     if is_warm and search.penalty_weight:  # It must not slide to a lower state of another kind.
         shifts = clearing_shifts(molecule, guesses, wanted.states)
         search = replace(search, penalty_weight=max(search.penalty_weight, *shifts))

@@ -12,6 +12,8 @@ from qshard.api.connection import Connection
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import StateSource, state_of
 from qshard.api.wanted import Question
+from qshard.chemistry import Molecule
+from qshard.chemistry.axial import momentum_meter
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.search_space import space_holding, span_of, unseen_weight, within_counts
@@ -30,6 +32,8 @@ def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -
     """
     problem, roots = connection.client.problem(run), ExactSearch(run.entry, 0).roots
     assert problem.search
+    if problem.relaxation:  # Its Hamiltonians have no terms that leave the span.
+        return roots
     if problem.search.measures_leaving and SearchRecord.of(run.entry).latest.is_finished:
         return roots
     leaving, unseen = unseen_weight(problem), problem.search.resolution
@@ -79,6 +83,8 @@ def wanted_states(
     Only a search for more states than the question's passes over those of another.
     """
     meter, count = question.unheld_momentum, len(ExactSearch(run.entry, 0).roots)
+    if run.entry.spec.relaxes and isinstance(question.system, Molecule):  # No penalty has held it.
+        meter = momentum_meter(question.system)
     if not meter:
         yield from range(count)
         return

@@ -1,5 +1,6 @@
 """Starts the run of a search for eigenstates."""
 
+from collections.abc import Mapping
 from functools import partial
 
 import numpy as np
@@ -36,6 +37,7 @@ def start_search(
     steps: int | None = None,
     save_state: SaveState | None = None,
     like: Shape | None = None,
+    notes: Mapping[str, str] = {},
 ) -> RunEvents:
     """Describe, plan and submit a search. Lanczos's method makes its state only when asked to."""
     if warm and warm.stored:
@@ -45,8 +47,9 @@ def start_search(
     wanted = wanted._replace(memory_bytes=partial(_memory_size, connection))
     system = asked.system if isinstance(asked, Question) else asked
     problem = search_problem(asked, wanted, warm.problem.circuit if warm else None)
-    problem = replace(problem, notes=problem.notes | {KIND: recipe_of(system, wanted.electrons)})
-    problem = with_whole_residuals(with_request(problem, system))
+    notes = {**problem.notes, KIND: recipe_of(system, wanted.electrons), **notes}
+    problem = with_request(replace(problem, notes=notes), system)
+    problem = problem if wanted.orbitals else with_whole_residuals(problem)
     if warm and not same_orbitals(warm.problem, problem):
         log.warning(
             "warning: the warm start is in other orbitals, so its early estimate may be poor."
@@ -60,7 +63,7 @@ def start_search(
     )
     params = warm.params if warm else np.zeros(0)
     is_measured = isinstance(asked, Question) and asked.unheld_momentum
-    needs_states = not is_lanczos or is_measured or unseen_weight(problem)
+    needs_states = not is_lanczos or is_measured or wanted.orbitals or unseen_weight(problem)
     goal = steps or UNLIMITED_STEPS, save_state or ("final" if needs_states else ONLY_UNASKED)
     settings = codec.encode(wanted.states)
     return connection.client.train(run, problem, params, None, *goal, options, KIND, settings, like)

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Option
 
 import qshard
-from qshard.cli.molecules import MoleculeOptions
+from qshard.cli.molecules import MoleculeOptions, gradient_rows
 from qshard.cli.options import (
     Detach,
     Json,
@@ -18,6 +18,7 @@ from qshard.cli.options import (
 from qshard.cli.output import print_json, print_table
 from qshard.cli.progress import show_outcome
 from qshard.cli.training import following, show_detached
+from qshard.errors import InputError
 from qshard.units import UNLIMITED_STEPS
 
 if TYPE_CHECKING:
@@ -36,6 +37,13 @@ def exact(
         str | None, Option(metavar="UP,DOWN", help="For an operator: search only this sector.")
     ] = None,
     spin_order: RunSpinOrder = None,
+    optimize_orbitals: Annotated[
+        bool | None, Option("--optimize-orbitals", help="Relax the orbitals too: CASSCF.")
+    ] = None,
+    weights: Annotated[
+        str | None,
+        Option(metavar="A,B,...", help="Of the states, for those orbitals.", show_default="equal"),
+    ] = None,
     tolerance: Annotated[
         float | None, Option(help="The residual to reach.", show_default="1e-10")
     ] = None,
@@ -77,6 +85,8 @@ def exact(
                 warm_start=warm_start,
                 electrons=pair(electrons, "--electrons"),
                 spin_order=spin_order,
+                optimize_orbitals=optimize_orbitals,
+                weights=_weights(weights),
                 tolerance=tolerance,
                 vectors=vectors,
                 steps=steps,
@@ -89,6 +99,13 @@ def exact(
         show_detached(found, run, resources.cluster, json)
     else:
         _show(found, json)
+
+
+def _weights(text: str | None) -> list[float] | None:
+    try:
+        return None if text is None else [*map(float, text.split(","))]
+    except ValueError:
+        raise InputError(f"--weights takes numbers with commas between, not {text!r}") from None
 
 
 def _show(found: "ExactStates", as_json: bool) -> None:
@@ -110,6 +127,9 @@ def _show(found: "ExactStates", as_json: bool) -> None:
     ]
     print()
     print_table([(found.state or "state", "energy", "above the lowest", "residual", "spin"), *rows])
+    if found.nuclear_gradient is not None:
+        print()
+        print_table(gradient_rows(found.nuclear_gradient))
     if not found.converged:
         print("\nThese have not converged: run the same command with more --steps.")
 

@@ -37,6 +37,7 @@ from qshard.units import CHEMICAL_ACCURACY, UNLIMITED_STEPS, counted
 
 if TYPE_CHECKING:
     from qshard.api.solution import Solution
+    from qshard.arrays import Floats
     from qshard.chemistry import Molecule, SpinLattice
 
 _DEMO_STEPS = 100
@@ -352,9 +353,7 @@ def _show(solution: "Solution", as_json: bool, on_lattice: bool = False) -> None
     shown = "energy", "variance"
     rows += [(name, str(value)) for name, value in analysis_rows(analysis) if name not in shown]
     if solution.nuclear_gradient is not None:
-        for atom, slopes in enumerate(solution.nuclear_gradient.round(6) + 0.0):
-            values = " ".join(f"{slope:.6f}" for slope in slopes)
-            rows.append((f"gradient, atom {atom}", f"{values} Ha/bohr"))
+        rows += gradient_rows(solution.nuclear_gradient)
     print()
     print_table(rows)
     print()
@@ -382,3 +381,11 @@ def _advice(solution: "Solution") -> str | None:
         "The optimizer has found a minimum of this circuit, which need not be the ground state. "
         f"For a lower energy, start a new run with {remedy}."
     )
+
+
+def gradient_rows(gradient: "Floats") -> list[tuple[str, str]]:
+    """Lay out a nuclear gradient, with a row for each atom."""
+    return [
+        (f"gradient, atom {atom}", " ".join(f"{slope:.6f}" for slope in slopes) + " Ha/bohr")
+        for atom, slopes in enumerate(gradient.round(6) + 0.0)
+    ]

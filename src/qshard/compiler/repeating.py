@@ -29,7 +29,12 @@ def with_repeating_operators(
     phases, cleanup = {}, 0.0
     measures_leaving = problem.search and problem.search.measures_leaving
     for name, operator in operators.items():
-        phase, removed = _plan_operator(replace(problem, hamiltonian=operator), plan.shape, rules)
+        space = problem.orbital_space if name == "hamiltonian" else None
+        own = replace(problem, hamiltonian=operator, orbital_space=space)
+        step, removed = _plan_operator(own, plan.shape, rules)
+        phase = step["hamiltonian"]
+        if space:
+            phases["singles"] = replace(step["singles"], repeats=True)
         is_measured = name == "hamiltonian" and measures_leaving and phase.leaving
         phases[name] = replace(_repeating(phase), leaving=phase.leaving if is_measured else None)
         cleanup += removed
@@ -47,16 +52,17 @@ def back_to_rest(gates: Phase) -> Phase:
     return replace(gates, passes=(*gates.passes, *swaps_back), stops=(), repeats=True)
 
 
-def _plan_operator(problem: Problem, shape: Shape, rules: Rules) -> tuple[Phase, float]:
+def _plan_operator(problem: Problem, shape: Shape, rules: Rules) -> tuple[dict[str, Phase], float]:
     """Plan the Hamiltonian as training does, but in the qubits' own basis. Add its clean-up."""
     operator, space, qubits = problem.hamiltonian, problem.space, problem.circuit.qubits
     assert operator is not None and space
     if shape.sector:
         no_gates = LoweredCircuit(qubits, space.reference, (), (), space.real, tuple(range(qubits)))
         step = plan_for(problem, no_gates, shape, None, True, rules)
-        return step.phases["hamiltonian"], step.cleanup
+        return step.phases, step.cleanup
     planned = plan_hamiltonian(operator, shape, unit=noise_unit(operator), keeps_basis=True)
-    return Phase("operator", planned.passes, 2, constant=operator.constant), planned.cleanup
+    phase = Phase("operator", planned.passes, 2, constant=operator.constant)
+    return {"hamiltonian": phase}, planned.cleanup
 
 
 def _repeating(phase: Phase) -> Phase:

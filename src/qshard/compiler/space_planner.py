@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Plan
@@ -71,9 +72,10 @@ class SpacePlanner(Planner):
 
     def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own
-        reading, layout = replace(problem, hamiltonian=None), self._layout_for(circuit, shape)
+        reading = replace(problem, hamiltonian=None, orbital_space=None)
+        layout = self._layout_for(circuit, shape)
         plan = plan_for(reading, circuit, shape, layout, False, self._rules)
-        plan = replace(plan, space=self._space)
+        plan = replace(plan, space=self._space, relaxation=problem.relaxation or UNSET)
         return self._with_search(plan, problem.search) if problem.search else plan
 
     def _with_search(self, plan: Plan, search: EigenSearch) -> Plan:

@@ -179,7 +179,9 @@ def relaxing_shapes(
 
 def fewest_local_qubits(problem: Problem) -> int:
     """Count the qubits of each side of a sector that the problem needs inside a shard."""
-    return LOCAL_ORBITALS if problem.density_matrices else _FEWEST_LOCAL_QUBITS
+    return (
+        LOCAL_ORBITALS if problem.density_matrices or problem.relaxation else _FEWEST_LOCAL_QUBITS
+    )
 
 
 def splits_of(shape: Shape, tiles: set[int], fewest: int, ranks: int) -> list[Shape]:

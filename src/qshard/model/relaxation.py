@@ -133,3 +133,13 @@ class OrbitalStart(Struct, frozen=True, eq=False):
     """Over all the orbitals that the run began with."""
     kept: RelaxedOrbitals | None
     """Those of the run's result so far."""
+
+
+class PastMoves(Struct, frozen=True, eq=False):
+    """The latest moves of the orbitals of exact states, oldest first, as L-BFGS uses them."""
+
+    angles: list[Floats] = field(name="angles", default_factory=list)
+    changes: list[Floats] = field(name="changes", default_factory=list)
+    """Of the gradient, by each move but the last."""
+    gradient: Floats | None = field(name="gradient", default=None)
+    """Before the last move."""

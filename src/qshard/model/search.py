@@ -62,6 +62,8 @@ class EigenSearch(Struct, frozen=True, eq=False, kw_only=True):
     spin_squared: PauliSum | None = field(name="spin_squared", default=None)
     measures_leaving: bool | UnsetType = field(name="measures_leaving", default=UNSET)
     """Whether the last step measures the residuals with the terms of H that leave the span."""
+    weights: tuple[float, ...] | UnsetType = field(name="weights", default=UNSET)
+    """If the orbitals relax: each state's share of the mean energy that they lower."""
 
     @property
     def resolution(self) -> float:

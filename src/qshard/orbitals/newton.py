@@ -31,14 +31,16 @@ class Relaxed(NamedTuple):
     gain: float
 
 
-class _Move(NamedTuple):
+class NewtonMove(NamedTuple):
+    """The angles of a rotation, one for each entry of `OrbitalRotations`."""
+
     angles: Floats
     gain: float
     """What the quadratic model promises."""
     is_cut_short: bool
 
 
-class _Rotations:
+class OrbitalRotations:
     """The entries of a generator that keep the irreps and can change the energy."""
 
     def __init__(self, space: Relaxation) -> None:
@@ -54,17 +56,23 @@ class _Rotations:
 
 
 def relaxed(
-    source: Transformation, at: Transformed, densities: Densities, last_gain: float
+    source: Transformation,
+    at: Transformed,
+    densities: Densities,
+    last_gain: float,
+    *,
+    moves_once: bool = False,
 ) -> Relaxed:
     """Move the orbitals from `at` until a whole Newton step gains less than `last_gain`.
 
-    The next would gain about the square of that.
+    The next would gain about the square of that. With `moves_once`, any move that gains ends it.
     """
-    rotations, radius = _Rotations(source.space), _FIRST_RADIUS
+    rotations, radius = OrbitalRotations(source.space), _FIRST_RADIUS
     slopes, energy = Slopes(source, at, densities), densities.energy(at.active)
     first_energy = energy
     for _ in range(_MOST_MOVES):
-        move = _newton_move(rotations, slopes, Hessian(source, at, slopes), radius)
+        gradient = slopes.gradient[rotations.entries]
+        move = newton_move(rotations, gradient, Hessian(source, at, slopes), radius)
         if not move.gain > _LEAST_GAIN:
             break
         trial = source.at(rotated(source.team, at.rotation, rotations.generator(move.angles)))
@@ -75,20 +83,23 @@ def relaxed(
             for seal in at.seals:
                 seal.check()
             at, energy, slopes = trial, trial_energy, Slopes(source, trial, densities)
-            if move.gain < last_gain and not move.is_cut_short:
+            if moves_once or (move.gain < last_gain and not move.is_cut_short):
                 break
     gradient_norm = math.sqrt(total(slopes.gradient * slopes.gradient) / 2)
     return Relaxed(at, gradient_norm, first_energy - energy)
 
 
-def _newton_move(rotations: _Rotations, slopes: Slopes, hessian: Hessian, radius: float) -> _Move:
+def newton_move(
+    rotations: OrbitalRotations, gradient: Floats, hessian: Hessian, radius: float
+) -> NewtonMove:
+    """Minimise the quadratic with this gradient and Hessian, within the `radius`."""
+
     def times(angles: Floats) -> Floats:
         return np.asarray(hessian.times(rotations.generator(angles))[rotations.entries])
 
-    gradient = slopes.gradient[rotations.entries]
     curvatures = np.maximum(abs(hessian.diagonal[rotations.entries]), _LEAST_CURVATURE)
     angles, is_cut_short = _truncated_conjugate_gradients(gradient, curvatures, times, radius)
-    return _Move(angles, -dot(angles, gradient + times(angles) / 2), is_cut_short)
+    return NewtonMove(angles, -dot(angles, gradient + times(angles) / 2), is_cut_short)
 
 
 def _truncated_conjugate_gradients(

@@ -1,4 +1,4 @@
-"""The search for exact eigenstates. Each step is one application of H."""
+"""The search for exact eigenstates. Each step applies H once, or moves the orbitals."""
 
 import math
 from collections.abc import Collection, Generator, Sequence
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
+from qshard.model.relaxation import PackedIntegrals, RelaxedOrbitals
 from qshard.procedures.procedure import (
     Actions,
     Ask,
@@ -16,7 +17,9 @@ from qshard.procedures.procedure import (
     JointAnswer,
     Procedure,
     ProcedureAction,
+    Read,
 )
+from qshard.procedures.training import split_problem
 from qshard.rank.eigen.progress import Application, Eigenvalue, SearchProgress, vector_name
 from qshard.rank.requests import Operate, Outcome
 from qshard.storage.advance import Advance
@@ -95,6 +98,8 @@ class ExactSearch(Procedure):
 
     command = "exact"
     loads_vectors = True
+    _integrals: PackedIntegrals | None = None
+    """Over all orbitals, if they relax."""
 
     @staticmethod
     def operate(state: "LocalState", data: bytes) -> Outcome:
@@ -117,7 +122,14 @@ class ExactSearch(Procedure):
 
     @property
     def energy(self) -> float | None:
-        return min((root.energy for root in self.roots), default=None)
+        last = SearchRecord.of(self.entry).latest.round
+        earlier = last.energy if last and last.number else None
+        return min((root.energy for root in self.roots), default=earlier)
+
+    @property
+    def orbitals(self) -> RelaxedOrbitals | None:
+        last = SearchRecord.of(self.entry).latest.round
+        return last.orbitals if last else None
 
     @property
     def has_converged(self) -> bool:
@@ -149,11 +161,14 @@ class ExactSearch(Procedure):
 
     def next_ask(self) -> Ask | None:
         latest = SearchRecord.of(self.entry).latest
-        return self._ask_step(latest, self.step + 1) if self.has_steps_left else None
+        can_ask = self.has_steps_left and (self._integrals or not self._awaits_orbitals(latest))
+        return self._ask_step(latest, self.step + 1) if can_ask else None
 
     def actions(self, stops: Sequence[int]) -> Actions:
         record = SearchRecord.of(self.entry)
         latest, saved = record.latest, record.saved
+        if self.entry.spec.relaxes and not self._integrals:
+            self._integrals = (yield Read(split_problem)).integrals
         if is_lost := self.files_are_damaged or len(self.entry.vectors) < len(saved.digests):
             saved = SearchProgress()
         interval_s = 0.0  # After a saved position, the stored vectors may be gone.
@@ -296,8 +311,13 @@ class ExactSearch(Procedure):
 
     def _ask_step(self, progress: SearchProgress, step: int) -> Ask:
         record, params = SearchRecord.of(self.entry), self.entry.spec.initial_params
-        data = codec.encode(Application(progress, params, polishes=record.polishes))
-        return Ask(Operate(KIND, step, data, (vector_name(0),)))
+        integrals = self._integrals if self._awaits_orbitals(progress) else None
+        request = Application(progress, params, polishes=record.polishes, integrals=integrals)
+        return Ask(Operate(KIND, step, codec.encode(request), (vector_name(0),)))
+
+    def _awaits_orbitals(self, progress: SearchProgress) -> bool:
+        spec = self.entry.spec
+        return spec.relaxes and progress.awaits_orbitals(codec.decode(spec.settings, int))
 
     def _ask_about_vectors(self, progress: SearchProgress, start: dict[str, StoredState]) -> Ask:
         """Ask the ranks to show that they hold the vectors of this progress."""

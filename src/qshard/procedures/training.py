@@ -34,7 +34,8 @@ class SplitProblem(NamedTuple):
     integrals: PackedIntegrals | None = None
 
 
-def _split_problem(run: RunView) -> SplitProblem:
+def split_problem(run: RunView) -> SplitProblem:
+    """Read a run's problem."""
     encoded = run.blob(run.spec.problem)
     if not run.spec.relaxes:
         return SplitProblem(encoded)
@@ -191,7 +192,7 @@ class Training(Procedure):
 
     def _read_problem(self) -> Generator[Read, Any, SplitProblem]:
         """Read the problem. One with an orbital space may be large, and is read only once."""
-        problem: SplitProblem = self._relaxing_problem or (yield Read(_split_problem))
+        problem: SplitProblem = self._relaxing_problem or (yield Read(split_problem))
         self._relaxing_problem = problem if problem.integrals else None
         return problem
 

@@ -5,6 +5,7 @@ Only rank 0 keeps the integrals over all orbitals. It sends the others those of 
 
 import math
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
@@ -12,9 +13,15 @@ from qshard import codec
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arrays import Floats
 from qshard.errors import CorruptionError
-from qshard.model.relaxation import OrbitalPairs, OrbitalStart, PackedIntegrals, RelaxedOrbitals
+from qshard.model.relaxation import (
+    OrbitalPairs,
+    OrbitalStart,
+    PackedIntegrals,
+    Relaxation,
+    RelaxedOrbitals,
+)
 from qshard.model.starts import mean_over_starts
-from qshard.numerics.seals import Seal
+from qshard.numerics.seals import Seal, hash_of
 from qshard.orbitals.derivatives import Densities
 from qshard.orbitals.newton import relaxed
 from qshard.orbitals.self_test import check_relaxation
@@ -112,23 +119,29 @@ class OrbitalKeeper:
         self._source = self._source or Transformation(start.integrals, space, self._state.team)
         for seal in self._source.seals:
             self._state.custody.add(seal)
-        rotation = _intact(start.kept).rotation if start.kept else np.eye(len(space.irreps))
+        rotation = intact(start.kept).rotation if start.kept else np.eye(len(space.irreps))
         self._at_kept = self._at_kept or self._source.at(rotation)
         last_gain = min(
             max(start.kept.gain if start.kept else 0, _LEAST_LAST_GAIN), _MOST_LAST_GAIN
         )
         at, gradient_norm, gain = relaxed(self._source, self._at_kept, densities, last_gain)
-        (constant,), one_body, two_body = at.active
-        irreps = space.irreps[space.core : space.occupied]
-        packed = OrbitalPairs(irreps).packed(lambda p, q: two_body[p, q][:, p, q])
-        integrals = PackedIntegrals(irreps, float(constant), one_body, packed)
-        orbitals = RelaxedOrbitals(at.rotation, space.core, integrals, gradient_norm, gain)
-        encoded = codec.encode(orbitals.with_checksum())
+        encoded = codec.encode(kept_orbitals(space, at, gradient_norm, gain))
         check_relaxation()
         for seal in at.seals:
             seal.check()
         self._at_trial = at
         return encoded
+
+
+def kept_orbitals(
+    space: Relaxation, at: Transformed, gradient_norm: float, gain: float
+) -> RelaxedOrbitals:
+    """Pack orbitals with their active integrals, as a run stores them."""
+    (constant,), one_body, two_body = at.active
+    irreps = space.irreps[space.core : space.occupied]
+    packed = OrbitalPairs(irreps).packed(lambda p, q: two_body[p, q][:, p, q])
+    integrals = PackedIntegrals(irreps, float(constant), one_body, packed)
+    return RelaxedOrbitals(at.rotation, space.core, integrals, gradient_norm, gain).with_checksum()
 
 
 def step_densities(state: LocalState, neglected_share: float) -> SpinDensities:
@@ -149,8 +162,18 @@ def spin_free(measured: SpinDensities, norm: float) -> Densities:
 def take_orbitals(state: LocalState, orbitals: RelaxedOrbitals | None) -> None:
     """Refill the tables of H psi for these orbitals, if there are any."""
     if orbitals:
-        idle = state.program.plan.shape.qubits // 2 - len(orbitals.integrals.irreps)
-        state.take_integrals(lambda: _by_spin(state, orbitals).with_idle_orbitals(idle))
+        state.take_integrals(partial(_padded, state, orbitals))
+
+
+def stay_in_orbitals(state: LocalState, orbitals: RelaxedOrbitals) -> None:
+    """Refill the tables of H psi for orbitals that many requests use."""
+    key = hash_of(intact(orbitals).integrals.arrays)
+    state.take_lasting_integrals(key, partial(_padded, state, orbitals))
+
+
+def _padded(state: LocalState, orbitals: RelaxedOrbitals) -> SpinIntegrals:
+    idle = state.program.plan.shape.qubits // 2 - len(orbitals.integrals.irreps)
+    return _by_spin(state, orbitals).with_idle_orbitals(idle)
 
 
 def hamiltonian_bound(integrals: SpinIntegrals) -> float:
@@ -160,7 +183,7 @@ def hamiltonian_bound(integrals: SpinIntegrals) -> float:
 
 def _by_spin(state: LocalState, orbitals: RelaxedOrbitals) -> SpinIntegrals:
     """Add the penalty S-S+ or S+S-, and take off the constant that the plan adds afterwards."""
-    plan, given = state.program.plan, _intact(orbitals).integrals
+    plan, given = state.program.plan, intact(orbitals).integrals
     assert plan.relaxation and plan.shape.sector
     two_body, weight = np.stack([given.coulomb()] * 3), plan.relaxation.spin_penalty
     p, q = np.indices(given.one_body.shape)
@@ -170,7 +193,8 @@ def _by_spin(state: LocalState, orbitals: RelaxedOrbitals) -> SpinIntegrals:
     return SpinIntegrals(constant, np.stack([given.one_body] * 2), two_body)
 
 
-def _intact(orbitals: RelaxedOrbitals) -> RelaxedOrbitals:
+def intact(orbitals: RelaxedOrbitals) -> RelaxedOrbitals:
+    """Return the orbitals, or raise if they no longer have their checksum."""
     if not orbitals.is_intact:
         raise CorruptionError("the orbitals are damaged in memory")
     return orbitals

@@ -38,6 +38,7 @@ from qshard.placement.schedule.phases import PhaseScheduler, one_by_one
 from qshard.placement.schedule.tasks import WorkSchedule
 from qshard.rank.executor import Executor
 from qshard.rank.keeping import Keeper
+from qshard.rank.lone_work import lone_work
 from qshard.rank.norm_watch import NormWatch
 from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
@@ -48,7 +49,7 @@ from qshard.rank.tour_densities import TourTables
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
 from qshard.storage.places import AnyPlace
-from qshard.sweeps.workspace import Loans, Workspace
+from qshard.sweeps.workspace import Loans, Sweep, Workspace
 
 MOST_TURNING_ERROR = 1e-11
 """Of a projection. Turning psi and turning it back moves it by about 1e-15."""
@@ -102,6 +103,7 @@ class LocalState:
         self.ownership = program.placement.ownership
         self.layout = program.placement.start_layout
         self.drop_integrals()
+        self._lasting: tuple[int, Refill | None, dict[str, Sweep]] | None = None
         self.team.scratch(program.scratch_doubles)
         self.keeper = Keeper(self)
         self.scheduler = PhaseScheduler(
@@ -219,6 +221,21 @@ class LocalState:
         self.check_seals()
         self.drop_integrals()  # Free the last tables first.
         self._refill = Refill(self.program, compute, self.mesh.rank, self.mesh.ranks)
+
+    def take_lasting_integrals(self, key: int, compute: Callable[[], SpinIntegrals]) -> None:
+        """Refill the tables, or take those that an earlier request made for this `key`.
+
+        Ranks that have taken over lack those, so each rank makes its own without the others.
+        """
+        if not (self._lasting and self._lasting[0] == key):
+            self.check_seals()
+            self.drop_integrals()
+            self._lasting = None  # Free the last tables first.
+            with lone_work():
+                self._refill = Refill(self.program, compute, 0, 1)
+                self.finish_tables(lambda own: [own])
+            self._lasting = key, self._refill, self.sweeps
+        _, self._refill, self.sweeps = self._lasting
 
     def finish_tables(self, all_gather: Callable[[bytes], list[bytes]]) -> None:
         """Complete the tables for the integrals that were taken, before their first use."""

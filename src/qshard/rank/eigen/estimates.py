@@ -22,6 +22,7 @@ from qshard.rank.eigen.progress import (
     Tridiagonal,
 )
 from qshard.rank.eigen.starts import make_start
+from qshard.rank.relaxation import stay_in_orbitals
 from qshard.rank.requests import Outcome
 from qshard.rank.state import LocalState
 
@@ -44,6 +45,8 @@ def check_estimates(state: LocalState, request: Application) -> Outcome:
     rest(state)
     progress, bounds = request.progress, list[Eigenvalue | None]()
     state.custody.watch((request, bounds))
+    if progress.round:
+        stay_in_orbitals(state, progress.round.orbitals)
     if (attempt := progress.attempt) and attempt.applications and progress.estimate:
         operators = Operators(state, {**progress.digests}, attempt.penalty_weight)
         _make_state(operators, attempt, progress.roots, request.params)

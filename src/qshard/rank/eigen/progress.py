@@ -4,9 +4,12 @@ Ranks keep none of it: each request brings it, and each answer returns it. It is
 change to these types is a change to docs/internals/formats.md.
 """
 
-from msgspec import Struct, field
+import math
+
+from msgspec import UNSET, Struct, UnsetType, field
 
 from qshard.arrays import Floats
+from qshard.model.relaxation import PackedIntegrals, PastMoves, RelaxedOrbitals
 
 
 class Start(Struct, frozen=True):
@@ -16,11 +19,13 @@ class Start(Struct, frozen=True):
     """If not 0, it is a random vector."""
     known: int | None = field(name="known", default=None)
     """The number of one of the search's known states."""
+    kept: int | UnsetType = field(name="kept", default=UNSET)
+    """The vector in which the last round has left this state. Ranks cannot make that again."""
 
     @property
     def is_warm(self) -> bool:
         """Whether it is the circuit's state."""
-        return not self.seed and self.known is None
+        return not self.seed and self.known is None and not self.kept
 
 
 class DavidsonBasis(Struct, eq=False, tag="DavidsonBasis"):
@@ -69,6 +74,20 @@ class Eigenvalue(Struct):
     spin_squared: float | None = field(name="spin_squared", default=None)
 
 
+class SearchRound(Struct, frozen=True, eq=False):
+    """One search for all states, in orbitals that relax between such searches."""
+
+    number: int = field(name="number")
+    orbitals: RelaxedOrbitals = field(name="orbitals")
+    residual: float = field(name="residual")
+    """At which a state is good enough. With 0 it must reach the search's own tolerance."""
+    energy: float = field(name="energy", default=math.inf)
+    """The states' mean energy when their density matrices were last measured."""
+    past: PastMoves = field(name="past", default_factory=PastMoves)
+    is_warm: bool = field(name="is_warm", default=False)
+    """Whether it starts from the last round's states."""
+
+
 class SearchProgress(Struct):
     """A search after so many applications of H."""
 
@@ -90,6 +109,11 @@ class SearchProgress(Struct):
     is_finished: bool = field(name="is_finished", default=False)
     slots: list[int] = field(name="slots", default_factory=list)
     """The number of the vector that holds each root, if their states were made."""
+    round: SearchRound | UnsetType = field(name="round", default=UNSET)
+
+    def awaits_orbitals(self, count: int) -> bool:
+        """Tell whether a search for `count` states, if its orbitals relax, chooses those next."""
+        return not (self.is_finished or (self.round and len(self.roots) < count))
 
 
 class Application(Struct, frozen=True, eq=False):
@@ -104,6 +128,8 @@ class Application(Struct, frozen=True, eq=False):
     """Whether the estimates are measured instead, which `check_estimates` does."""
     polishes: bool = False
     """Whether each state gets one total spin, and a rough one is measured with H alone."""
+    integrals: PackedIntegrals | None = None
+    """Over all orbitals. With them, the step chooses the next round instead of applying H."""
 
 
 def vector_name(slot: int) -> str:

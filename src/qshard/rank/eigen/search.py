@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.errors import CorruptionError, InputError
+from qshard.model.relaxation import PackedIntegrals
 from qshard.model.search import LANCZOS_VECTORS
 from qshard.rank.algebra.grids import rest
 from qshard.rank.algebra.operators import Operators
@@ -26,8 +27,10 @@ from qshard.rank.eigen.progress import (
     Start,
     Tridiagonal,
 )
+from qshard.rank.eigen.rounds import next_round
 from qshard.rank.eigen.spins import make_pure
-from qshard.rank.eigen.starts import make_start, next_start
+from qshard.rank.eigen.starts import kept_slots, make_start, next_start
+from qshard.rank.relaxation import stay_in_orbitals
 from qshard.rank.requests import Outcome
 from qshard.rank.state import LocalState
 from qshard.units import counted
@@ -46,13 +49,14 @@ _MOST_APPLICATIONS = 5000
 
 
 def take_step(state: LocalState, request: Application) -> Outcome:
-    """Apply H once, and return the search's progress as the outcome's data."""
+    """Apply H once or move the orbitals, and return the progress as the outcome's data."""
     state.custody.watch(request)
     rest(state)
     if request.is_proof:
         _prove(state, request)
         return Outcome()
-    estimate = _SearchStep(state, request).run()
+    step = _SearchStep(state, request)
+    estimate = step.change_round(request.integrals) if request.integrals else step.run()
     data = state.keep("results", codec.encode(request.progress))
     if len(set(state.mesh.all_gather(codec.content_hash(data).encode()))) > 1:
         raise CorruptionError("the ranks disagree on the state of the eigensolver")
@@ -77,7 +81,10 @@ class _SearchStep:
         self._progress, self._params = request.progress, request.params
         phases, self._polishes = state.program.plan.phases, request.polishes
         self._separates_spins = request.polishes and "spin" in phases and "penalty" not in phases
-        self._needs_state = "penalty" in phases or self._search.measures_leaving
+        is_measured = self._search.measures_leaving or self._search.weights
+        self._needs_state = "penalty" in phases or bool(is_measured)
+        if self._progress.round:
+            stay_in_orbitals(state, self._progress.round.orbitals)
 
     def run(self) -> Eigenvalue:
         """Return the attempt's estimate."""
@@ -92,10 +99,26 @@ class _SearchStep:
         if estimate:
             progress.estimate = estimate
             self._judge(attempt, estimate)
-        if len(progress.roots) == self._search.count:
+        if len(progress.roots) == self._search.count and not progress.round:
             self._finish()
         assert progress.estimate
         return progress.estimate
+
+    def change_round(self, integrals: PackedIntegrals) -> Eigenvalue:
+        """Begin the next round, or finish. Return the mean energy and the orbitals' gradient."""
+        progress = self._progress
+        progress.round, is_last = next_round(self._operators, progress, integrals)
+        if not (progress.round.number or is_last):
+            stay_in_orbitals(self._state, progress.round.orbitals)
+            return self.run()
+        progress.applications += 1
+        if is_last:
+            self._finish()
+        else:
+            progress.roots, progress.slots = [], []
+            progress.recipe = progress.estimate = progress.warm_estimate = None
+            self._end()
+        return Eigenvalue(progress.round.energy, progress.round.orbitals.gradient_norm)
 
     @property
     def _operators(self) -> Operators:
@@ -122,8 +145,14 @@ class _SearchStep:
                 return attempt, estimate
             elif estimate := self._davidson.advance(attempt.method):
                 return attempt, estimate
+            elif attempt.start.kept and not attempt.applications:  # It has changed places.
+                self._begin(self._random_start())
             else:
                 raise self._stalled() if attempt.applications else self._too_few_states()
+
+    def _random_start(self) -> Start:
+        self._progress.attempts += 1
+        return Start(seed=self._progress.attempts)
 
     def _begin(self, start: Start) -> None:
         progress = self._progress
@@ -168,7 +197,8 @@ class _SearchStep:
         (tolerance, of_rebuilt), method = self._search.tolerances, attempt.method
         if isinstance(method, Recurrence) and method.cycle and len(method.cycles[-1].alphas) == 1:
             tolerance = _REBUILT_RESIDUAL * of_rebuilt
-        return max(tolerance, _ROUNDING * self._operators.bound)
+        rough = self._progress.round.residual if self._progress.round else 0.0
+        return max(tolerance, rough, _ROUNDING * self._operators.bound)
 
     def _keep_if_wanted(self, attempt: Attempt, estimate: Eigenvalue) -> None:
         """Keep the state in psi, or begin again with a larger penalty if it has another spin."""
@@ -189,7 +219,7 @@ class _SearchStep:
             raise self._too_few_states()
         raised = _PENALTY_GROWTH * attempt.penalty_weight
         self._progress.penalty_weight = raised or _FIRST_PENALTY * self._search.unit
-        self._begin(attempt.start)
+        self._begin(self._random_start() if attempt.start.kept else attempt.start)
 
     def _without_lifted(self, attempt: Attempt, estimate: Eigenvalue) -> Eigenvalue:
         """Rid psi of other spins that the penalty lifts to its energy, and so hides.
@@ -220,6 +250,7 @@ class _SearchStep:
         """End the attempt, and forget its vectors."""
         progress = self._progress
         kept = progress.slots if progress.recipe else self._davidson.found_slots
+        kept = [*kept, *(x for x in kept_slots(self._search, progress) if x in progress.digests)]
         progress.attempt, progress.digests = None, {slot: progress.digests[slot] for slot in kept}
 
     def _finish(self) -> None:

@@ -22,12 +22,20 @@ _DAMPING_POWER = 8
 
 
 def next_start(search: EigenSearch, progress: SearchProgress) -> Start:
-    """Choose the warm start first, and then a known state or a new random vector."""
+    """Choose the warm start first, and then a kept or known state, or a new random vector."""
     if search.is_warm and not progress.attempts:
         return Start()
+    if (slot := kept_slots(search, progress)[:1]) and slot[0] in progress.digests:
+        return Start(kept=slot[0])
     if len(progress.roots) < len(search.known):
         return Start(known=len(progress.roots))
     return Start(seed=progress.attempts + 1)
+
+
+def kept_slots(search: EigenSearch, progress: SearchProgress) -> range:
+    """Number the vectors with the last round's states that this one has yet to start from."""
+    is_warm = progress.round and progress.round.is_warm
+    return range(2 + len(progress.roots), 2 + search.count) if is_warm else range(0)
 
 
 def make_start(operators: Operators, search: EigenSearch, start: Start, params: Floats) -> bool:
@@ -36,6 +44,11 @@ def make_start(operators: Operators, search: EigenSearch, start: Start, params: 
     operators.digests.pop(LAM, None)
     if start.seed:
         _randomise(operators, search, start.seed)
+        return normalise(operators)
+    if start.kept:
+        trip = operators.trip()
+        trip.write(PSI, trip.read(start.kept))
+        trip.run()
         return normalise(operators)
     if start.known is None:
         state.begin(params, with_lam=True)
