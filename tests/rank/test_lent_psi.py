@@ -14,6 +14,7 @@ from qshard.errors import CorruptionError
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
 from qshard.model import reference
+from qshard.placement.lending.rounds import deal_of
 from qshard.placement.schedule import phases as scheduling
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
@@ -66,6 +67,27 @@ def test_values_are_right_and_keep_their_bits_on_any_ranks_and_in_any_memory(nam
         (16, AMPLE, {}),
     ):
         assert bits_of(outcomes(plan, ranks, spare_bytes, **options)) == bits_of(found)
+
+
+@pytest.mark.parametrize(
+    ("name", "ranks", "is_spread"),
+    [
+        ("one stop", 4, False),
+        ("one stop", 16, True),
+        ("one stop", 11, True),
+        ("home is a stop", 4, False),
+        ("home is a stop", 20, True),
+    ],
+)
+def test_two_vectors_are_enough_for_the_same_bits(name, ranks, is_spread):
+    """On more ranks a block exceeds a rank's memory, and is spread over several."""
+    plan = lent_plan(*PLANS[name])[1]
+    placement = placed(plan, ranks, 0)
+    run = placement.phases["hamiltonian"].actions[-1]
+    rounds = deal_of(run, plan.phases["hamiltonian"], placement.ownership).rounds
+    assert (run.loan.bytes, any(own.teams for own in rounds)) == (0, is_spread)
+    found = outcomes(plan, ranks, 0, transport="tcp" if ranks == 11 else "auto")
+    assert bits_of(found) == bits_of(outcomes(plan, 2))
 
 
 def test_blocks_of_zeros_are_skipped_with_the_right_values():

@@ -35,7 +35,7 @@ class Traffic:
             volumes = routes.spin_swap if isinstance(action, SpinSwap) else routes.remap(swapped)
             peers = routes.peers((1 << len(action.swaps)) - 1)
             yield Transmission(action.vectors * (volumes * shares), peers)
-        elif isinstance(action, LentRound) and action.stage in ("send", "return"):
+        elif isinstance(action, LentRound) and action.stage in ("send", "compute", "return"):
             yield stage_sent(action, phase, self._holdings, self._routes)
         elif isinstance(action, PassRange) and action.role != "replayed":
             for each, site in sites_of(action, phase, self._holdings):

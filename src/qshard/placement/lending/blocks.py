@@ -96,6 +96,9 @@ class BlockList(NamedTuple):
     """The physical index of its corner: the value of the bits outside both sides."""
     row_groups: Ints
     column_groups: Ints
+    tops: Ints
+    bottoms: Ints
+    """Only the rows from the top up to the bottom are meant. They are all unless it is spread."""
 
     def taken(self, chosen: Ints | slice) -> "BlockList":
         return BlockList(*(array[chosen] for array in self))
@@ -121,7 +124,7 @@ class StopBlocks:
 
     def sizes(self, blocks: BlockList) -> Ints:
         """Count each block's doubles."""
-        return self.rows.sizes[blocks.row_groups] * self.columns.sizes[blocks.column_groups]
+        return (blocks.bottoms - blocks.tops) * self.columns.sizes[blocks.column_groups]
 
     def parities(self, blocks: BlockList, row_spin: int) -> tuple[Ints, Ints]:
         """Return each block's parities of electrons: on these bits of the rows, and the columns."""
@@ -142,16 +145,26 @@ class StopBlocks:
         groups = [_far_apart(len(side.sizes)) for side in (self.rows, self.columns)]
         step = 1 if self.is_cut_by_rows else -1
         far, *groups, near = map(np.ravel, np.meshgrid(far, *groups[::step], near, indexing="ij"))
-        return BlockList(far | near, *groups[::step])
+        rows, columns = groups[::step]
+        return BlockList(far | near, rows, columns, np.zeros_like(rows), self.rows.sizes[rows])
+
+    def row_pieces(self, blocks: BlockList, shards: Ints) -> tuple[Ints, Ints, Ints]:
+        """Return for the rows that each shard holds of each block: where they begin among the
+        offsets, where they begin after the block's top, and how many they are."""
+        places = self.rows.places(blocks.row_groups, shards)
+        ends = places + self.rows.lengths(blocks.row_groups, shards)
+        tops, bottoms = (own.clip(blocks.tops, blocks.bottoms) for own in (places, ends))
+        firsts = self.rows.firsts(blocks.row_groups, shards) + tops - places
+        return firsts, tops - blocks.tops, bottoms - tops
 
     def piece_sizes(self, blocks: BlockList, shards: Ints) -> Ints:
         """Count the doubles that each shard holds of each block. The two are broadcast together."""
-        heights = self.rows.lengths(blocks.row_groups, shards)
+        heights = self.row_pieces(blocks, shards)[2]
         sizes = heights * self.columns.lengths(blocks.column_groups, shards)
         return np.where(self.families_of(blocks) == self.families[shards], sizes, 0)
 
     def held(self, blocks: BlockList) -> Ints:
-        """Count the doubles that each shard holds of all these blocks together."""
+        """Count the doubles that each shard holds of all these whole blocks together."""
         shape = 1 << len(self._fixed_global), len(self.rows.sizes), len(self.columns.sizes)
         counts, shards = np.zeros(shape, np.int64), np.arange(len(self.families))[:, None]
         np.add.at(counts, (self.families_of(blocks), blocks.row_groups, blocks.column_groups), 1)

@@ -1,6 +1,6 @@
 """Deals the blocks of a pass that lends psi to ranks and to rounds. None of it changes a bit."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from heapq import heapify, heapreplace
 from itertools import pairwise
 from typing import NamedTuple
@@ -12,8 +12,9 @@ from qshard.arithmetic.lent import LentStop
 from qshard.arithmetic.plan import Phase
 from qshard.arithmetic.rotated import RotatedTerms
 from qshard.arrays import Floats, Ints
+from qshard.kernels.vector import LANES
 from qshard.numerics.seals import sealed_cache
-from qshard.placement.lending.blocks import BlockList, StopBlocks, largest_block
+from qshard.placement.lending.blocks import BlockList, StopBlocks, largest_block, string_counts
 from qshard.placement.moves import Loan, PassRange
 from qshard.state.layout import Layout, bits_of
 from qshard.state.ownership import Ownership
@@ -23,6 +24,8 @@ _MOST_ROUNDS_A_STOP = 32
 _FILLED = 0.95
 """Of a buffer, by the mean round at the first try."""
 _LINE_DOUBLES = 8
+SPREAD_ROUND_DOUBLES = 1 << 18
+"""Of each vector, about what a rank borrows at a time of a spread block."""
 _NO_TERMS = RotatedTerms()
 _MOST_PAIRS = 3
 """One round then arrives and one leaves while a third is computed."""
@@ -46,6 +49,14 @@ class DealtRound(NamedTuple):
     """Whether any of them has holders other than its borrower."""
     opens_a_class: bool = False
     """Whether it is the first of the rounds whose results are added up apart from lam."""
+    teams: tuple[int, ...] = ()
+    """If its blocks exceed a buffer, each is *spread* over the ranks from one of these up to the
+    next. `blocks` then has each rank's rows."""
+
+    @property
+    def column_rounds(self) -> int:
+        """In so many rounds a team borrows all columns of a spread block, for each basis."""
+        return -(-int(self.borrowed.max()) // SPREAD_ROUND_DOUBLES)
 
 
 class Deal(NamedTuple):
@@ -72,10 +83,18 @@ def loan_within(
 
 
 def least_loan(stops: tuple[LentStop, ...], ownership: Ownership) -> Loan:
-    """Return the buffers that need least memory: in psi's own, if that of every rank holds them."""
+    """Return the buffers that need least memory. They lie in psi's own, unless the smallest rank
+    is too small even for its part of a spread block, or for what another lends of one."""
     smallest = min(map(ownership.doubles_of, range(ownership.ranks)))
     room = smallest - class_doubles(stops, ownership, smallest)
-    return loan_within(stops, ownership, room, True) or Loan(_least_doubles(stops, ownership), 1)
+    if whole_blocks := loan_within(stops, ownership, room, True):
+        return whole_blocks
+    sides = [[max(string_counts(side)) for side in (stop.rows, stop.columns)] for stop in stops]
+    parts = (LANES * -(-height // (LANES * ownership.ranks)) * width for height, width in sides)
+    lent = ownership.most_doubles >> _local_spins(stops, ownership)
+    if (doubles := room // (2 * _LINE_DOUBLES) * _LINE_DOUBLES) >= max(lent, *parts):
+        return Loan(doubles, 1, True)
+    return Loan(_least_doubles(stops, ownership), 1)
 
 
 def _least_doubles(stops: tuple[LentStop, ...], ownership: Ownership) -> int:
@@ -90,10 +109,13 @@ def class_doubles(stops: tuple[LentStop, ...], ownership: Ownership, doubles: in
     A *class* is the blocks with the same two parities of electrons, and so a quarter of a shard
     that has a mode of each spin.
     """
-    if len(stops) == 1:
-        return 0
+    return doubles >> _local_spins(stops, ownership) if len(stops) > 1 else 0
+
+
+def _local_spins(stops: tuple[LentStop, ...], ownership: Ownership) -> int:
+    """Count the spins of which a shard is sure to have a mode."""
     sizes = stops[-1].row_spin.bit_count(), stops[-1].columns.modes.bit_count()
-    return doubles >> sum(modes > ownership.global_bits for modes in (min(sizes), sum(sizes)))
+    return sum(modes > ownership.global_bits for modes in (min(sizes), sum(sizes)))
 
 
 def deal(stops: tuple[LentStop, ...], layout: Layout, ownership: Ownership, loan: Loan) -> Deal:
@@ -161,6 +183,20 @@ class _Dealer:
 
     def rounds(self, blocks: BlockList, doubles: int, earlier: Ints) -> list[DealtRound]:
         """Find the fewest equal rounds that fit. `earlier` has what each rank has been dealt."""
+        fits = self._stop.sizes(blocks) <= doubles
+        found = list[DealtRound]()
+        for chosen, make in (fits, self._round), (~fits, self._spread_round):
+            if chosen.any():
+                found += self._equal(blocks.taken(np.flatnonzero(chosen)), doubles, earlier, make)
+        return found
+
+    def _equal(
+        self,
+        blocks: BlockList,
+        doubles: int,
+        earlier: Ints,
+        make: Callable[[BlockList, Ints], DealtRound],
+    ) -> list[DealtRound]:
         ends = self._stop.sizes(blocks).cumsum()
         count = -(-int(ends[-1]) // int(_FILLED * doubles * self._ownership.ranks))
         while True:
@@ -168,7 +204,7 @@ class _Dealer:
             bounds = sorted({0, *cuts.tolist(), len(ends)})
             found, totals = [], earlier
             for first, end in pairwise(bounds):
-                own = self._round(blocks.taken(slice(first, end)), totals)
+                own = make(blocks.taken(slice(first, end)), totals)
                 if max(own.lent.max(), own.borrowed.max()) > doubles:
                     break
                 found.append(own)
@@ -182,11 +218,33 @@ class _Dealer:
         borrowers = np.zeros(len(sizes), np.int64)
         order = np.lexsort((-sizes, teams))
         borrowers[order] = list(self._largest_first(sizes[order], teams[order], totals))
-        lent, borrowed = np.zeros((2, self._ownership.ranks), np.int64)
-        np.add.at(lent, self._owners, self._stop.held(blocks))
+        lent, borrowed = self._lent(blocks), np.zeros(self._ownership.ranks, np.int64)
         np.add.at(borrowed, borrowers, sizes)
         travels = any(len(self._teams[team]) > 1 for team in np.unique(teams))
         return DealtRound(self._number, blocks, borrowers, lent, borrowed, travels)
+
+    def _spread_round(self, blocks: BlockList, _: Ints) -> DealtRound:
+        """Give each block one rank, and the others by its size. Cut it into bands of rows."""
+        ranks, ends = np.arange(self._ownership.ranks), self._stop.sizes(blocks).cumsum()
+        further = (len(ranks) - len(ends)) * np.append(0, ends) // ends[-1]
+        teams = np.arange(len(ends) + 1) + further
+        numbers = np.searchsorted(teams, ranks, "right") - 1
+        whole, members = blocks.taken(numbers), ranks - teams[numbers]
+        bands, sizes = -(-whole.bottoms // LANES), np.diff(teams)[numbers]
+        tops, bottoms = (
+            np.minimum(LANES * (bands * member // sizes), whole.bottoms)
+            for member in (members, members + 1)
+        )
+        parts = whole._replace(tops=tops, bottoms=bottoms)
+        lent, borrowed = self._lent(blocks), self._stop.sizes(parts)
+        return DealtRound(
+            self._number, parts, ranks, lent, borrowed, True, False, (*teams.tolist(),)
+        )
+
+    def _lent(self, blocks: BlockList) -> Ints:
+        lent = np.zeros(self._ownership.ranks, np.int64)
+        np.add.at(lent, self._owners, self._stop.held(blocks))
+        return lent
 
     def _largest_first(self, sizes: Ints, teams: Ints, totals: Ints) -> Iterator[int]:
         """Yield for each block the holder with least to do: in this round, and then before it."""

@@ -8,9 +8,17 @@ import numpy as np
 from qshard.arithmetic.lent import LentPass, LentStop
 from qshard.arithmetic.plan import Phase
 from qshard.arrays import Floats
+from qshard.kernels.vector import LANES
 from qshard.placement.costs import WorkCounts
 from qshard.placement.lending.blocks import BlockList, string_counts
-from qshard.placement.lending.rounds import Deal, DealtRound, deal, deal_of, least_loan
+from qshard.placement.lending.rounds import (
+    SPREAD_ROUND_DOUBLES,
+    Deal,
+    DealtRound,
+    deal,
+    deal_of,
+    least_loan,
+)
 from qshard.placement.moves import LentRound, Loan, RoundStage
 from qshard.placement.passes.rotated_full import (
     block_counts,
@@ -22,6 +30,7 @@ from qshard.placement.passes.rotated_work import WorkOfADouble
 from qshard.placement.passes.row import Holdings, PassSetting, Row, Site, never_sliced
 from qshard.placement.rotated_scratch import stop_doubles
 from qshard.placement.routes import Routes, Transmission
+from qshard.placement.streaming import Results
 from qshard.state.ownership import Ownership
 
 _MOVES_TO_LEND, _MOVES_TO_ADD, _MOVES_TO_CHECK = 2.7, 3.2, 2.0
@@ -32,6 +41,8 @@ MOVES_A_BLOCK = 250e3
 _PIECE_DOUBLES, _ROW_DOUBLES, _COLUMN_DOUBLES = 17, 20, 45
 """Of tables: for a piece that a rank lends and one that it borrows, for each row of a block that it
 computes, and for each column string of all stops together."""
+_USUAL_TABLE_DOUBLES = 1 << 20
+"""So many are among the tables that any machine is taken to hold."""
 
 
 def _stop_counts(stop: LentStop, vectors: int) -> WorkOfADouble:
@@ -103,8 +114,20 @@ def stage_sent(action: LentRound, phase: Phase, holdings: Holdings, routes: Rout
     """Return what a round sends one way. A link takes as long as for the fuller direction."""
     dealt = deal_of(action.run, phase, holdings.ownership)
     own = dealt.rounds[action.number]
+    if action.stage == "compute":
+        return _within_teams(phase, own, holdings.ownership)
     volumes = np.maximum(*_leaving(dealt, own, holdings.ownership, routes))
     return Transmission(volumes, _peers(dealt, own, routes))
+
+
+def _within_teams(phase: Phase, own: DealtRound, ownership: Ownership) -> Transmission:
+    """Return what the ranks that share a spread block send each other while they compute it."""
+    if not own.teams:
+        return Transmission(np.zeros(ownership.ranks), 0)
+    steps = sum(bool(basis.layers) for basis in phase.lent_stops[own.stop].terms.row_bases)
+    trips, sizes = 2 * (bool(steps) + phase.vectors * steps), np.diff(own.teams)
+    volumes = trips * own.borrowed / ownership.most_doubles * np.repeat(1 - 1 / sizes, sizes)
+    return Transmission(volumes, int(sizes.max()) - 1, trips * own.column_rounds)
 
 
 def _peers(dealt: Deal, own: DealtRound, routes: Routes) -> int:
@@ -116,12 +139,19 @@ def _sent(stored: LentPass, site: Site, routes: Routes) -> Iterator[Transmission
     for own in (own for own in dealt.rounds if own.travels):
         for volumes in _leaving(dealt, own, site.ownership, routes)[: site.phase.vectors]:
             yield Transmission(volumes, _peers(dealt, own, routes))
+        if own.teams:
+            yield _within_teams(site.phase, own, site.ownership)
 
 
 def _scratch(stored: LentPass, setting: PassSetting) -> int:
     sides = ((stop.rows, stop.columns) for stop in stored.stops)
-    largest = ([max(string_counts(side)) for side in both] for both in sides)
-    return max(stop_doubles(setting.threads, height, width) for height, width in largest)
+    largest = [[max(string_counts(side)) for side in both] for both in sides]
+    doubles = max(stop_doubles(setting.threads, height, width) for height, width in largest)
+    height, width = map(max, *largest, (0, 0))
+    if height * width <= least_loan(stored.stops, setting.ownership).doubles:
+        return doubles
+    buffers = 2 * Results.IN_PLACE.buffers(height, overlaps=True)
+    return doubles + buffers * (SPREAD_ROUND_DOUBLES + 2 * LANES * height)
 
 
 def _held(stored: LentPass, setting: PassSetting) -> int:
@@ -135,7 +165,7 @@ def _held(stored: LentPass, setting: PassSetting) -> int:
         rows = len(stop.columns.groups) << stop.rows.modes.bit_count()
         pieces = groups * shards << (setting.shape.axes - moving)
         tables += _PIECE_DOUBLES * pieces + (_ROW_DOUBLES * rows * ownership.most_doubles >> moving)
-    return least_loan(stored.stops, ownership).bytes // 8 + tables
+    return least_loan(stored.stops, ownership).bytes // 8 + max(0, tables - _USUAL_TABLE_DOUBLES)
 
 
 ROWS: list[Row[Any]] = [

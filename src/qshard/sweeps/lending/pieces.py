@@ -43,10 +43,10 @@ def round_tables(
 
     def in_blocks(numbers: Ints, shards: Ints) -> Ints:
         """Return the rectangles' starts, heights, widths and strides."""
-        _, row_groups, column_groups = dealt.blocks.taken(numbers)
-        rows, columns, strides = stop.rows, stop.columns, stop.columns.sizes[column_groups]
-        places = rows.places(row_groups, shards) * strides + columns.places(column_groups, shards)
-        sizes = rows.lengths(row_groups, shards), columns.lengths(column_groups, shards)
+        blocks, columns = dealt.blocks.taken(numbers), stop.columns
+        (_, tops, heights), groups = stop.row_pieces(blocks, shards), blocks.column_groups
+        strides, sizes = columns.sizes[groups], (heights, columns.lengths(groups, shards))
+        places = tops * strides + columns.places(groups, shards)
         return np.stack([starts[numbers] + places, *sizes, strides])
 
     numbers, shards = _pieces(stop, dealt, own, np.arange(ownership.shards))
@@ -60,10 +60,11 @@ def round_tables(
     places[away], strides[away] = doubles + sizes.cumsum() - sizes, widths[away]
     lent = np.column_stack([peers[away], places[away] - doubles, sizes**0, sizes, sizes])
 
-    fixed, row_groups, column_groups = dealt.blocks.taken(numbers)
+    blocks = dealt.blocks.taken(numbers)
     corners = ownership.locate(shards)[1] << ownership.shard_bits
-    corners += fixed & (1 << ownership.shard_bits) - 1
-    rows, columns = stop.rows.firsts(row_groups, shards), stop.columns.firsts(column_groups, shards)
+    corners += blocks.fixed & (1 << ownership.shard_bits) - 1
+    rows = stop.row_pieces(blocks, shards)[0]
+    columns = stop.columns.firsts(blocks.column_groups, shards)
     pieces = np.column_stack([corners, rows, heights, columns, widths, places, strides])
     grouped = _grouped(pieces, stop.is_cut_by_rows)
     return RoundTables(dealt.blocks.taken(own), ends, *grouped, lent, borrowed)

@@ -7,8 +7,10 @@ All copies of psi together must end with its checksum and its projection, once f
 If the buffers displace psi, it is lent from lam, and each piece there gives way to its last result.
 """
 
+from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,17 +24,32 @@ from qshard.kernels.state.projection import project_grid
 from qshard.kernels.state.sums import TICKET_DOUBLES, clear
 from qshard.numerics.bit_tables import deposit_bits, extract_bits
 from qshard.numerics.seals import sealed_cache
-from qshard.placement.lending.blocks import StopBlocks
-from qshard.placement.lending.rounds import class_doubles, deal
+from qshard.placement.lending.blocks import BlockList, StopBlocks
+from qshard.placement.lending.rounds import DealtRound, class_doubles, deal
 from qshard.placement.moves import RoundStage, stages_of
 from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.lending.pieces import RoundTables, round_tables
+from qshard.sweeps.rotated.borrowed import ShardedMatrix
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix, sign_masks
 from qshard.sweeps.workspace import ALL_PASSES, OpenRound, Workspace
 
 _SUMS = "energy_sum", "lam_sum", "copies", "projections"
+
+
+class _Block(NamedTuple):
+    """One entry of a `BlockList`."""
+
+    fixed: int
+    row_group: int
+    column_group: int
+    top: int
+    bottom: int
+
+
+def _listed(blocks: BlockList) -> list[_Block]:
+    return [_Block(*words) for words in np.column_stack(blocks).tolist()]
 
 
 class _BoundStop:
@@ -53,21 +70,35 @@ class _BoundStop:
         self._matrix = sealed_cache()(self._make_matrix)
         self.scratch_doubles = max(kernel.scratch_doubles for kernel in self._kernels)
 
-    def compute(self, work: Workspace, start: int, block: tuple[int, int, int]) -> None:
+    def compute(self, work: Workspace, start: int, block: _Block) -> None:
         """Apply the terms to one block of the copy in `work.psi`, and then project that."""
-        fixed, row_group, column_group = block
-        matrix, row_keys = self._matrix(start, fixed, row_group)
-        column_keys = self._columns[column_group] * KEY_MULTIPLIER
-        own = slice(start, start + len(row_keys) * len(column_keys))
+        matrix, row_keys = self._matrix(start, block)
+        own = slice(start, start + len(row_keys) * len(self._columns[block.column_group]))
         if work.psi[start] or work.psi[own].any():
-            self._kernels[column_group].run(work, [matrix], overwrites=True)
-            starts = np.arange(own.start, own.stop, len(column_keys))
-            _project(work, starts, row_keys, column_keys, work.projections)
+            self._kernels[block.column_group].run(work, [matrix], overwrites=True)
+            self._project(work, start, block)
         elif work.lam is not None:
             work.lam[own] = 0.0
 
-    def _make_matrix(self, start: int, fixed: int, row_group: int) -> tuple[StringMatrix, Ints]:
-        indices = deposit_bits(np.array([fixed]), self._layout) | self._rows[row_group]
+    def compute_spread(self, work: Workspace, dealt: DealtRound) -> None:
+        """Do the same for this rank's rows of a spread block. All ranks must call it."""
+        end = bisect_right(dealt.teams, work.rank)
+        first, has_lam = dealt.teams[end - 1], work.lam is not None
+        parts = _listed(dealt.blocks.taken(slice(first, dealt.teams[end])))
+        by_rank = [[self._make_matrix(0, own)[0]] * (own.top < own.bottom) for own in parts]
+        kernel, rounds = self._kernels[parts[0].column_group], dealt.column_rounds
+        ShardedMatrix(kernel, by_rank, work.rank, has_lam, True, first, rounds).run(work)
+        if by_rank[work.rank - first]:
+            self._project(work, 0, parts[work.rank - first])
+
+    def _project(self, work: Workspace, start: int, block: _Block) -> None:
+        row_keys, columns = self._matrix(start, block)[1], self._columns[block.column_group]
+        starts = start + len(columns) * np.arange(len(row_keys))
+        _project(work, starts, row_keys, columns * KEY_MULTIPLIER, work.projections)
+
+    def _make_matrix(self, start: int, block: _Block) -> tuple[StringMatrix, Ints]:
+        rows = self._rows[block.row_group][block.top : block.bottom]
+        indices = deposit_bits(np.array([block.fixed]), self._layout) | rows
         strings = extract_bits(indices, self._modes[0])
         matrix = StringMatrix(start, strings, sign_masks(strings, *self._modes))
         return matrix, indices * KEY_MULTIPLIER
@@ -140,7 +171,7 @@ class LentSweep:
                 self._move(work, number, work.psi if source is None else source, GATHER)
             case "send":
                 return self._exchange(work, number, tables.lent, tables.borrowed)
-            case "compute" if tables.starts[-1]:
+            case "compute" if len(tables.starts) > 1:
                 self._compute(work.loans.rounds[number].work, number, tables)
             case "return" if work.lam is not None:
                 return self._exchange(work, number, tables.borrowed, tables.lent)
@@ -149,11 +180,13 @@ class LentSweep:
         return lambda: None
 
     def _compute(self, borrowing: Workspace, number: int, tables: RoundTables) -> None:
-        stop, used = self._stops[self._deal.rounds[number].stop], slice(tables.starts[-1])
+        dealt, used = self._deal.rounds[number], slice(tables.starts[-1])
         memory_fault_point("memory.lent", borrowing.psi[used], vector="psi")
-        blocks = zip(*(array.tolist() for array in tables.blocks), strict=True)
-        for start, block in zip(tables.starts.tolist(), blocks, strict=False):
-            stop.compute(borrowing, start, block)
+        if dealt.teams:
+            self._stops[dealt.stop].compute_spread(borrowing, dealt)
+        else:
+            for start, block in zip(tables.starts.tolist(), _listed(tables.blocks), strict=False):
+                self._stops[dealt.stop].compute(borrowing, start, block)
         borrowing.note_copy(borrowing.psi[used], -1)
         if borrowing.lam is not None:
             memory_fault_point("memory.lent", borrowing.lam[used], vector="lam")

@@ -34,7 +34,11 @@ class _SharedTrip(NamedTuple):
 
 
 class ShardedMatrix:
-    """One rank's part in a stop. `by_rank` lists each rank's shards of the matrix."""
+    """One rank's part in a stop. `by_rank` lists each rank's shards of the matrix.
+
+    It may list only some ranks, from `first_rank` on. Other such teams then run the same stop at
+    the same time, and all are told in how many `rounds` to borrow.
+    """
 
     def __init__(
         self,
@@ -43,8 +47,11 @@ class ShardedMatrix:
         rank: int,
         has_lam: bool,
         overwrites: bool,
+        first_rank: int = 0,
+        rounds: int = 0,
     ) -> None:
-        self._stop, self._own = stop, by_rank[rank]
+        rank -= first_rank
+        self._stop, self._own, self._first_rank = stop, by_rank[rank], first_rank
         rows = [[shard.row_strings for shard in shards] for shards in by_rank]
         self._bands = [sum(-(-len(strings) // LANES) for strings in own) for own in rows]
         every_shard = [strings for own in rows for strings in own]
@@ -60,6 +67,9 @@ class ShardedMatrix:
         height = LANES * sum(self._bands)
         self._scratch_doubles = thread_doubles(max(height, stop.width))
         self._share = columns_a_round(height, stop.width, len(by_rank))
+        if rounds:
+            self._share = LANES * -(-stop.width // (LANES * len(by_rank) * rounds))
+        self._rounds = rounds or -(-stop.width // (len(by_rank) * self._share))
 
     def run(self, work: Workspace) -> None:
         """Run the stop. All ranks take part, also those that hold no row."""
@@ -84,18 +94,22 @@ class ShardedMatrix:
     ) -> None:
         """Run one trip by columns. `own_bands` has the address of each band of each slot."""
         ranks, share, width = len(self._bands), self._share, self._stop.width
-        firsts = np.arange(0, width + -width % (ranks * share), share).reshape(-1, ranks)
+        firsts = share * np.arange(self._rounds * ranks).reshape(-1, ranks)
+        first_rank, own = self._first_rank, work.rank - self._first_rank
         widths = np.clip(width - firsts, 0, share).tolist()
         doubles = [len(slots) * LANES * bands for bands in self._bands]
         transfers = [
-            Transfer.of(_sizes(row, doubles[work.rank]), _sizes(doubles, row[work.rank]))
+            Transfer.of(
+                _sizes(row, doubles[own], first_rank), _sizes(doubles, row[own], first_rank)
+            )
             for row in widths
         ]
 
         def copy(is_back: bool, memory: RoundMemory) -> None:
             by_width: dict[int, list[Ints]] = {}
             for peer, part in transfers[memory.number].lent.items():
-                count, first = widths[memory.number][peer], firsts[memory.number, peer]
+                member = peer - first_rank
+                count, first = widths[memory.number][member], firsts[memory.number, member]
                 ends = np.stack([own_bands + LINE * first, _pieces(memory, part, count)])
                 by_width.setdefault(count, []).append(ends[::-1] if is_back else ends)
             for count, pieces in by_width.items():
@@ -103,7 +117,7 @@ class ShardedMatrix:
                 _run(work, mover, memory, np.hstack(pieces), count)
 
         def compute(memory: RoundMemory) -> None:
-            if count := widths[memory.number][work.rank]:
+            if count := widths[memory.number][own]:
                 items = np.zeros((2, sum(self._bands)), np.int64)
                 parts = transfers[memory.number].borrowed.values()
                 pieces = [_pieces(memory, part, count).reshape(len(slots), -1) for part in parts]
@@ -114,8 +128,8 @@ class ShardedMatrix:
         borrow(work, transfers, self._scratch_doubles, lend, compute, Results.IN_PLACE, take_back)
 
 
-def _sizes(by_peer: Sequence[int], factor: int) -> dict[int, int]:
-    return {peer: factor * size for peer, size in enumerate(by_peer) if factor * size}
+def _sizes(by_peer: Sequence[int], factor: int, first: int) -> dict[int, int]:
+    return {peer: factor * size for peer, size in enumerate(by_peer, first) if factor * size}
 
 
 def _pieces(memory: RoundMemory, part: slice, columns: int) -> Ints:
