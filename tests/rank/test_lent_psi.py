@@ -76,7 +76,7 @@ def test_values_are_right_and_keep_their_bits_on_any_ranks_and_in_any_memory(nam
         ("one stop", 16, True),
         ("one stop", 11, True),
         ("home is a stop", 4, False),
-        ("home is a stop", 20, True),
+        ("four stops travel", 24, True),
     ],
 )
 def test_two_vectors_are_enough_for_the_same_bits(name, ranks, is_spread):
