@@ -17,6 +17,7 @@ from qshard.cluster.admin import moving
 from qshard.cluster.client import Client
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.coordinator.election import Lease
+from qshard.cluster.etcd.witness import POSITION_FILE, recall
 from qshard.cluster.node.main import run_node
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.seats import SeatFinder
@@ -141,6 +142,18 @@ def test_a_node_refuses_a_store_that_has_gone_back_until_the_latest_copy_is_ther
     cluster.kill(0, 1)
     put_latest_back()
     cluster.start(0, 2)  # Node 1 has been a witness of the other copy.
+    assert cluster.client.status("a").step == 4
+
+
+def test_a_witness_of_the_older_copy_says_how_to_go_on_with_the_latest(cluster):
+    put_latest_back = rolled_back_by_a_step(cluster)
+    cluster.replace_all(1)
+    eventually(lambda: recall(Path(cluster.file.data_folder, "n1", POSITION_FILE)).generation)
+    cluster.kill(1)
+    put_latest_back()
+    cluster.launch(1)
+    word = eventually(lambda: logged(r"known to node n1.* takes nothing from this.* create (\S+)"))
+    Path(word[1]).touch()
     assert cluster.client.status("a").step == 4
 
 

@@ -71,7 +71,11 @@ class Witnesses:
         holder = "any member here" if cluster.members else "the ledger here"
         remedy = "Check each coordinator's --name, --data-folder and cluster file"
         if cluster.store:
-            holder, remedy = cluster.store.location, "Put the store's latest copy in its place"
+            holder = cluster.store.location
+            remedy = (
+                "Put the store's latest copy in its place. If it is there, they have seen an older "
+                "copy in use, and discarding takes nothing from this one"
+            )
         return (
             f"Nodes or clients have seen later entries than {holder} holds. Those steps are "
             f"known to {names}. {remedy}. "
