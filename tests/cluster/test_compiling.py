@@ -10,6 +10,7 @@ import pytest
 import qshard
 from qshard.cluster.node.prebuilt import TARGETS
 from qshard.kernels.registers import WIDE
+from qshard.numerics.code_files import read_code, write_code
 from tests.support import commands
 from tests.support.clusters import are_gone, descendant, logged, said, steps_in, train
 from tests.support.etcd import eventually
@@ -58,6 +59,23 @@ def test_a_built_cache_is_used_on_every_processor_of_its_instruction_set(tmp_pat
     for target in TARGETS:
         (root / f"prebuilt-{qshard.__version__}-{target}").touch()
     assert native != platform() == platform(**TARGETS["avx512" if WIDE else "avx2"])
+
+
+def test_a_built_cache_is_used_in_an_image_that_is_read_only(tmp_path):
+    built, writable = tmp_path / f"qshard/user-{os.geteuid()}", tmp_path / "writable"
+    writable.mkdir(0o700)
+    write_code(built, name := "sources/qshard.kernel.code", b"code")
+    for target in TARGETS:
+        (built / f"prebuilt-{qshard.__version__}-{target}").touch()
+    program = (
+        "import os, pathlib, sys; from qshard.cluster.node import prebuilt; "
+        "prebuilt.cache_root = lambda: pathlib.Path(sys.argv[1]); "  # Root can write anywhere.
+        "prebuilt.use_prebuilt(); print(os.environ.get('NUMBA_CPU_NAME'))"
+    )
+    environment = os.environ | {"XDG_CACHE_HOME": str(tmp_path), "NUMBA_CACHE_DIR": ""}
+    found = subprocess.check_output([sys.executable, "-c", program, writable], env=environment)
+    assert found.decode().strip() == TARGETS["avx512" if WIDE else "avx2"]["NUMBA_CPU_NAME"]
+    assert read_code(writable, name) == b"code"
 
 
 @pytest.mark.slow

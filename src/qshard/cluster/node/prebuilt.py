@@ -6,6 +6,7 @@ Kernels are otherwise compiled for the very processor at hand, whose cache serve
 import os
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from llvmlite import binding as llvm
@@ -15,6 +16,7 @@ from qshard import __version__
 from qshard.cluster.node.children import child_environment
 from qshard.errors import QshardError
 from qshard.numerics.cache import cache_root
+from qshard.numerics.code_files import read_code, write_code
 
 _AVX2 = "+avx,+avx2,+fma,+bmi,+bmi2,+popcnt"
 TARGETS = {
@@ -48,9 +50,23 @@ def use_prebuilt() -> None:
         for target, settings in TARGETS.items()
         if present.issuperset(settings["NUMBA_CPU_FEATURES"].split(","))
     )
-    if config.CPU_NAME is None and (target := next(fitting, "")) and _mark_of(target).exists():
-        os.environ.update(TARGETS[target])
-        config.reload_config()
+    if config.CPU_NAME is None and (target := next(fitting, "")):
+        with suppress(OSError, RuntimeError):  # There may be no home folder, or no room.
+            _copy_from_image(_mark_of(target))
+        if _mark_of(target).exists():
+            os.environ.update(TARGETS[target])
+            config.reload_config()
+
+
+def _copy_from_image(mark: Path) -> None:
+    """Copy a built cache that cannot be written, as in a container, to the folder in its place."""
+    caches = config.CACHE_DIR or os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"
+    built = Path(caches, "qshard", f"user-{os.geteuid()}")
+    if built != mark.parent and (built / mark.name).exists():
+        for name in (f"{path.parent.name}/{path.name}" for path in built.glob("*/*.code")):
+            if not (mark.parent / name).exists() and (code := read_code(built, name)):
+                write_code(mark.parent, name, code)
+        mark.touch()
 
 
 def _mark_of(target: str) -> Path:
