@@ -203,3 +203,11 @@ def test_points_with_the_same_integrals_keep_their_own_runs(tmp_path):
     before = qshard.sweep(states, **options)
     after = qshard.sweep(states[::-1], **options)
     assert [(row.run, row.state) for row in after[::-1]] == [(row.run, "done") for row in before]
+
+
+def test_a_curve_of_exact_states_has_a_column_for_each(tmp_path):
+    options = "--values", "2,4", "--solver", "exact", "--states", "2", "--format", "csv"
+    done = commands.qshard("sweep", "hubbard 2 u={}", *options, "--run", tmp_path)
+    rows = [*csv.DictReader(io.StringIO(done.stdout))]
+    found = [[float(row[name]) for name in ("energy", "energy_1")] for row in rows]
+    np.testing.assert_allclose(found, [[1 - 5**0.5, 0], [2 - 8**0.5, 0]], rtol=0, atol=1e-10)

@@ -27,7 +27,7 @@ from qshard.errors import InputError, QshardError
 from qshard.units import counted
 
 if TYPE_CHECKING:
-    from qshard.api.parameter_sweep import SweepPoint
+    from qshard.api.sweeping import SweepPoint
 
 _MOST_VALUES = 100_000
 
@@ -50,6 +50,13 @@ def sweep(
         list[Path] | None, Option(help="A start for --circuit. May be repeated.")
     ] = None,
     steps: Annotated[int | None, Option(help=STEPS_HELP, show_default="200")] = None,
+    solver: Annotated[
+        Literal["circuit", "exact"], Option(help="Whether each point is a solve or an exact.")
+    ] = "circuit",
+    states: Annotated[int | None, Option(help="How many of the lowest.", show_default="1")] = None,
+    optimize_orbitals: Annotated[
+        bool | None, Option("--optimize-orbitals", help="Relax the orbitals, as CASSCF does.")
+    ] = None,
     at_once: Annotated[
         int | None, Option(help="Runs at a time. By default, one a core, or 256 on a cluster.")
     ] = None,
@@ -67,6 +74,7 @@ def sweep(
     resources: ResourceOptions,
 ) -> None:
     """Train many geometries or starts side by side, and print one table. It resumes like solve."""
+    from qshard.api.parameter_sweep import Deferred
     from qshard.api.sweep_labels import labelled
     from qshard.formats.lattices import is_lattice
 
@@ -75,7 +83,7 @@ def sweep(
     texts = [source.molecule, *(more or ())]
     problems: dict[Any, Any] = labelled(texts if values is None else _filled(texts, values))
     if circuit is None:
-        problems = {name: replace(source, molecule=text).load() for name, text in problems.items()}
+        problems = {k: Deferred(replace(source, molecule=x).load) for k, x in problems.items()}
     elif source != MoleculeOptions(source.molecule):
         raise InputError("with --circuit the inputs are Hamiltonians, and take no molecule options")
     fields = ansatz.fields(None if circuit else tuning.seed)
@@ -87,6 +95,9 @@ def sweep(
                 circuit=circuit,
                 starts=params or starts,
                 steps=steps,
+                solver=solver,
+                states=states,
+                optimize_orbitals=optimize_orbitals,
                 spin_order=fields.pop("spin_order"),
                 ansatz=fields,
                 optimizer=tuning.fields(optimizer),
@@ -137,17 +148,27 @@ def _show(rows: list["SweepPoint"], style: str, on_lattice: bool) -> None:
         for row in rows:
             print_json(row)
     elif style == "csv":
-        print_csv([{k: v for k, v in asdict(row).items() if k != "params"} for row in rows])
+        print_csv([_columns(row) for row in rows])
     else:
         cells = [_cells(row, on_lattice) for row in rows]
-        columns = [name for name in cells[0] if any(each[name] for each in cells)]
-        print_table([columns, *([each[name] or "-" for name in columns] for each in cells)])
+        columns = [name for name in max(cells, key=len) if any(x.get(name) for x in cells)]
+        print_table([columns, *([each.get(name) or "-" for name in columns] for each in cells)])
+
+
+def _columns(row: "SweepPoint") -> dict[str, Any]:
+    """Leave out the arrays, and give each higher state's energy a column."""
+    arrays = "params", "energies", "nuclear_gradient"
+    return {k: v for k, v in asdict(row).items() if k not in arrays} | _higher(row)
+
+
+def _higher(row: "SweepPoint") -> dict[str, float]:
+    return {f"energy_{k}": energy for k, energy in enumerate(row.energies or ()) if k}
 
 
 def _cells(row: "SweepPoint", on_lattice: bool) -> dict[str, str]:
     unit = "1e-3" if on_lattice else "mHa"
-    energies = {"energy": row.energy, "reference": row.reference_energy, "exact": row.exact_energy}
-    energies["CCSD(T)"] = row.ccsd_t_energy
+    energies = {"energy": row.energy, **_higher(row), "reference": row.reference_energy}
+    energies |= {"exact": row.exact_energy, "CCSD(T)": row.ccsd_t_energy}
     errors = {f"error ({unit})": row.exact_energy, f"above CCSD(T) ({unit})": row.ccsd_t_energy}
     state = "stalled" if row.stalled else "not converged" if row.doubt else row.state
     return {
