@@ -118,3 +118,15 @@ busy machine (best of 3):
 
 The variance first cost 6 steps at 16 qubits, because it was a second problem and each switch restarts the
 ranks. It now shares one plan with the rest.
+
+## Circuits for hardware
+
+`to_qiskit` renumbers the spin orbitals and leaves out rotations that meet two filled or two empty ones. These are CZ gates and two-qubit depth, after Qiskit's level 3, for two random layers of LUCJ on 12 orbitals with 5+5 electrons.
+
+| Circuit | All to all | Heavy hex |
+| --- | --- | --- |
+| Interleaved | 2,028, depth 639 | 3,163, depth 998 |
+| Blocked | 804, depth 128 | 1,008, depth 230 |
+| ffsim's own | 766, depth 81 | 960, depth 126 |
+
+ffsim prepares the first determinant in fewer rotations, and lays the others like bricks where ours form a triangle. Matching it would mean decomposing each orbital rotation again, which was not built.

@@ -10,3 +10,5 @@
 
 Three things need the whole list: every input is read before any run starts, a point may own a run under another name, and private clusters do not know of each other's memory.
 Each process checks its share, and all wait for each other. If one has a bad input, a renamed run or over 24 qubits, or dies at any time, all are ended and the caller does the sweep alone. That path existed, raises the right error, and resumes whatever was committed. So errors need no way back from the processes.
+
+**Result.** 128 points of N2 (10,8) from the command line took 33 s, against 104 s in release 0.4.1, with the same energies. That is one pair of runs at a load of 50 on 32 cores. Processor time rose from 138 s to 309 s, since each of 32 processes starts a private cluster and plans its first point cold.

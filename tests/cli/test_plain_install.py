@@ -18,7 +18,7 @@ import importlib, pathlib, qshard
 root = pathlib.Path(qshard.__file__).parent
 for path in root.rglob("*.py"):
     parts = path.relative_to(root).with_suffix("").parts
-    if parts[0] != "adapters" and parts[-1] not in ("__main__", "s3"):
+    if parts[0] != "adapters" and parts[-1] not in ("__main__", "s3", "pyscf_densities"):
         importlib.import_module(".".join(["qshard", *parts]).removesuffix(".__init__"))
 """
 

@@ -35,6 +35,7 @@ from qshard.chemistry.states.survey import state_name
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
+from qshard.displays import show_briefly
 from qshard.errors import InputError
 from qshard.formats.fcidump import is_fcidump
 from qshard.formats.text import read_text
@@ -75,6 +76,8 @@ class ExactStates(ResultAtStep, frozen=True, eq=False):
 
     def __getitem__(self, state: int) -> RunState:
         return RunState(self.snapshot or self.run, range(len(self.energies))[state])
+
+    _repr_pretty_ = show_briefly
 
 
 @overload

@@ -18,6 +18,7 @@ from qshard.chemistry import Molecule, OrbitalBasis, SpinLattice
 from qshard.chemistry.states.survey import state_name
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
+from qshard.displays import show_briefly
 from qshard.errors import RefusedError
 from qshard.optimizers.scale import tolerance_scale
 from qshard.units import CHEMICAL_ACCURACY, several_of
@@ -79,6 +80,8 @@ class Solution(ResultAtStep, frozen=True, eq=False):
     def mo_coeff(self) -> Numbers | None:
         """The coefficients of the frozen orbitals and then of the active ones, as in PySCF."""
         return self.orbital_basis.mo_coeff if self.orbital_basis else None
+
+    _repr_pretty_ = show_briefly
 
 
 def analyses_of(

@@ -31,6 +31,7 @@ from qshard.cluster.client.cancellation import cancelled
 from qshard.cluster.client.leader import UnreachableError
 from qshard.cluster.client.trouble import in_haste
 from qshard.cluster.protocol.events import Committed, JobState, RunStatus
+from qshard.displays import show_briefly
 from qshard.errors import QshardError, RefusedError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
@@ -68,6 +69,8 @@ class SweepPoint(Struct, frozen=True, eq=False):
     """Of several `states`, or of exact ones, lowest first."""
     nuclear_gradient: Floats | None = None
     """With optimised orbitals."""
+
+    _repr_pretty_ = show_briefly
 
 
 class PointCall(NamedTuple):

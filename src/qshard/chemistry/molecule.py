@@ -17,6 +17,7 @@ from qshard.chemistry.energy_unit import energy_scale, energy_unit
 from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons, turned_irrep
 from qshard.chemistry.surroundings import AllOrbitals, LostInPickling, Surroundings
+from qshard.displays import show_briefly
 from qshard.errors import InputError
 from qshard.model.numbers import number_array, real_number, whole_numbers, whole_pair
 from qshard.model.pauli import MAX_QUBITS
@@ -242,6 +243,8 @@ class Molecule(Struct, frozen=True, eq=False):
             if not (molecule.occupied and group.irrep_of(*molecule.occupied) == number % 10):
                 molecule = structs.replace(molecule, occupied=None)
         return structs.replace(molecule, target=target)
+
+    _repr_pretty_ = show_briefly
 
 
 @dataclass(frozen=True, repr=False)

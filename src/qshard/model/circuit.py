@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from msgspec.structs import astuple, replace
 
 from qshard.arrays import Complexes
+from qshard.displays import show_briefly
 from qshard.model.expression import Angle
 from qshard.model.readout import Readout, checked_readout
 from qshard.model.spin_order import SpinOrder, agreed_order, checked_order
@@ -128,3 +129,5 @@ class Circuit(Struct, dict=True):
 
     def __copy__(self) -> "Circuit":
         return self.with_spin_order(self.spin_order)
+
+    _repr_pretty_ = show_briefly

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 from numpy.typing import ArrayLike
 
 from qshard.arrays import Floats, Ints
+from qshard.displays import show_briefly
 from qshard.errors import InputError
 from qshard.model.numbers import complex_number, number_array
 
@@ -161,6 +162,8 @@ class PauliSum(Struct, frozen=True, eq=False):
         commuting = turns % 2 == 0
         products = values[:, None] * values * (1 - (turns & 2))
         return PauliSum.from_masks(product_x[commuting], product_z[commuting], products[commuting])
+
+    _repr_pretty_ = show_briefly
 
 
 def string_masks(string: str) -> tuple[int, int]:

@@ -8,6 +8,7 @@ from msgspec import Struct
 from qshard.arrays import Floats
 from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
 from qshard.chemistry.occupation import reference_occupation, reference_qubits
+from qshard.displays import show_briefly
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Expression, parameter, substitute
 from qshard.model.gates import GATES, IMAGINARY
@@ -22,6 +23,8 @@ class Ansatz(Struct, frozen=True, eq=False):
     def with_spin_order(self, order: SpinOrder) -> "Ansatz":
         """Return the same ansatz, with a circuit that carries this spin order."""
         return Ansatz(self.circuit.with_spin_order(order), self.params)
+
+    _repr_pretty_ = show_briefly
 
 
 class AnsatzBuilder:

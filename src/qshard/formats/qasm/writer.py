@@ -33,7 +33,7 @@ def write_qasm(circuit: Circuit) -> str:
     lines = ["OPENQASM 3.0;", 'include "stdgates.inc";', *order_comment("//", circuit.spin_order)]
     lines += [f"input float[64] {name};" for name in names]
     lines.append(f"qubit[{circuit.qubits}] q;")
-    lines += [_statement(part, names) for gate in circuit.gates for part in _standard_gates(gate)]
+    lines += [_statement(part, names) for gate in circuit.gates for part in standard_gates(gate)]
     if (readout := circuit.readout) and changes_samples(readout, circuit.qubits):
         bits = _identifiers([*names, "c"])[-1]
         lines.append(f"bit[{len(readout)}] {bits};")
@@ -76,8 +76,8 @@ def _text(angle: Angle, names: list[str], bare: bool = False) -> str:
     return text if bare else f"({text})"
 
 
-def _standard_gates(gate: Gate) -> Iterator[Gate]:
-    """Tools disagree on the phase of a controlled `U`, so that is never written."""
+def standard_gates(gate: Gate) -> Iterator[Gate]:
+    """Write a gate as those of stdgates.inc, but no controlled `U`: tools disagree on its phase."""
     if gate.name in _STANDARD and not (gate.name == "U" and gate.controls):
         yield gate
         return
@@ -92,7 +92,7 @@ def _standard_gates(gate: Gate) -> Iterator[Gate]:
             yield from _one_qubit_unitary(part)
         else:
             for factor in two_level_factors(part):
-                yield from _standard_gates(factor)
+                yield from standard_gates(factor)
 
 
 def _phase(angle: Angle, controls: tuple[tuple[int, int], ...]) -> list[Gate]:
@@ -126,4 +126,4 @@ def _one_qubit_unitary(gate: Gate) -> list[Gate]:
     cos, _, sin, _ = (math.sqrt(z.real * z.real + z.imag * z.imag) for z in entries)
     last = d - c if cos >= sin else b + math.pi - a
     turn = Gate("U", gate.qubits, (2 * atan2(sin, cos), c - a, last), gate.controls)
-    return [*_standard_gates(turn), *_phase(a, gate.controls)]
+    return [*standard_gates(turn), *_phase(a, gate.controls)]
