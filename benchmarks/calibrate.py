@@ -1,9 +1,10 @@
 """Fit the rates by which `qshard plan` predicts compute time: python -m benchmarks.calibrate FOLDER
 
 It takes the processor time of every pass of real shards, several at once with `--threads` each,
-so that all cores are busy. It prints each shard's seconds and the fitted `NANOSECONDS`, which
-`--write` puts in `placement/rates.py`. `--check` times whole steps of other problems, and only
-compares them with the forecast. FOLDER keeps the workloads and plans. A shard needs up to 10 GiB.
+so that all cores are busy. A full vector's gates give this machine's core speed. It prints that,
+each shard's seconds and the reference core's `NANOSECONDS`, which `--write` puts in
+`placement/rates.py`. `--check` times whole steps of other problems, and only compares them with
+the forecast. FOLDER keeps the workloads and plans. A shard needs up to 10 GiB.
 """
 
 import argparse
@@ -37,7 +38,7 @@ FITTED = [
     ("scramble-36", 512),
     ("hubs-28", 1),
     ("uccsd-32", 1),
-    ("uccsd-38-water", 1),
+    ("uccsd-32-cr2", 1),
     ("chain-30", 1),
     ("probe-26", 1),
 ]
@@ -93,6 +94,10 @@ def main() -> None:
     with _pool(max(1, cores // options.threads)) as pool:
         counts = [ranks for _, ranks in FITTED]
         steps = list(pool.map(partial(_time_shard, options.threads), plans, counts))
+    dense = [each for step in steps for each in step if each.counts["gate trips"]]
+    speed = sum(each.forecast_s() for each in dense) / sum(each.core_s for each in dense)
+    print(f"core speed {speed:.2f}")
+    steps = [[each._replace(core_s=speed * each.core_s) for each in step] for step in steps]
     fitted = fit(steps)
     for (name, _), step in zip(FITTED, steps, strict=True):
         refitted = sum(each.forecast_s(fitted) for each in step)

@@ -11,17 +11,20 @@ import argparse
 import json
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
+from itertools import groupby
 from pathlib import Path
 from time import perf_counter, process_time
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.rank_memory import MIB, peak_bytes
 from benchmarks.recipe import Recipe
 from qshard import codec
 from qshard.arithmetic.gate_passes import TilePass
-from qshard.arithmetic.plan import Plan
+from qshard.arithmetic.plan import Phase, Plan
+from qshard.arithmetic.sector_gates import SectorStripPass
 from qshard.compiler.planner import make_plan
 from qshard.forecast.memory import MACHINE_BYTES, Memory
 from qshard.formats import read_circuit, read_hamiltonian
@@ -149,9 +152,18 @@ class LoneRank:
     def _one_by_one(self, name: str) -> Iterator[Action]:
         for action in self._phases[name].actions:
             if isinstance(action, PassRange):
-                yield from single_passes(action, self.plan.phases[name])
+                yield from _as_called(action, self.plan.phases[name])
             elif not isinstance(action, Remap):
                 yield action
+
+
+def _as_called(run: PassRange, phase: Phase) -> Iterator[PassRange]:
+    """Yield single passes, but strips together, since each call sorts and restores them."""
+    for kind, group in groupby(
+        single_passes(run, phase), lambda one: type(phase.passes[one.start])
+    ):
+        own = list(group)
+        yield from [replace(own[0], stop=own[-1].stop)] if kind is SectorStripPass else own
 
 
 def _busiest_first_index(each: Pass, layout: Layout, shard_bits: int) -> int:
