@@ -86,6 +86,7 @@ nav:
       - internals/schedule.md
       - internals/lending.md
       - internals/kept-states.md
+      - internals/rounding.md
       - internals/exchange.md
       - internals/protocol.md
       - internals/jobs.md

@@ -63,6 +63,7 @@ RESOURCES = {
     "storage": ["full"],
     "priority": [3],
     "spare_memory_gib": [0.5],
+    "rounding": ["grid"],
 }
 OPTIMIZER = {
     "name": "sgd",
@@ -125,7 +126,8 @@ COMMANDS = {
         {"system": MOLECULE},
         OF_RUNS
         | {"system": SYSTEMS, "states": [2], "electrons": [(1, 1)], "spin_order": ["blocked"]}
-        | {"tolerance": [1e-3], "vectors": [2], "detach": [True]},
+        | {"tolerance": [1e-3], "vectors": [2], "detach": [True]}
+        | {"optimize_orbitals": [True], "weights": [[1]]},
     ),
     "simulate": (
         {"circuit": CIRCUIT, "params": PARAMS, "amplitudes": [3, 12], "shots": 50, "seed": 0},
@@ -138,7 +140,8 @@ COMMANDS = {
         OF_TRAININGS
         | {"problems": [[each] for each in SYSTEMS] + [[each, MOLECULE] for each in SYSTEMS[-9:]]}
         | {"circuit": [CIRCUIT], "starts": [2], "ansatz": one_by_one(ANSATZ), "exact": [True]}
-        | {"spin_order": ["blocked"], "at_once": [1], "on_point": [lambda _: None]},
+        | {"spin_order": ["blocked"], "at_once": [1], "on_point": [lambda _: None]}
+        | {"solver": ["exact"], "states": [2], "optimize_orbitals": [True]},
     ),
 }
 
@@ -200,7 +203,7 @@ def test_every_input_and_option_has_a_case():
 
 def test_every_field_of_a_problem_is_compared_or_cannot_differ():
     compared = "circuit hamiltonian notes orbital_space space search count conserved penalty"
-    compared += " tolerances loss evolution"
+    compared += " tolerances loss evolution weights"
     derived = "adaptation starts unit diagonal level known penalty_weight spin_squared"
     idle = "observables density_matrices bra is_transition orbitals is_warm measures_leaving"
     idle += " has_variance"

@@ -25,6 +25,7 @@ UNUSUAL = {
     "storage": "full",
     "priority": 7,
     "spare_memory_gib": 0.5,
+    "rounding": "grid",
 }
 
 
@@ -59,6 +60,7 @@ def test_each_option_is_reset_by_itself_and_leaves_the_others(problem, run, inte
     with qshard.Connection() as connection:
         qshard.train(*inputs, run=run, steps=1, save_state=5, cluster=connection, **UNUSUAL)
     defaults = {"spares": 0, "transport": "auto", "min_ranks": 1, "storage": "auto", "priority": 0}
+    defaults["rounding"] = "auto"
     chosen = dict.fromkeys(["threads", "layout", "spare_memory_gib", "ranks"], "auto")
     for name, value in (defaults | chosen).items():
         if interface == "python":
@@ -140,7 +142,7 @@ def test_a_saved_simulation_keeps_its_ranks(problem, run):
 def test_numpy_integers_count_as_whole_numbers(problem, run):
     inputs = problem.circuit, problem.hamiltonian, problem.params
     numbers = {name: np.array(value)[()] for name, value in UNUSUAL.items() if name != "transport"}
-    numbers["storage"] = "full"
+    numbers |= {"storage": "full", "rounding": "grid"}
     status = qshard.train(*inputs, run=run, steps=np.uint8(2), save_state=np.int32(1), **numbers)
     others = {"transport": "auto", "ranks_by_forecast": True}
     assert status.step == 2 and stored_goal(run)["options"] == UNUSUAL | others

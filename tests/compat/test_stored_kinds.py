@@ -53,6 +53,7 @@ SINCE_THE_LAST_RELEASE = """
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes
     SectorShearPass
+    Phase.roundings Plan.grid PlannedGrid Rounding StepRecord.rounding_bound
     RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even
     Plan.doubles_own_terms Plan.product ProductStart SpinFactor
     Screening.level Screening.takes_even

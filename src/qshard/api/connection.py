@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Self, TypeAlias, TypedDict, cast
 
 from qshard import codec
+from qshard.arithmetic.grid import RoundingChoice
 from qshard.cluster.client import Client, Session
 from qshard.cluster.client.trouble import as_part_of_work
 from qshard.cluster.protocol.calls import RunRef
@@ -99,6 +100,7 @@ class Resources(TypedDict, total=False):
     storage: Storage | None
     priority: int | None
     spare_memory_gib: float | Auto | None
+    rounding: RoundingChoice | None
 
 
 @contextmanager

@@ -49,6 +49,8 @@ class Evaluation(Cost, frozen=True, eq=False):
 
     energy: float
     gradient: Floats | None
+    rounding_bound: float
+    """The most that the plan's grid has changed the energy or a derivative. Without one it is 0."""
 
 
 class Simulation(Cost, frozen=True, eq=False):
@@ -93,10 +95,9 @@ def evaluate(
         problem, terms = with_loss(connection, options, problem, hamiltonian)
         request = Evaluate(values, flag(gradient, "gradient"), loss=terms)
         result = connection.session(problem, options).request(request)
-        assert result.outcome.energy is not None
-        return Evaluation(
-            result.outcome.energy, result.outcome.gradient, **cost_fields(result, began)
-        )
+        found, cost = result.outcome, cost_fields(result, began)
+        assert found.energy is not None
+        return Evaluation(found.energy, found.gradient, found.rounding_bound, **cost)
 
 
 def simulate(

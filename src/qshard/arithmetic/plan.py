@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.gate_passes import DropPass, GatePass
+from qshard.arithmetic.grid import PlannedGrid, Rounding
 from qshard.arithmetic.integrals import LastSingles
 from qshard.arithmetic.lent import LentPass, LentStop
 from qshard.arithmetic.marks import Mark
@@ -79,6 +80,8 @@ class Phase(Struct, frozen=True):
     """Whether an operator adds to what lam holds, and ends in the layout that it starts from."""
     marks: tuple[Mark, ...] | UnsetType = field(name="marks", default=UNSET)
     """Where an adjoint sweep takes psi as the forward sweep had it, in the order of its passes."""
+    roundings: tuple[Rounding, ...] | UnsetType = field(name="roundings", default=UNSET)
+    """With a grid, in the order of its passes."""
 
     def vectors_before(self, index: int) -> int:
         """How many vectors hold data. An operator's first pass that applies terms creates lam."""
@@ -219,6 +222,8 @@ class Plan(Struct, frozen=True):
     """If lam is not simply H psi. H then repeats, and vectors hold data during forward sweeps."""
     evolution: PlannedEvolution | UnsetType = field(name="evolution", default=UNSET)
     """Its observables repeat too."""
+    grid: PlannedGrid | UnsetType = field(name="grid", default=UNSET)
+    """If its phases round psi and lam before they send them."""
 
     @property
     def other_circuits(self) -> tuple["Plan", ...]:
@@ -282,6 +287,11 @@ class Plan(Struct, frozen=True):
     def has_late_terms(self) -> bool:
         """Whether the adjoint sweep applies the terms of the Hamiltonian's last pass."""
         return "backward" in self.phases and bool(self.phases["backward"].stops)
+
+    @property
+    def first_with_whole_lam(self) -> int:
+        """The first of the adjoint's passes that come after any late terms."""
+        return self.phases["backward"].stops[0] if self.has_late_terms else 0
 
     @property
     def skips_terms(self) -> bool:

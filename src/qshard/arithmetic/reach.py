@@ -43,6 +43,15 @@ def reached_share(shape: Shape, conditions: Iterable[Condition]) -> float:
     return states / (sector.size << (len(others) + bool(fixed & shape.imaginary_mask)))
 
 
+def most_reached(shape: Shape, conditions: Iterable[Condition]) -> int:
+    """Bound the number of stored doubles that meet all conditions."""
+    conditions = list(conditions)
+    if not shape.sector:
+        return shape.stored_doubles >> len(Basis(mask for mask, _ in conditions).vectors)
+    fixed, ones, _ = fixed_by(conditions)
+    return _rest(shape.sector, fixed, ones).size << bool(shape.imaginary_mask & ~fixed)
+
+
 def stored_parities(shape: Shape) -> list[int]:
     """Those that are the same for all stored amplitudes."""
     return [*count_parities(sector), *label_parities(sector)] if (sector := shape.sector) else []

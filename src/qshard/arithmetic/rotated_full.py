@@ -80,6 +80,10 @@ class MatrixPass(OperatorPass, frozen=True, kw_only=True):
         return True
 
     @property
+    def ends_in_another_basis(self) -> bool:
+        return True
+
+    @property
     def uses_lam(self) -> bool:
         return not self.precedes_lam
 
@@ -101,6 +105,10 @@ class BandPass(MatrixPass, frozen=True, kw_only=True, tag="BandPass"):
     @property
     def is_shuffled_early(self) -> bool:
         return self.sorts and bool(self.blocks)
+
+    @property
+    def ends_in_another_basis(self) -> bool:
+        return not self.unsorts
 
     @property
     def has_terms(self) -> bool:

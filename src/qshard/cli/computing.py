@@ -50,6 +50,10 @@ def evaluate(
         return
     slopes = [] if found.gradient is None else found.gradient.tolist()
     print_table([("energy", found.energy), *((f"gradient[{k}]", v) for k, v in enumerate(slopes))])
+    if found.rounding_bound:
+        say(
+            f"Rounding to a grid has changed none of these by more than {found.rounding_bound:.2g}."
+        )
     _say_cost(found)
 
 

@@ -80,6 +80,13 @@ StorageOption: TypeAlias = Annotated[
         show_default="auto",
     ),
 ]
+RoundingOption: TypeAlias = Annotated[
+    Literal["auto", "grid", "none"] | None,
+    _resource(
+        "Round amplitudes to a grid, within 2.5e-11, so that fewer bits travel.",
+        show_default="auto",
+    ),
+]
 
 
 @dataclass
@@ -108,6 +115,7 @@ class ResourceOptions:
     ] = None
     layout: LayoutOption = None
     storage: StorageOption = None
+    rounding: RoundingOption = None
     spare_memory_gib: Annotated[
         str | None,
         _resource(

@@ -67,18 +67,20 @@ def update(
     weight: float = 1.0,
     slopes: Floats | float = 1.0,
     metric: Metric | None = None,
+    rounded: Floats | float = 0.0,
 ) -> Move:
     """The state after step `step` (from 1) found `energy` and `gradient` at `state.point`.
 
     The number of `vectors` and `scalars` may change between steps, but is the same on every rank.
-    `weight` is the sum of the sizes of the Hamiltonian's terms. See `without_noise` for `slopes`.
+    `weight` is the sum of the sizes of the Hamiltonian's terms. See `without_noise` for `slopes`
+    and `rounded`.
     """
     last_energy, streak, *own = state.scalars
     gradient = measured = np.empty(0) if gradient is None else gradient
     if step == 1:
         state = replace(state, drops_noise=True)
     if state.drops_noise:
-        gradient = without_noise(gradient, weight, slopes, settings.gradient_tolerance)
+        gradient = without_noise(gradient, weight, slopes, settings.gradient_tolerance, rounded)
     start = _verdict_on_start(settings, state, step, energy, gradient, weight, slopes, total)
     if start == "left":
         move_off = nudge(len(state.point), first_parameter, slopes, total)

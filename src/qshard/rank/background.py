@@ -46,8 +46,13 @@ class BackgroundPasses:
         self._last_piece, ends = piece, [futures.Future[None]() for _ in piece.values]
         for value, end in zip(piece.values, ends, strict=True):
             part = Slice(piece.fixed, value)
-            rounds = partial(self._send_rounds, part)
-            own = partial(replace, team=self._team, exchange_buffers=exchange, defer_rounds=rounds)
+            own = partial(
+                replace,
+                team=self._team,
+                exchange_buffers=exchange,
+                defer_rounds=partial(self._send_rounds, part),
+                afterwards=partial(self._after, part),
+            )
             calls: list[_Call] = [
                 partial(sweep.run, own(work), slice(number, number + 1), part)
                 for number, work in works.items()

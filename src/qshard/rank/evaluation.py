@@ -7,6 +7,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from qshard.arithmetic.grid_steps import NO_GRID, GridSteps
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats, Ints
 from qshard.compiler.halving import NO_VARIANCE
@@ -32,6 +33,7 @@ from qshard.rank.last_singles import (
 from qshard.rank.measuring import measuring
 from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import Images, square_outside
+from qshard.rank.rounding import centre_lam
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 
@@ -50,6 +52,8 @@ class CheckedEvaluation:
     gradient: Floats | None = None
     """For this rank's block of parameters."""
     discrepancies: tuple[Discrepancy, ...] = ()
+    steps: GridSteps = NO_GRID
+    """Those of its grids, with the bound on what they have changed."""
 
 
 def total(state: LocalState, rows: Ints) -> Ints:
@@ -77,7 +81,7 @@ def evaluate_energy(
         )
     expectation = to_float(total(state, state.work.energy_sum))
     energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
-    return state.keep("results", CheckedEvaluation(energy))
+    return state.keep("results", CheckedEvaluation(energy, steps=state.work.steps))
 
 
 def _change_basis(state: LocalState, prepared: Digest) -> Digest:
@@ -137,7 +141,13 @@ def evaluate_gradient(
     if variance and plan.has_late_terms:
         rest = _run_through_late_terms(state)
         spread = _variance(state, norm, outside, factor)
-    found = gradient_from_lam(state, norm, params, lam_before, rest, by_densities)
+    mean = 0.0
+    if work.steps.psi or work.steps.lam:
+        assert not variance, "a variance is measured with no grid"
+        rest = _run_through_late_terms(state) if plan.has_late_terms else rest
+        mean, square = _residual(state, norm, zero_sums(), _variance_factor(state))
+        centre_lam(state, mean, math.sqrt(square))
+    found = gradient_from_lam(state, norm, params, lam_before, rest, by_densities, mean)
     found = replace(found, variance=spread, discrepancies=found.discrepancies + of_images)
     return state.keep("energy and derivatives", found)
 
@@ -149,6 +159,7 @@ def gradient_from_lam(
     lam_before: Ints,
     rest: slice = slice(None),
     by_densities: float | None = None,
+    shift: float = 0.0,
 ) -> CheckedEvaluation:
     """Run the `rest` of the adjoint sweep, and return the derivatives of 2 Re <lam|psi> by psi.
 
@@ -157,7 +168,8 @@ def gradient_from_lam(
     The adjoint sweep undoes the circuit on both vectors. So psi must end as the initial state, and
     lam must keep its length and its overlap with psi. Anything else means damaged memory.
     What drop passes have zeroed on the way counts as if it were still there, and what late
-    terms have added as if it had been there from the start.
+    terms have added as if it had been there from the start. What grids have added does not count.
+    If `shift` times psi has been taken out of lam since, the checks put it back.
     """
     plan, work, checks = state.program.plan, state.work, state.program.checks
     assert work.lam is not None
@@ -166,17 +178,20 @@ def gradient_from_lam(
     overlap, *of_factors = arrive(state, lam_before[1])
     squares_after = work.dropped_squares + [state.moments(each)[1] for each in (work.psi, work.lam)]
     squares_after += of_factors
+    squares_after[1] -= work.rounded_squares[1]
     squares = lam_before[1], lam_before[1] + work.late_square, *squares_after
     rows = np.stack([work.energy_sum, work.lam_sum, overlap, lam_before[0], *squares])
     expectation, added, returned, held, early_square, square, psi_error, square_after = map(
         to_float, total(state, rows)
     )
+    square_after += shift * (2 * returned + shift * norm)
+    returned += shift * norm
     length = math.sqrt(abs(square))  # If late terms cancel the rest, it is noise of either sign.
     expect(plan, "its distance from the initial state after the adjoint", math.sqrt(psi_error), 0.0)
     discrepancies = (
         *state.keeper.check_discarded(),
         *checks.square("the adjoint", square_after, square, early_square),
-        *checks.overlap(returned, expectation, length),
+        *checks.overlap(returned, expectation, length, work.steps.error),
         *checks.sum(held, added, length),
         *(() if by_densities is None else checks.densities(by_densities, expectation, length)),
     )
@@ -185,6 +200,7 @@ def gradient_from_lam(
         energy=state.program.mean_of("hamiltonian", expectation, norm),
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,
+        steps=work.steps,
     )
     return state.keep("energy and derivatives", found)
 
@@ -199,7 +215,11 @@ def _run_through_late_terms(state: LocalState) -> slice:
 
 
 def _variance(state: LocalState, norm: float, outside: Ints, factor: float) -> float:
-    """Measure the squared length of H psi less its mean times psi, in which nothing cancels.
+    return state.keep("results", max(_residual(state, norm, outside, factor)[1] / norm, 0.0))
+
+
+def _residual(state: LocalState, norm: float, outside: Ints, factor: float) -> tuple[float, float]:
+    """Measure H's mean, and the squared length of H psi less that times psi. Nothing cancels in it.
 
     `outside` is this rank's share of what lam lacks. Both are taken times the square of `factor`,
     since squares in a tiny unit would fall below the exact sums.
@@ -209,7 +229,7 @@ def _variance(state: LocalState, norm: float, outside: Ints, factor: float) -> f
     mean = to_float(total(state, work.energy_sum.copy())) / norm
     state.scan(add_residual_squares, work.lam, work.psi, mean, factor, totals)
     square = to_float(total(state, outside + totals.sum(axis=0))) / factor**2
-    return state.keep("results", max(square / norm, 0.0))
+    return state.keep("results", (mean, square))
 
 
 def unstored_square(

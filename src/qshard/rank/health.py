@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from qshard.arithmetic.grid_steps import BUDGET
 from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.rotated import RotatedBasis
 from qshard.arithmetic.terms import Terms
@@ -52,8 +53,12 @@ Checked = TypeVar("Checked", bound=_Checked)
 
 
 def tolerance_of(plan: Plan) -> float:
-    """Return the least damage to psi that is sure to be told from rounding."""
-    return max(_LEAST_TOLERANCE, _TOLERANCE_PER_OPERATION * plan.operation_count)
+    """Return the most that a check lets pass, relative to its scale.
+
+    Rounding to a grid may move it by `BUDGET` either way, and so could hide that much damage.
+    """
+    promised = max(_LEAST_TOLERANCE, _TOLERANCE_PER_OPERATION * plan.operation_count)
+    return promised - BUDGET if plan.grid else promised
 
 
 def expect(
@@ -120,9 +125,12 @@ class HamiltonianChecks:
         what = "the sum of H psi outside the stored states"
         return expect(self._plan, what, held, added, self._spread * length, rounding)
 
-    def overlap(self, after: float, before: float, length: float) -> tuple[Discrepancy, ...]:
+    def overlap(
+        self, after: float, before: float, length: float, rounded: float = 0.0
+    ) -> tuple[Discrepancy, ...]:
+        """Grids may have `rounded` it by so much before lam's length was known."""
         what = "the overlap of psi and H psi after the adjoint"
-        return expect(self._plan, what, after, before, length, self._rounding)
+        return expect(self._plan, what, after, before, length, self._rounding + rounded)
 
     def densities(self, found: float, wanted: float, length: float) -> tuple[Discrepancy, ...]:
         """Compare the energy by the density matrices, whose products are rounded to a grid."""

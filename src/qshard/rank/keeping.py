@@ -30,8 +30,8 @@ from qshard.rank.row_order import reorder_rows
 from qshard.state.layout import Layout, Parities
 from qshard.state.ownership import Ownership
 from qshard.state.slices import Slice
-from qshard.sweeps.dropping import condition_keys
 from qshard.sweeps.kept import JournalMode, JournalUse, KeptValues, RowTable
+from qshard.sweeps.regions import condition_keys
 from qshard.sweeps.workspace import Workspace
 
 if TYPE_CHECKING:

@@ -79,7 +79,10 @@ class NormWatch:
 
     def _measure(self) -> list[float]:
         state, work = self._state, self._state.work
-        vectors = (vector for vector in (work.psi, work.lam) if vector is not None)
-        self._squares = [to_float(state.moments(vector)[1]) for vector in vectors]
+        self._squares = [
+            to_float(state.moments(vector)[1] - rounded)
+            for vector, rounded in zip((work.psi, work.lam), work.rounded_squares, strict=True)
+            if vector is not None
+        ]
         self._lost = work.dropped_squares.tobytes() + work.late_square.tobytes()
         return self._squares

@@ -1,8 +1,8 @@
 """A placed plan with its tables. It is built once on a machine and shared by forked ranks."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
-from itertools import accumulate, chain
+from itertools import accumulate, chain, pairwise
 from typing import Any
 
 import numpy as np
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.arithmetic.angle_combinations import AngleCombinations
 from qshard.arithmetic.drift import DriftCheck
+from qshard.arithmetic.grid_steps import StepRule
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
@@ -25,6 +26,7 @@ from qshard.sweeps.binding import Binding
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.dispatch import bind
 from qshard.sweeps.excursions import SweepWithExcursions
+from qshard.sweeps.rounding import RoundedSweep
 from qshard.sweeps.sector.product import ProductSweep
 from qshard.sweeps.workspace import Sweep
 
@@ -46,6 +48,7 @@ class Program:
         others = plan.other_circuits
         self.target_tapes = finished.build_twice(_WHAT, lambda: [*map(_tapes_of, others)])
         self.checks = HamiltonianChecks(plan)
+        self.step_rule = finished.build_twice(_WHAT, lambda: StepRule(plan) if plan.grid else None)
         self.operator_weights = {
             name: weight_of(phase.passes) or 1.0
             for name, phase in plan.phases.items()
@@ -104,7 +107,7 @@ class Program:
 
         def chained(actions: Iterable[Action], ownership: Ownership) -> Sweep:
             runs = (action for action in actions if isinstance(action, PassRange))
-            return Chain(self._bind(phase, run, ownership) for run in runs)
+            return Chain(own for run in runs for own in self._bind_parts(phase, run, ownership))
 
         ownership = self.placement.ownership
         if not placed.excursions:
@@ -117,15 +120,32 @@ class Program:
             ownership.ranks * ownership.home << ownership.shard_bits,
         )
 
-    def _bind(self, phase: Phase, run: PassRange, ownership: Ownership) -> Sweep:
-        passes: Sequence[Any] = phase.passes[run.start : run.stop]
-        shape = self.plan.shape
+    def _bind_parts(self, phase: Phase, run: PassRange, ownership: Ownership) -> Iterator[Sweep]:
+        """Yield the run's sweeps. Each rounding ends one, and one inside a pass also begins it."""
+        own = [each for each in phase.roundings or () if run.start <= each.index < run.stop]
+        inside = {each.index for each in own if each.is_inside}
+        after = {each.index + 1: each for each in own if not each.is_inside}
+        layouts = dict(enumerate([run.layout, *_layouts_after(phase, run)], run.start))
+        bounds = {run.start, run.stop, *inside, *(each.index + 1 for each in own)}
+        for start, stop in pairwise(sorted(bounds)):
+            shape = self.plan.shape.oriented(phase.passes[start].transposed)
+            is_adjoint = phase.kind == "adjoint"
+            binding = Binding(
+                layouts[start], shape, ownership, is_adjoint, run.loan, start in inside
+            )
+            sweep = self._bind(phase, phase.passes[start:stop], binding)
+            if stop in after:
+                binding = binding._replace(layout=layouts[stop])
+                sweep = RoundedSweep(sweep, after[stop], binding, phase.kind)
+            yield sweep
+
+    def _bind(self, phase: Phase, passes: Sequence[Any], binding: Binding) -> Sweep:
+        ownership = binding.ownership
         if ownership.sector and phase.kind == "density" and not ownership.global_bits:
             assert len(passes) == len(phase.passes)
-            passes = for_one_shard(passes, self.plan.qubits // 2, shape)
-        shape = shape.oriented(passes[0].transposed)
-        is_adjoint = phase.kind == "adjoint"
-        return bind(passes, Binding(run.layout, shape, ownership, is_adjoint, run.loan))
+            passes = for_one_shard(passes, self.plan.qubits // 2, self.plan.shape)
+            binding = binding._replace(shape=self.plan.shape.oriented(passes[0].transposed))
+        return bind(passes, binding)
 
 
 def _tapes_of(plan: Plan) -> tuple[AngleTape, AngleCombinations, AngleTape, DriftCheck | None]:

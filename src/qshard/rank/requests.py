@@ -204,6 +204,8 @@ class Outcome(Struct, frozen=True):
     """Those of the last accepted step, if they relax."""
     products: Floats | None = None
     """For each direction, its product with the metric's real part and with the imaginary one."""
+    rounding_bound: float = 0.0
+    """The most that the plan's grid has changed an amplitude, the energy or a derivative."""
 
     def after(self, move: "Move") -> "Outcome":
         """Add the optimizer's verdict on the evaluated point."""

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qshard import codec
+from qshard.arithmetic.grid_steps import NO_GRID
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError, InputError
@@ -44,6 +45,7 @@ from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
 from qshard.rank.refilling import Refill
+from qshard.rank.rounding import first_steps
 from qshard.rank.stopwatch import Stopwatch
 from qshard.rank.tour_densities import TourTables
 from qshard.state.layout import Layout, bits_of
@@ -204,12 +206,15 @@ class LocalState:
         self._seals = [Seal("angles", (self.work.angles, self._phase))]
         self.work.lam = self._vectors[1] if with_lam else None
 
-    def begin(self, params: Floats, with_lam: bool = False) -> None:
-        """Take a new point. The amplitudes stay as they are."""
+    def begin(self, params: Floats, with_lam: bool = False, rounds: bool = True) -> None:
+        """Take a new point. The amplitudes stay as they are. A grid is used if it `rounds`."""
         angles, phase = self.program.tape.values(params), self.program.global_phase.values(params)
         if fault_point("defect.angle"):
             angles += INJECTED_DAMAGE
         self.take_angles(angles, phase, with_lam)
+        self.work.steps = (
+            first_steps(self, params) if rounds and self.program.plan.grid else NO_GRID
+        )
         if last := self.program.plan.last_singles:
             self.take_integrals(
                 lambda: turned(last.integrals, SinglesRotation(last, self.work.angles).matrices)
@@ -255,7 +260,7 @@ class LocalState:
         """They need not be those of any point."""
         self.point = self.program.combinations.after(angles), phase, with_lam
         work = self.work
-        squares = work.dropped_squares, work.late_square, work.partings
+        squares = work.dropped_squares, work.late_square, work.rounded_squares, work.partings
         for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.density_sums, *squares:
             sums[...] = 0
 

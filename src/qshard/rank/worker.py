@@ -75,6 +75,7 @@ from qshard.rank.requests import (
     loss_of,
     points_of,
 )
+from qshard.rank.rounding import own_errors
 from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.screening import (
     Screened,
@@ -386,14 +387,15 @@ class Worker:
         else:
             gradient, weight = found.gradient, self._loss.weight
             slopes = 1.0 if gradient is None else own_slopes(self._state, point)
+            rounded = 0.0 if gradient is None else own_errors(self._state, point, found.steps)
             if gradient is not None and isinstance(request.first_gradient, np.ndarray):
                 finer = request.first_gradient[self._first_parameter : self._stop_parameter]
                 gradient, slopes = self._state.keep(
-                    "derivatives", refined(gradient, finer, weight, slopes)
+                    "derivatives", refined(gradient, finer, weight, slopes, rounded)
                 )
             seen = request.step, found.energy, gradient, self._first_parameter
             metric = Metric(partial(self._product, point), partial(self._state.keep, "directions"))
-            move = update(settings, block, *seen, summed, weight, slopes, metric)
+            move = update(settings, block, *seen, summed, weight, slopes, metric, rounded)
         self._keep(move.state)
         self._point = self._gather(move.state.point)
         return replace(outcome.after(move), orbitals=self._orbitals.conclude(move.accepted))
@@ -564,16 +566,16 @@ class Worker:
                 self._vectors[name] = self._shard_records(digest, request.save_as.get(name))
         return replace(outcome, layout=state.layout, phase=state.phase)
 
-    def _begin(self, params: Floats, with_lam: bool = False) -> None:
-        self._state.begin(params, with_lam)
+    def _begin(self, params: Floats, with_lam: bool = False, rounds: bool = True) -> None:
+        self._state.begin(params, with_lam, rounds)
         if (drift := self._state.program.drift) and not drift.holds_at([params]):
             raise InputError(
                 "the angles have grown so large or steep that the rounding errors which were "
                 "taken out would show. Go on with qshard resume --replan, which leaves them in"
             )
 
-    def _run_circuit(self, params: Floats, with_lam: bool) -> None:
-        self._begin(params, with_lam)
+    def _run_circuit(self, params: Floats, with_lam: bool, rounds: bool = True) -> None:
+        self._begin(params, with_lam, rounds)
         self._state.reset()
         self._state.run("forward")
 
@@ -606,7 +608,7 @@ class Worker:
         found, summed = mean_evaluation(self._state, parts), partial(total, self._state)
         if by_densities is not None:
             checks.densities(by_densities, found.energy, 1.0)
-        outcome = replace(outcomes[0], energy=found.energy)
+        outcome = replace(outcomes[0], energy=found.energy, rounding_bound=found.steps.bound)
         if found.gradient is not None:
             length = self._state.keep("results", length_of(found.gradient, summed))
             weighted = weighted_sum(found.gradient, length, self._first_parameter, summed)
@@ -621,7 +623,9 @@ class Worker:
         variance: bool,
         relax: Relax | None,
     ) -> tuple[Outcome, CheckedEvaluation]:
-        state, outcome = self._state, self._forward(params, gradient or variance, save_as)
+        prepare = partial(self._run_circuit, params, gradient or variance, rounds=not variance)
+        prepare()
+        state, outcome = self._state, self._record(save_as)
         if self._plan.loss:
             measure = partial(self._loss.evaluate, self._prepared, params if gradient else None)
             found = confirmed(measure, partial(self._run_circuit, params, True))
@@ -635,12 +639,12 @@ class Worker:
                     variance,
                     relax,
                 ),
-                partial(self._run_circuit, params, True),
+                prepare,
             )
         else:
             found = evaluate_energy(state, self._prepared, relax)
-        if variance and self._plan.doubles_own_terms:  # A step's H gives other last bits.
-            usual = self._measure_start(params, gradient, None, False, relax)[1]
+        if variance and (self._plan.doubles_own_terms or self._plan.grid):  # A step's bits differ.
+            outcome, usual = self._measure_start(params, gradient, None, False, relax)
             found = state.keep("results", dataclasses.replace(usual, variance=found.variance))
         return outcome, found
 

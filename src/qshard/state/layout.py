@@ -203,6 +203,11 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
         return False
 
     @property
+    def ends_in_another_basis(self) -> bool:
+        """Whether an operator's pass leaves psi turned or sorted, for a later one to undo."""
+        return False
+
+    @property
     def is_rotated(self) -> bool:
         """Whether an operator's pass applies its terms through rotated bases."""
         return self.turns_psi

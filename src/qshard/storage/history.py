@@ -37,6 +37,7 @@ class StepRecord(Struct, frozen=True, array_like=True):
     commit_seconds: float = 0.0
     """How long the commit before this one took. `Run.commit` fills it in."""
     unix_time: float = field(default_factory=time.time)
+    rounding_bound: float = 0.0
 
 
 class StoredEvent(Struct, frozen=True):

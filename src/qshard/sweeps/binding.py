@@ -18,6 +18,8 @@ class Binding(NamedTuple):
     ownership: Ownership
     is_adjoint: bool = False
     loan: Loan | None = None
+    rounds_inside: bool = False
+    """Whether its one pass rounds what it sends to the grids."""
 
     @property
     def shard_bits(self) -> int:

@@ -2,10 +2,12 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from operator import call
 from typing import Protocol
 
 import numpy as np
 
+from qshard.arithmetic.grid_steps import NO_GRID, GridSteps
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arrays import Floats, Ints
 from qshard.kernels.state.digest import add_checksum
@@ -127,6 +129,9 @@ class Workspace:
     """By position: the forward sweep's projections of psi, less those of a discarded psi."""
     late_square: Ints = field(default_factory=zero_sums)
     """An exact sum: what late terms have added to the squared length of lam."""
+    steps: GridSteps = NO_GRID
+    rounded_squares: Ints = field(default_factory=lambda: zero_sums(2))
+    """Exact sums of what the sweeps' roundings have added to the squares of psi, and of lam."""
     density_sums: Ints = field(default_factory=lambda: zero_sums(0))
     """Exact sums, one for each correlator of the density passes."""
     densities: DensityTotals | None = None
@@ -141,6 +146,8 @@ class Workspace:
     loans: Loans = field(default_factory=Loans)
     defer_rounds: Callable[..., None] | None = None
     """If given, a direct pass calls this in place of `borrow`. Its last round then ends later."""
+    afterwards: Callable[[Callable[[], None]], None] = call
+    """Makes a call once the slice's last pass has ended, which with `defer_rounds` is later."""
     journal: JournalUse | None = None
     """For a direct pass whose adjoint leaves psi alone."""
     has_psi: bool = True
@@ -155,6 +162,10 @@ class Workspace:
     """The checksums of the copies that operators have made, less those after their last use."""
     projections: Ints = field(default_factory=lambda: np.zeros(PROJECTIONS, np.int64))
     """Those of the copies of psi that were turned and turned back, less those of their sources."""
+
+    def steps_of(self, is_adjoint: bool) -> tuple[float, float]:
+        """Return the steps of psi's grid and of lam's. 0 stands for none."""
+        return self.steps.undone if is_adjoint else self.steps.psi, self.steps.lam
 
     def note_copy(self, values: Floats, sign: int) -> None:
         """With the sign 1 for each copy of the values, and -1 after a copy's last use."""

@@ -130,6 +130,7 @@ class PlanMaker:
         self, problem: Problem, options: JobOptions, is_for_run: bool, gradient: bool, strict: bool
     ) -> bytes:
         from qshard.compiler.planner import Planner, is_tiny
+        from qshard.compiler.rounding import as_chosen
         from qshard.compiler.space_planner import planner_for
         from qshard.forecast.sizing import plan_for_job
 
@@ -153,7 +154,8 @@ class PlanMaker:
                 problem, options.layout, gradient=gradient, storage=options.storage, strict=strict
             )
             advise = is_for_run or self._is_new_and_large(problem.circuit)
-            plan = codec.encode(plan_for_job(planner, machines, options.threads, advise=advise))
+            planned = plan_for_job(planner, machines, options.threads, advise=advise)
+            plan = codec.encode(as_chosen(planned, planner.problem, options.rounding))
             if key:
                 self._last = key, sizes() if sizes.cache_info().currsize else None, plan
         return plan

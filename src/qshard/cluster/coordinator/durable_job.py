@@ -341,6 +341,7 @@ class DurableJob(RunJob):
                 bytes_sent=reports.bytes_sent,
                 phase_seconds=reports.phase_seconds,
                 accepted=outcome.accepted,
+                rounding_bound=outcome.rounding_bound,
             )
         # Long work waits longer for the ledger than its usual timeout, so as not to be lost.
         is_long, before = group.work_s > self.context.ledger_s, self.entry

@@ -64,6 +64,8 @@ class Committed(Struct, frozen=True, tag=True):
     time: float
     """Of the commit, in seconds since 1970."""
     phase_seconds: dict[str, float]
+    rounding_bound: float = 0.0
+    """The most that the plan's grid has changed an amplitude, the energy or a derivative."""
 
 
 class Notice(Struct, frozen=True, tag=True):

@@ -8,6 +8,7 @@ from typing import Any, Literal, TypeAlias, get_args
 from msgspec import Struct, field
 from msgspec.structs import asdict, force_setattr, replace
 
+from qshard.arithmetic.grid import RoundingChoice
 from qshard.errors import InputError
 from qshard.state.sector import Storage
 
@@ -64,6 +65,9 @@ class JobOptions(Struct, frozen=True):
     """A job displaces runs of a lower one."""
     spare_memory_gib: float | None = field(name="spare_memory_gib", default=None)
     """Of each rank, as on separate machines. Used when a plan is made. None asks the machines."""
+    rounding: RoundingChoice = field(name="rounding", default="none")
+    """Used when a plan is made. "grid" rounds amplitudes before every exchange that it can, and
+    "auto" where that is forecast to shorten a step (journal/grid.md)."""
 
     @property
     def chooses_ranks(self) -> bool:
@@ -79,6 +83,7 @@ DEFAULTS = JobOptions(
     layout=None,
     storage="auto",
     ranks_by_forecast=True,
+    rounding="auto",
 )
 
 
@@ -94,6 +99,7 @@ class Options(Struct, frozen=True):
     storage: Storage | None = None
     priority: int | None = None
     spare_memory_gib: float | Auto | None = None
+    rounding: RoundingChoice | None = None
 
     def __post_init__(self) -> None:
         for name, least, most, words in (
@@ -115,6 +121,8 @@ class Options(Struct, frozen=True):
             force_setattr(self, "spare_memory_gib", float(spare))
         if self.transport not in (None, "auto", "tcp"):
             raise InputError(f"--transport is {self.transport!r}, but must be auto or tcp")
+        if self.rounding not in (None, *get_args(RoundingChoice)):
+            raise InputError(f"--rounding is {self.rounding!r}, but must be auto, grid or none")
         if self.storage not in (None, *get_args(Storage)):
             raise InputError(
                 f"--storage is {self.storage!r}, but must be auto, full, sector, irrep or half"

@@ -223,6 +223,7 @@ def committed_of(record: history.StepRecord) -> Committed:
         accepted=record.accepted,
         time=record.unix_time,
         phase_seconds=record.phase_seconds,
+        rounding_bound=record.rounding_bound,
     )
 
 

@@ -33,6 +33,7 @@ from qshard.sweeps.binding import Binding
 from qshard.sweeps.lending.pieces import RoundTables, round_tables
 from qshard.sweeps.rotated.borrowed import ShardedMatrix
 from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix, sign_masks
+from qshard.sweeps.rounding import round_buffer
 from qshard.sweeps.workspace import ALL_PASSES, OpenRound, Workspace
 
 _SUMS = "energy_sum", "lam_sum", "copies", "projections"
@@ -116,6 +117,7 @@ class LentSweep:
         self._deal = deal(stored.stops, binding.layout, binding.ownership, self._loan)
         stops = zip(stored.stops, self._deal.stops, strict=True)
         self._stops = [_BoundStop(stop, blocks, binding.layout) for stop, blocks in stops]
+        self._rounds_results = binding.rounds_inside
         self._tables = sealed_cache()(self._make_tables)
         self.scratch_doubles = max(stop.scratch_doubles for stop in self._stops)
 
@@ -189,6 +191,8 @@ class LentSweep:
                 self._stops[dealt.stop].compute(borrowing, start, block)
         borrowing.note_copy(borrowing.psi[used], -1)
         if borrowing.lam is not None:
+            step = borrowing.steps.lam * self._rounds_results
+            borrowing.lam_sum += round_buffer(borrowing, borrowing.lam[used], step)
             memory_fault_point("memory.lent", borrowing.lam[used], vector="lam")
 
     def _exchange(

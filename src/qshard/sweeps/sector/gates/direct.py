@@ -5,6 +5,7 @@ one matrix, either kind is a *half*: some rows times some columns. Two paired ha
 and list their partners in the same order. Their owners pack them, swap them, and each rotates its
 own. A pair of halves on one rank takes the same steps without the swap, and so gets the same bits.
 With labels, each row of a half has those of its columns that the row holds.
+With a grid, the packed copies are rounded to it, and the amplitudes themselves are not.
 A pass at a mark also writes or reads a journal, as `Workspace.journal` says.
 """
 
@@ -44,6 +45,7 @@ from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of, labels_of, strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.factors import RotationFactors
+from qshard.sweeps.rounding import round_buffer
 from qshard.sweeps.sector.borrowing import RoundMemory, Transfer, borrow
 from qshard.sweeps.sector.gates.journal import JournalPlaces
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
@@ -112,6 +114,9 @@ class DirectSweep:
         transfers = [_transfer(own, len(sent)) for own in rounds]
         places = _journal_places(self, work.rank, reached) if journal else {}
         checksum = work.copies if self._binding.is_adjoint else work.checksum
+        steps = work.steps_of(self._binding.is_adjoint) if self._binding.rounds_inside else (0, 0)
+        # `rotate_half` sets each copy against its source, so many times.
+        times = 1 if self._binding.is_adjoint else -2
         sums = zero_sums(work.team.size, 2).reshape(-1, 2 * LIMBS)  # a cache line apart
 
         def packed(
@@ -125,9 +130,10 @@ class DirectSweep:
 
         def lend(memory: RoundMemory) -> None:
             for half, room in packed(memory, lambda half: half.name):
-                for vector, target in zip(sent, room, strict=True):
+                for vector, target, step in zip(sent, room, steps, strict=False):
                     arguments = vector, half.rows, half.columns, target
                     work.team.run(pack_half, *arguments, threads=half.threads)
+                    round_buffer(work, target, step, times, checksum)
                 if mode == "undo" and not journal:
                     work.note_copy(room[0], 1)
 

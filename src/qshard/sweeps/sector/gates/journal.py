@@ -15,8 +15,8 @@ from qshard.kernels.state.keeping import NOWHERE
 from qshard.state.layout import Layout, Parities
 from qshard.state.shard_format import Grid
 from qshard.state.strings import labels_of
-from qshard.sweeps.dropping import condition_keys
 from qshard.sweeps.kept import RowTable
+from qshard.sweeps.regions import condition_keys
 
 
 class JournalPlaces(NamedTuple):

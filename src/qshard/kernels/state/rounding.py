@@ -1,0 +1,97 @@
+"""Rounding values to whole multiples of a power of two, and taking psi's share out of lam."""
+
+from typing import Any
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.checksum import add_words, sum_of_words, word_of
+from qshard.kernels.state.sums import TICKET_DOUBLES
+from qshard.kernels.team import fetch_add, finish, take
+from qshard.kernels.vector import (
+    DOUBLES,
+    LANES,
+    call_llvm,
+    fma,
+    instruction,
+    lane_sum,
+    load,
+    splat,
+    store,
+    vector,
+)
+from qshard.numerics.exact import accumulate
+from qshard.numerics.jit import entry, inlined
+
+
+@instruction(vector, vector)
+def _nearest_whole(builder: Any, value: Any) -> Any:
+    return call_llvm(builder, "llvm.roundeven.v8f64", DOUBLES, value)
+
+
+@inlined
+def _round_run(values: Floats, step: float, keeps_checksum: bool) -> tuple[float, float, int]:
+    """Return what the values' sum, their squares and their checksum gain. No zero is negative."""
+    zero, whole = splat(0.0), len(values) & -LANES
+    plain = squares = written = read = zero
+    for index in range(0, whole, LANES):
+        old = load(values, index)
+        new = fma(_nearest_whole(old * splat(1 / step)), splat(step), zero)
+        store(values, index, new)
+        plain, squares = plain + (new - old), fma(new - old, new + old, squares)
+        if keeps_checksum:
+            written, read = add_words(written, new), add_words(read, old)
+    total, square = lane_sum(plain), lane_sum(squares)
+    change: int = sum_of_words(written) - sum_of_words(read)
+    for index in range(whole, len(values)):
+        before = values[index]
+        values[index] = after = np.rint(before * (1 / step)) * step + 0.0
+        total, square = total + (after - before), square + (after - before) * (after + before)
+        change += word_of(after) - word_of(before)
+    return total, square, change
+
+
+@entry("void(i8[::1], i8, f8[::1], i8[::1], i8, i8[:, ::1], f8, i8[:, :, ::1], i8, i8[::1])")
+def round_rows(
+    tickets: Ints,
+    thread: int,
+    values: Floats,
+    starts: Ints,
+    rows_a_ticket: int,
+    runs: Ints,
+    step: float,
+    gains: Ints,
+    times: int,
+    checksum: Ints,
+) -> None:
+    """Round the `runs` of columns in the rows at `starts`, as far as `values` goes.
+
+    `gains[thread]` gets what their sum and their squares gain, and `checksum` its own gain so many
+    `times`.
+    """
+    while True:
+        first = take(tickets) * rows_a_ticket
+        if first >= len(starts):
+            return
+        total, square, change = 0.0, 0.0, 0
+        for start in starts[first : first + rows_a_ticket]:
+            for run in range(len(runs)):
+                own = values[start + runs[run, 0] : start + runs[run, 1]]
+                gained = _round_run(own, step, True) if times else _round_run(own, step, False)
+                total, square, change = total + gained[0], square + gained[1], change + gained[2]
+        accumulate(gains[thread, 0], total)
+        accumulate(gains[thread, 1], square)
+        fetch_add(checksum, 0, times * change)
+        finish(tickets)
+
+
+@entry("void(i8[::1], i8, f8[::1], f8[::1], f8)")
+def subtract_multiple(tickets: Ints, thread: int, lam: Floats, psi: Floats, mean: float) -> None:
+    """Leave in lam the very values whose squares `add_residual_squares` adds up."""
+    while True:
+        start = take(tickets) * TICKET_DOUBLES
+        if start >= len(lam):
+            return
+        for index in range(start, min(start + TICKET_DOUBLES, len(lam)), LANES):
+            store(lam, index, fma(splat(-mean), load(psi, index), load(lam, index)) + splat(0.0))
+        finish(tickets)
