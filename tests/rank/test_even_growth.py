@@ -9,7 +9,7 @@ from msgspec.structs import replace
 import qshard
 from qshard import codec
 from qshard.api.pools import with_pool
-from qshard.chemistry import jordan_wigner
+from qshard.chemistry import jordan_wigner, penalty_operator
 from qshard.chemistry.pools import build_pool
 from qshard.compiler.planner import grown_plan, make_plan
 from qshard.compiler.recent import recent_results
@@ -29,12 +29,13 @@ LBFGS, LEVEL = OptimizerSettings("lbfgs"), 0b111111
 
 
 @cache
-def start(orbitals=7):
+def start(spin_penalty=0.0, orbitals=7):
     molecule = random_molecule(np.random.default_rng(0), orbitals, (3, 3))
     builder = qshard.CircuitBuilder(2 * orbitals)
     for qubit in range(6):
         builder.x(qubit)
-    problem = Problem(builder.build(), 0.1 * jordan_wigner(molecule))
+    operator = 0.1 * jordan_wigner(molecule) + penalty_operator(molecule, spin_squared=spin_penalty)
+    problem = Problem(builder.build(), operator)
     return with_pool(problem, build_pool("fermionic", molecule), None, LBFGS)
 
 
@@ -95,27 +96,27 @@ def test_an_odd_double_is_taken_only_if_the_others_promise_far_less():
 
 
 @cache
-def planned(*added):
+def planned(spin_penalty, *added):
     """Return the plans with and without even storage after two rounds, and a request to grow."""
-    _, singles, doubles, _ = pool()
+    (_, singles, doubles, _), problem = pool(), start(spin_penalty)
     chosen, layers = chosen_in_rounds([*singles[::2], *doubles[::3]], [*doubles[1::9], *added])
     with pytest.MonkeyPatch.context() as patch:
         force_rotated_sectors(patch)
         recent_results.cache_clear()
-        even, whole = (make_plan(start(), 2, storage=storage) for storage in ("even", "sector"))
+        even, whole = (make_plan(problem, 2, storage=storage) for storage in ("even", "sector"))
         first = len(singles[::2]) + len(doubles[::3])
-        even = grown_plan(even, start(), chosen[:first], chosen_in_rounds(chosen[:first])[1])
+        even = grown_plan(even, problem, chosen[:first], chosen_in_rounds(chosen[:first])[1])
         assert even.shape.is_even
-        plans = [grown_plan(plan, start(), chosen, layers) for plan in (even, whole)]
+        plans = [grown_plan(plan, problem, chosen, layers) for plan in (even, whole)]
         recent_results.cache_clear()
     params = np.random.default_rng(0).normal(0, 0.2, len(chosen))
     state = initial_state(LBFGS, params)
-    return plans, Grow(params, codec.encode(start()), chosen, LBFGS, state, layers=layers)
+    return plans, Grow(params, codec.encode(problem), chosen, LBFGS, state, layers=layers)
 
 
-@pytest.mark.parametrize("has_odd_double", [False, True])
-def test_a_round_has_the_gradient_and_the_pool_of_the_whole_circuit(has_odd_double):
-    plans, request = planned(*pool()[3][:1].tolist() * has_odd_double)
+@pytest.mark.parametrize(("has_odd_double", "spin_penalty"), [(False, 0), (True, 0), (False, 0.2)])
+def test_a_round_has_the_gradient_and_the_pool_of_the_whole_circuit(has_odd_double, spin_penalty):
+    plans, request = planned(spin_penalty, *pool()[3][:1].tolist() * has_odd_double)
     assert [plan.shape.is_even for plan in plans] == [not has_odd_double, False]
     found = []
     for plan in plans:

@@ -6,19 +6,24 @@ import numpy as np
 import pytest
 
 from qshard import codec
+from qshard.api.several_states import with_starts
 from qshard.chemistry import Molecule, jordan_wigner
+from qshard.chemistry.states.configurations import StartVectors
 from qshard.errors import CorruptionError
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
 from qshard.model import reference
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.model.starts import start_points
+from qshard.numerics.gf2 import units
 from qshard.placement.placement import place
 from qshard.rank import last_singles, refilling
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.worker import Worker
+from qshard.state.layout import mask_of
 from tests.compiler import pinned
 from tests.rank.test_overlap import sliced, tiny_pieces  # noqa: F401
 from tests.support import damage
@@ -116,6 +121,27 @@ def test_slices_send_half_and_what_was_forecast_with_the_same_bits(sliced):  # n
     assert 0.85 * found.bytes_sent < sent < 1.05 * found.bytes_sent
     assert "RotatedPass" in sliced()
     assert reports[0].outcome.gradient.tobytes() == outcome_of(even, 1, request).gradient.tobytes()
+
+
+@pytest.mark.parametrize("row_bits", [0, 2])
+def test_several_starts_of_one_parity_are_averaged(row_bits):
+    problem, params = problem_of("closed")
+    first = mask_of(gate.qubits[0] for gate in problem.circuit.gates if gate.name == "x")
+    empty = (1 << 14) - 1 & ~first
+    moved = sum(units(own & spin)[0] for own in (first, empty) for spin in (0x1555, 0x2AAA))
+    starts = StartVectors((first, first ^ moved), ((0.8, 0.6), (0.6, -0.8)))
+    problem, params = with_starts(problem, params, starts)
+    found = outcome_of(even_plan(problem, row_bits, 3), 1 << row_bits, Evaluate(params, True))
+    energies, gradients = zip(
+        *(
+            reference.energy_and_gradient(problem.circuit, problem.hamiltonian, point)
+            for point in start_points(params, problem.starts)
+        ),
+        strict=True,
+    )
+    assert_close(
+        [found.energy, *found.gradient[1:]], [np.mean(energies), *np.mean(gradients, 0)[1:]]
+    )
 
 
 def planned_and_run():

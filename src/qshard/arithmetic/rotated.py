@@ -15,6 +15,7 @@ ends by zeroing the odd half of both vectors. With lam they also add to *tables*
 which have one sum for each pair of orbitals r >= s. A spin's own terms A add <A psi| r+ s - s+ r
 |psi> to one table, or <A psi| n_r |psi> where r = s. A basis adds <n_i r+ s> to one for each
 orbital i. A tour may also be one *whole* pass. That applies all terms, and measures with H for A.
+Its Pauli passes have terms that commute with the last singles. One last sum gets their energy.
 """
 
 from typing import Self

@@ -14,3 +14,7 @@ class SectorPauliPass(Pass, frozen=True, kw_only=True, tag="SectorPauliPass"):
     """
 
     terms: Terms = field(name="terms")
+
+    def with_own_terms(self, *_: object) -> "SectorPauliPass":
+        """Keep the terms. In an even tour they are those that the last singles do not change."""
+        return self

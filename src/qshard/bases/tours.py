@@ -45,7 +45,7 @@ def fit_own(passes: Sequence[Any], integrals: SpinIntegrals, spin: int) -> OwnFi
     elif _holds_own_terms(first.row_bases):
         blocks = (SpinBlock(orbitals=(1 << len(integrals.one_body[0])) - 1, bases=first.row_bases),)
     else:
-        blocks = next((own.blocks for own in passes if not own.turns_psi and own.blocks), ())
+        blocks = next((own.blocks for own in passes if own.is_rotated and not own.turns_psi), ())
     if not blocks:
         return OwnFit((), 0.0)
     direct = integrals.two_body[2 * spin].swapaxes(1, 2)

@@ -15,6 +15,7 @@ from qshard.arithmetic.operations import Condition, LoweredCircuit
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.arithmetic.sector_molecular import MolecularPass
+from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms, is_real, terms_of
 from qshard.bases.budget import is_within_budget
 from qshard.compiler.gates.footprints import flipped_qubits
@@ -24,13 +25,14 @@ from qshard.compiler.operators.integrals import integrals_in, integrals_of
 from qshard.compiler.parities import circuit_parities, flips_of
 from qshard.compiler.sector.density import LOCAL_ORBITALS, step_density
 from qshard.compiler.sector.gates import plan_gates, sign_passes
-from qshard.compiler.sector.last_singles import split_last_singles, taken_from
+from qshard.compiler.sector.last_singles import split_last_singles, taken_from, turns_spins_alike
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
 from qshard.compiler.sector.molecular.even_tour import (
+    TourIntegrals,
     is_all_rotated,
-    of_real_orbitals,
     plan_even_tour,
+    tour_integrals,
 )
 from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.molecular.turned import by_spin, mixed_orbitals, plan_turned
@@ -148,13 +150,23 @@ class Halving:
             raise CannotHalveError(_NO_PARITY)
         return mask, dot(mask, self._body.initial)
 
+    @cached_property
+    def for_even_tour(self) -> TourIntegrals:
+        """The Hamiltonian's integrals. Raises `CannotHalveError` if a part cannot be turned."""
+        found = tour_integrals(self._integrals, self._counted)
+        if found.exchange and not turns_spins_alike(self.singles, self._circuit.angles):
+            raise CannotHalveError(
+                "it has a penalty on the spin, and its last singles turn the two spins differently"
+            )
+        return found
+
     def judge_even_tour(self, shape: Shape) -> bool:
         """Tell whether an even tour is surely quicker on this split than the whole circuit's plan.
 
         It is if that would take the same kinds of pass, since it then computes no more and sends
         less. Raises `CannotHalveError` if that would not even take rotated bases.
         """
-        _, terms = self.parity, conjugated(self._terms, self._exchanged)
+        _, _, terms = self.parity, self.for_even_tour, conjugated(self._terms, self._exchanged)
         usual = plan_molecular(terms, shape, 0, self._flips, unit=self._unit)
         if self.leaving or not any(stored.turns_psi for stored in usual.passes):
             raise CannotHalveError("its Hamiltonian does not suit rotated bases")
@@ -163,14 +175,15 @@ class Halving:
     def with_phases(self, plan: Plan, circuit: LoweredCircuit, gradient: bool) -> Plan:
         """Add a step's phases to a plan that has everything else."""
         shape, integrals, cleanup = plan.shape, self._integrals, self._cleanup
+        even = self.for_even_tour if shape.is_even else None
         gates, vectors = plan_gates(circuit, shape, start_global_mask(plan)), 1 + gradient
         home, orbitals = gates.last_global_mask, shape.qubits // 2
         signs = sign_passes(self._exchanged, shape, home)
-        passes: tuple[MolecularPass | ClearPass, ...]
-        if shape.is_even:
-            integrals, removed = of_real_orbitals(integrals, self._counted)
-            passes, missed = plan_even_tour(integrals, self.parity, shape, home)
-            if not is_within_budget(cleanup := cleanup + removed + missed, self._unit):
+        passes: tuple[MolecularPass | ClearPass | SectorPauliPass, ...]
+        if even:
+            passes, missed = plan_even_tour(even, self.parity, shape, home)
+            integrals, cleanup = even.turned, cleanup + even.removed + missed
+            if not is_within_budget(cleanup, self._unit):
                 raise CannotHalveError("rotated bases cannot apply its Hamiltonian")
         else:
             mixed = mixed_orbitals(self.singles, orbitals)

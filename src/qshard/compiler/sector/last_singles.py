@@ -3,6 +3,7 @@
 The proof reads only masks, so it holds for all angles. See journal/last-singles.md.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,6 +14,7 @@ from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.arithmetic.terms import Terms
 from qshard.compiler.gates.footprints import FLIPS, READS, footprints
 from qshard.compiler.sector.mode_order import conjugated
+from qshard.model.expression import Angle, linear_form
 from qshard.numerics.gf2 import Basis, dot, units
 from qshard.state.sector import Sector
 
@@ -49,6 +51,17 @@ def taken_from(circuit: LoweredCircuit, body: LoweredCircuit) -> LoweredCircuit:
         else:
             taken.append(operation)
     return replace(circuit, operations=tuple(reversed(taken)), start=None)
+
+
+def turns_spins_alike(singles: Sequence[Single], angles: Sequence[Angle]) -> bool:
+    """Tell whether both spins have the same singles at all parameters, up to commuting ones."""
+    depths, by_spin = Counter[tuple[int, int]](), [dict[object, object]() for _ in range(2)]
+    for spin, created, annihilated, angle in singles:
+        depth = 1 + max(depths[spin, created], depths[spin, annihilated])
+        depths[spin, created] = depths[spin, annihilated] = depth
+        upwards = angles[angle] if created > annihilated else -angles[angle]
+        by_spin[spin][depth, frozenset((created, annihilated))] = linear_form(upwards)
+    return by_spin[0] == by_spin[1]
 
 
 def _factors_of(operation: Operation) -> list[int]:

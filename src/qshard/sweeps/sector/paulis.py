@@ -63,7 +63,7 @@ class SectorPauliSweep:
 
     def __init__(self, sets: Sequence[Terms], binding: Binding) -> None:
         assert binding.shape.sector
-        self.length = len(sets)
+        self.length, self._is_in_even_tour = len(sets), binding.shape.is_even
         self._ownership, self._format = binding.ownership, binding.format
         self._labelling = labelling = binding.format.labelling(binding.layout)
         unlabelled = string_table((0,) * len(labelling.rows), 1)
@@ -89,6 +89,12 @@ class SectorPauliSweep:
         return cls([each.terms for each in passes], binding)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        before = work.energy_sum.copy()
+        self._add_terms(work, passes, part)
+        if self._is_in_even_tour:  # Its density matrices lack these terms.
+            work.density_sums[-1] += work.energy_sum - before
+
+    def _add_terms(self, work: Workspace, passes: slice, part: Slice) -> None:
         start, stop, _ = passes.indices(self.length)
         first, end = self._tables.starts[start], self._tables.starts[stop]
         lam = work.psi[:0] if work.lam is None else work.lam

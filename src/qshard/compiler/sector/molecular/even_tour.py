@@ -8,6 +8,7 @@ import math
 from collections.abc import Sequence
 from itertools import accumulate
 from math import comb
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.operations import Condition
 from qshard.arithmetic.rotated import RotatedPass, RotatedRowsPass, RotatedTerms
 from qshard.arithmetic.sector_molecular import MolecularPass
+from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.bases.algebra import norm_bound
 from qshard.bases.chains import spanning_chains
 from qshard.bases.own import on_chain
@@ -24,6 +26,7 @@ from qshard.bases.tours import fit_own, parity_by_side, with_weights
 from qshard.compiler.recent import remembered
 from qshard.compiler.sector.molecular.rotated import blocks_for, can_rotate
 from qshard.compiler.sector.molecular.rotated_stops import row_layouts, turned_orbitals, with_room
+from qshard.compiler.sector.molecular.spin_exchange import with_exchange, without_exchange
 from qshard.compiler.sector.molecular.stops import home_of
 from qshard.state.layout import Pass, Shape
 from qshard.state.sector import Sector
@@ -35,33 +38,42 @@ def allows_even_tour(shape: Shape) -> bool:
 
 
 def is_all_rotated(passes: Sequence[Pass]) -> bool:
-    """Tell whether an operator has passes, and all go through rotated bases."""
-    return bool(passes) and all(stored.is_rotated for stored in passes)
+    """Tell whether an operator has passes, and all but the spins' exchange go through bases."""
+    rotated = [stored for stored in passes if not isinstance(stored, SectorPauliPass)]
+    return bool(rotated) and all(stored.is_rotated for stored in rotated)
 
 
-def of_real_orbitals(integrals: SpinIntegrals, sector: Sector) -> tuple[SpinIntegrals, float]:
-    """Give the integrals between the spins the symmetry that no rotation of them then loses.
+class TourIntegrals(NamedTuple):
+    """An operator as an even tour applies it."""
 
-    The number bounds the norm of the operator that this takes away.
-    """
-    given = integrals.two_body[1]
+    turned: SpinIntegrals
+    """Those between the spins have the symmetry of real orbitals, which no rotation loses."""
+    exchange: float
+    """The weight of the spins' exchange, which the last singles must leave as it is."""
+    removed: float
+    """A bound on the norm of what both lack."""
+
+
+def tour_integrals(integrals: SpinIntegrals, sector: Sector) -> TourIntegrals:
+    given, exchange = without_exchange(integrals.two_body[1])
     symmetric = (given + given.swapaxes(0, 1)) / 2
     symmetric = (symmetric + symmetric.swapaxes(2, 3)) / 2
     two_body = np.stack([integrals.two_body[0], symmetric, integrals.two_body[2]])
     removed = (given - symmetric).swapaxes(1, 2).reshape(len(given) ** 2, -1)
-    return integrals._replace(two_body=two_body), norm_bound(removed) * math.prod(sector.counts[0])
+    bound = norm_bound(removed) * math.prod(sector.counts[0])
+    return TourIntegrals(integrals._replace(two_body=two_body), exchange, bound)
 
 
 @remembered
 def plan_even_tour(
-    integrals: SpinIntegrals, parity: Condition, shape: Shape, entry_global_mask: int
-) -> tuple[tuple[MolecularPass, ...], float]:
+    operator: TourIntegrals, parity: Condition, shape: Shape, entry_global_mask: int
+) -> tuple[tuple[MolecularPass | SectorPauliPass, ...], float]:
     """Return the passes with the weights of these integrals, and a bound on what those leave out.
 
     The tour ends in the layout of the entry. The columns' own terms come first, so that lam holds
     nothing else when they are measured.
     """
-    sector = shape.sector
+    sector, integrals = shape.sector, operator.turned
     assert sector
     size, (_, down) = sector.row_axes.bit_count(), sector.counts[0]
     tables = integrals.one_body, integrals.two_body[1], *map(integrals.between_pairs, (0, 1))
@@ -76,9 +88,10 @@ def plan_even_tour(
         first_table=at.COLUMNS_TABLE,
     )
     if shape.global_bits:
-        passes = _stops_after(columns_own, shape, entry_global_mask)
+        first, *stops, last = _stops_after(columns_own, shape, entry_global_mask)
+        passes = first, *with_exchange(stops, operator.exchange, shape), last
     else:
-        passes = (_whole_tour(columns_own, size),)
+        passes = tuple(with_exchange([_whole_tour(columns_own, size)], operator.exchange, shape))
     own = [fit_own(passes, integrals, spin) for spin in (0, 1)]
     return with_weights(passes, integrals, own, sector)
 

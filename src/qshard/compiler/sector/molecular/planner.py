@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.sector_molecular import MolecularPass, PairPass
+from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.bases.budget import is_within_budget
 from qshard.compiler.operators.integrals import Integrals, integrals_of
@@ -46,7 +47,7 @@ _WIDEST_QUICK_SEARCH, _WIDE_UNSEARCHED_NS = 50, 1e9
 class MolecularPlan(NamedTuple):
     """The first pass, if there is one, overwrites lam."""
 
-    passes: tuple[MolecularPass | ClearPass, ...]
+    passes: tuple[MolecularPass | ClearPass | SectorPauliPass, ...]
     rest: Terms
     """The terms that the passes do not apply."""
     cleanup: float
@@ -139,10 +140,10 @@ def plan_by_spin(
         return by_pairs
     by_blocks = cache(partial(tour_passes, terms, spins, shape, entry_global_mask, vectors))
     if rounding_unit and len(integrals.one_body) == 1 and can_rotate(shape):
-        tour = RotatedRowTour(terms, spins, shape, entry_global_mask, vectors, idle)
+        tour = RotatedRowTour(integrals, terms, spins, shape, entry_global_mask, vectors, idle)
         time = tour.nanoseconds()
         if time < pairs_time and (tour.beats_any_blocks() or time < by_blocks()[0]):
-            rotated, missed = tour.fit(integrals)
+            rotated, missed = tour.fit()
             if is_within_budget(cleanup := integrals.cleanup + missed, rounding_unit):
                 return MolecularPlan(tuple(rotated), integrals.rest, cleanup, tour.layouts[-1])
     blocks_time, blocks, last_global_mask = by_blocks()

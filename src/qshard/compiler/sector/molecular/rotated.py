@@ -15,6 +15,7 @@ from qshard.arithmetic.rotated import (
     SpinBlock,
 )
 from qshard.arithmetic.sector_molecular import MolecularPass, SameSpinPass, multiplied_share
+from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arrays import Floats
 from qshard.bases.between import fit_between
 from qshard.bases.chains import BasisChain, spanning_chains
@@ -26,6 +27,11 @@ from qshard.compiler.recent import remembered
 from qshard.compiler.sector.molecular.costs import SectorCostModel
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.rotated_stops import row_layouts, turned_orbitals, with_room
+from qshard.compiler.sector.molecular.spin_exchange import (
+    exchange_nanoseconds,
+    with_exchange,
+    without_exchange,
+)
 from qshard.compiler.sector.molecular.stops import home_of
 from qshard.kernels.rotated.tables import MOST_ORBITALS
 from qshard.placement.passes.rotated_work import SpinFilling, WorkOfADouble, blocks_work, stop_work
@@ -79,6 +85,7 @@ class RotatedRowTour:
 
     def __init__(
         self,
+        integrals: Integrals,
         terms: OppositeTerms,
         spins: list[SameSpinPass],
         shape: Shape,
@@ -88,7 +95,11 @@ class RotatedRowTour:
     ) -> None:
         assert shape.sector
         self._shape, self._sector, self._spins, self._vectors = shape, shape.sector, spins, vectors
-        self._terms = terms
+        self._terms, self._integrals = terms, integrals
+        column_axes, row_axes = (members_of(side.axes) for side in shape.sides)
+        between = integrals.two_body[0][np.ix_(row_axes, column_axes, row_axes, column_axes)]
+        by_side, self._exchange = without_exchange(between.swapaxes(1, 2))
+        self._between = by_side.swapaxes(1, 2)
         self._sizes = [side.axes.bit_count() for side in shape.sides]
         self._home, rows = home_of(shape, entry_global_mask), shape.sides[1]
         self.layouts = row_layouts(rows, self._home, closed=vectors == 2)
@@ -111,7 +122,8 @@ class RotatedRowTour:
         savings = math.fsum(map(self._saving, self._blocks, (False, True)))
         calls = count * _STOP_CALL_NS / self._costs.amplitudes
         penalty = _SYMMETRY_PENALTY if self._terms.density < _SYMMETRIC_DENSITY else 1.0
-        return penalty * self._mean(work) + self._moves + calls - savings
+        exchange = exchange_nanoseconds(self._sizes[1], count) if self._exchange else 0.0
+        return penalty * self._mean(work) + exchange + self._moves + calls - savings
 
     def beats_any_blocks(self) -> bool:
         """Say whether the products of blocks alone take longer, so that none need be sought."""
@@ -125,16 +137,14 @@ class RotatedRowTour:
             self.nanoseconds() < moves + share * singles * PLANNED_RATES["opposite spin products"]
         )
 
-    def fit(self, integrals: Integrals) -> tuple[list[MolecularPass], float]:
+    def fit(self) -> tuple[list[MolecularPass | SectorPauliPass], float]:
         """Return the passes, and a bound on the norm of the operator that they leave out."""
-        columns, rows = (members_of(side.axes) for side in self._shape.sides)
-        turned = turned_orbitals(self._stops, self._shape.sides[1])
-        between = integrals.two_body[0][np.ix_(rows, columns, rows, columns)]
-        chains, residual = fit_between(spanning_chains(len(rows), turned), between)
+        turned, between = turned_orbitals(self._stops, self._shape.sides[1]), self._between
+        chains, residual = fit_between(spanning_chains(len(between), turned), between)
         missed = [residual * max(up * down for up, down in self._sector.counts)]
         sizes, blocks = [between], list(self._blocks)
         if joins_chain := bool(blocks[1]) and self._stops == [0]:
-            blocks[1] = (on_chain(chains[0], len(rows)),)
+            blocks[1] = (on_chain(chains[0], len(between)),)
         for on_rows, spin in enumerate(self._spins):
             if blocks[on_rows]:
                 blocks[on_rows], residual = _fit_own(blocks[on_rows], spin.one_body, spin.two_body)
@@ -144,12 +154,12 @@ class RotatedRowTour:
         first, *later = self._passes_of([blocks[1][0].bases] if joins_chain else chains)
         terms = replace(
             first.terms,
-            constant=integrals.constant,
+            constant=self._integrals.constant,
             column_blocks=blocks[0],
             weight=math.fsum(math.fsum(np.abs(table).ravel().tolist()) for table in sizes),
         )
-        own = self._own_passes(blocks, joins_chain)
-        return [replace(first, terms=terms), *later, *own], math.fsum(missed)
+        stops = with_exchange([replace(first, terms=terms), *later], self._exchange, self._shape)
+        return [*stops, *self._own_passes(blocks, joins_chain)], math.fsum(missed)
 
     def _passes_of(self, chains: list[BasisChain]) -> list[RotatedPass]:
         return [
