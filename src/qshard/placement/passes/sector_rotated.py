@@ -124,7 +124,7 @@ def _rows_scratch(own: RotatedRowsPass, setting: PassSetting) -> int:
     assert sector
     orbitals = sector.row_axes.bit_count()
     copies = max(borrower_doubles(own, orbitals, ones) for ones, _ in sector.counts)
-    batches = 1, panel_batch(setting.threads)  # Another rank may have fewer threads.
+    batches = 1, panel_batch(own, setting.threads)  # Another rank may have fewer threads.
     return max(panel_scratch(own, setting, batch) for batch in batches) + setting.threads * copies
 
 

@@ -67,7 +67,7 @@ class _RotatedProduct(PanelProduct):
         super().__init__(
             header, tables, *no_cores, PanelDealer(binding, True, electrons), electrons
         )
-        self._planes = binding.format.planes
+        self._planes, self._batch = binding.format.planes, partial(panel_batch, stored)
         self._schedule = partial(_schedule_of, binding, electrons)
         for_blocks = borrower_doubles(stored, orbitals, electrons)
         self.scratch_doubles = max(self.scratch_doubles, for_blocks)
@@ -87,7 +87,7 @@ class _RotatedProduct(PanelProduct):
         borrowing = self._dealer.borrowing(work.overlaps)
         if borrowing.rounds > 1 and not work.is_rehearsal:
             threads = _fewest_threads(work, borrowing.ownership.ranks)
-            borrowing = borrowing._replace(batch=panel_batch(threads))
+            borrowing = borrowing._replace(batch=self._batch(threads))
         self._stream(work, borrowing)
 
     def _multiply_round(
