@@ -75,6 +75,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [parity-skipping.md](parity-skipping.md) | Skipping odd excitation levels in the sweeps |
 | | [last-singles.md](last-singles.md) | Half storage, in which the last singles turn the integrals |
 | | [even-tour.md](even-tour.md) | Even storage, which sends half and measures the singles' derivatives on H's tour |
+| | [spin-penalty.md](spin-penalty.md) | Rotated bases and even storage under a penalty on the spin |
 | | [idle-gates.md](idle-gates.md) | Leaving out gates that act on nothing |
 | | [phased-shears.md](phased-shears.md) | Two shears for LUCJ, timed and not adopted alone |
 | | [excitations-roofline.md](excitations-roofline.md) | Why strips and direct passes were far from their roofline |
