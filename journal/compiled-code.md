@@ -113,6 +113,14 @@ an empty cache, and 8.3 and 8.6 s with a full one. The node got 242 and 246 file
 ## A cache for an image
 
 Sharing is off by default, and an image's cache served only the very model of processor on which it was built, since the key holds Numba's name and features for it.
-`qshard compile` builds for two fixed targets, Haswell and Skylake with AVX-512, and leaves a mark for each. A fork server that finds the mark of its instruction set takes that target's settings. It gives up tuning for its own model, which changes no bit. Neither that cost nor the start of a node with such a cache has been measured.
+`qshard compile` builds for two fixed targets, Haswell and Skylake with AVX-512, and leaves a mark for each. A fork server that finds the mark of its instruction set takes that target's settings. It gives up tuning for its own model, which changes no bit. That cost has not been measured.
+
+The command took 13.5 processor minutes, and wrote 52 MB. A node with only that cache then joined a waiting run, on five busy cores, and compiled nothing:
+
+| The run | From the node's start to a commit, s |
+| --- | --- |
+| A circuit on 20 qubits | 3.2 |
+| A molecule on 24, in its sector | 3.9, and 4.5 with the cache [mounted read-only](bugs/read-only-image-lost-its-kernels.md) |
+| The same on the full vector | 9.1 |
 
 Without a cache, a node now leaves out the large kernels if a job has no ranks. The leader could instead name the kernels, but it decodes no plan. A node that no job waits for still compiles all of them first, so that a spare never compiles during a recovery.

@@ -21,6 +21,9 @@ The same model, with steps of 60 s and half of all damage in the sweeps. These a
 | 10% | 19 h, and 89 failed steps | 1.6 h, and 7 |
 | Every step | Two `resume`s by a person | 5 failed steps |
 
+An independent check (by a model) damaged every step on one of five machines with two slots each: psi, H psi on seven ranks, psi beside spare memory, and two kinds of circuit in a sector.
+Each time the right machine was set aside after four failed attempts, and the run ended with its twin's energy.
+
 What a watched step costs was not measured. It is at least all that overlap gains.
 
 ## Links that flap
@@ -30,4 +33,6 @@ A link that was down for 5 s in every 15 left 56% of the time useful, beside an 
 Counting each silence as a strike would set aside machines whose silence costs nothing, as in the middle of a long computation. So only the time by which a step was longer than the usual one counts, and only if at most half the machines were silent.
 Acting on the first outage would save one more stall, but a single one is no sign of another.
 
-One run on very busy cores then had 82% useful time in its first 90 s, and 93% in 180 s. That does not measure this count: an outage broke a link there, and the rule for slow links set the machine aside first. The count has been tested only on a virtual clock.
+One run on very busy cores then had 82% useful time in its first 90 s, and 93% in 180 s. That does not measure this count: an outage broke a link there, and the rule for slow links set the machine aside first.
+An independent check (by a model) then saw the count act, with eight ranks, a spare and steps of 1.7 s. The machine was set aside after its second outage, at 24 s. Useful time was 83% in the first 90 s, and 92% in 180 s.
+So the aim of 90% is missed in the first 150 s. Each outage of 5 s cost 9 s, probably because TCP waits ever longer before it sends again, and nothing was lost after the second.

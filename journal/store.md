@@ -85,3 +85,20 @@ Machines were network namespaces on four shared cores, with the default timeouts
 
 Through a proxy that mistreated 3% of MinIO's requests, a run met 16 losses of machines, and its record passed the checker.
 On the virtual clock, 3,500 seeds with a bucket broke no promise. There 1,000 nodes made 3.95 requests a second at rest. When all were replaced, 90% followed a new leader after 11 s and 2,020 requests.
+
+## Many small runs
+
+An independent check (by a model) had 24 clients submit 300 runs of 10 qubits behind a running one, on five shared cores. **The aim of 20 a second, with a 99th percentile under 2 s, is missed.**
+
+| Ledger | Submissions a second | 99th percentile, s | The leader's processor time for each, ms | Gap when the leader is then lost, s |
+| --- | --- | --- | --- | --- |
+| etcd in 0.4.1 | 0.7 to 1.2 | 34 to 83 | | 26 |
+| etcd | 5.8 | 6.6 | | 5.2 |
+| A folder store | 10.9 and 11.6 | 2.9 and 2.8 | 78 | 5.2 |
+| MinIO, on much busier cores | 2.9 | 10.6 | 250 | 9.3 |
+
+No lock is in the way any more: the leader's one interpreter is busy. We guessed that its threads fought for it, but a single client cost it as much for each run.
+Half of its samples are in creating the run, which is five entries and two objects, each stored twice and synced. The rest is spread over reading them again, the lease, the alarm and TLS.
+By reading the code, that is about 70 requests to a bucket. Twenty a second would need a run's creation to be one or two writes, which is another format.
+
+Ten clients also trained, stopped, resumed and deleted runs for 100 s, some under shared names, while five leaders were killed or paused. Of 889 calls none hung or gave another run's result, and all 247 runs with names of their own ended with the right steps.

@@ -24,3 +24,18 @@ Eight network namespaces, whose names mixed the two zones, trained 20 qubits. Ea
 | 8 | 5.1 s | 2.7 s | 3.25 s | About 11.6 MiB of 21.4, where `plan` says 12.3 |
 
 All of that gain is from the numbering. This circuit needs every qubit in each layer, and placing it for zones left an all-to-all's share of the bytes between them. No quicker placement was sought by hand.
+
+An independent check (by a model) timed both orders within three minutes, on five shared cores. With `--zone` and mixed names, 4 and 8 ranks took 0.27 and 3.43 s. With machines grouped by hand they took 0.24 and 3.44 s, so the ratios are 1.13 and 1.00.
+The slow link alone needs 2.5 s for the bytes of 8 ranks.
+
+## Coming back
+
+That check found that a job which had taken a spare of another zone [never came back](bugs/job-stayed-across-zones.md). With spot machines that is soon every job.
+
+| Four ranks, s a step | In one zone | After a withdrawal | After a replacement has joined |
+| --- | --- | --- | --- |
+| Before | 0.32 | 3.33 | 3.97 |
+| Now | 0.30 | 3.35 | 0.26 |
+
+The job starts again between two steps, as it does for more ranks. A handover would save that launch, but cannot move a whole job to another zone.
+The allocation may have reasons to keep it where it is, so it is tried once for each set of machines.

@@ -1,6 +1,6 @@
 """Machines whose links to other zones are slow or dear."""
 
-from collections import Counter
+from collections import Counter, namedtuple
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,9 +12,11 @@ from qshard.cluster.coordinator.assignment import Offer
 from qshard.cluster.coordinator.claim import Claim, Demand
 from qshard.cluster.coordinator.pace import PaceMeter
 from qshard.cluster.coordinator.seating import Seating, has_moved, moved_on, seats_of
+from qshard.cluster.coordinator.zones import ZoneGathering
 from qshard.cluster.protocol.gauge import Gauge, Totals
 from qshard.cluster.protocol.peer_figures import pack_figures
-from tests.support.clusters import assert_matches_reference_run, said, train
+from tests.support.clusters import ENDLESS, assert_matches_reference_run, said, train, until_step
+from tests.support.etcd import eventually
 
 
 def granted(zones, *ranks, spares=0, slots=1):
@@ -82,3 +84,28 @@ def test_ranks_follow_the_zones_that_nodes_are_given(standing):
     assert_matches_reference_run(cluster.client, "all", events)
     (started,) = said(list(train(cluster.client, "half", 1, ranks=2)), "started")
     assert started.endswith(("on n0, n3", "on n1, n2"))
+
+
+def test_a_job_that_had_to_leave_its_zone_returns_when_there_is_room(standing):
+    cluster = standing()
+    cluster.start(0, zone="a")
+    cluster.start(1, zone="b")
+    events = train(cluster.client, "a", ENDLESS, ranks=2, min_ranks=2)
+    seen = until_step(events, step=1)
+    cluster.start(2, zone="a")
+    eventually(lambda: len(said(cluster.client.history("a"), "started")) > 1)
+    seen += until_step(events, step=cluster.client.status("a").step + 1)
+    assert [each.rpartition(" on ")[2] for each in said(seen, "started")] == ["n0, n1", "n0, n2"]
+    assert not said(seen, "failed")
+
+
+def test_a_job_is_moved_only_once_for_the_same_room():
+    Machine = namedtuple("Machine", "name zone")
+    a0, a1, a2, b0 = (Machine(name, name[0]) for name in ("a0", "a1", "a2", "b0"))
+    gathering, apart = ZoneGathering(), {a0: 1, b0: 1}
+    assert not gathering.is_due(apart, apart)
+    assert gathering.is_due(apart, apart | {a1: 1})
+    assert not gathering.is_due(apart, apart | {a1: 1})  # Something has kept it from moving.
+    assert gathering.is_due(apart, apart | {a2: 1})
+    assert not gathering.is_due({a0: 1, a2: 1}, apart | {a2: 1})
+    assert gathering.is_due(apart, apart | {a2: 1})

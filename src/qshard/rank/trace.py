@@ -102,12 +102,12 @@ def tracing(
         sampler.finish()
     to_unix = time.time() - time.monotonic()
     phases = [(name, at.compute_s + at.exchange_s + to_unix) for name, at in timeline.entered]
-    found = sampler.intervals, mesh.bytes_sent - sent_before, sampler.awaited_s
-    request = mesh.ranks, epoch, ticket, kind
+    found = phases, sampler.intervals, mesh.bytes_sent - sent_before, sampler.awaited_s
+    trace = RequestTrace(
+        run, mesh.step, mesh.rank, node, began, *found, mesh.ranks, epoch, ticket, kind
+    )
     try:
-        _append(
-            path, RequestTrace(run, mesh.step, mesh.rank, node, began, phases, *found, *request)
-        )
+        _append(path, trace)
     except OSError as error:
         _warn_once(f"no trace is written to {path.parent}: {error.strerror}")
 

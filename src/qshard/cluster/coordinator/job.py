@@ -44,6 +44,7 @@ class Reason(Enum):
     MACHINE_LEAVES = "a machine is drained, or its node ends"
     MORE_RANKS = "it can have more ranks"
     MORE_MEMORY = "it can have more spare memory"
+    FEWER_ZONES = "it now fits in fewer zones"
     OTHER_CORES = "its shares were made for a machine with other cores"
     OTHER_SEATS = "its machines change seats for an audit"
 

@@ -25,6 +25,7 @@ from qshard.cluster.coordinator.scale_up import ScaleUpPolicy
 from qshard.cluster.coordinator.seating import Seats, moved_on, seats_of
 from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.coordinator.straggler_policy import StragglerPolicy
+from qshard.cluster.coordinator.zones import ZoneGathering
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
@@ -104,7 +105,7 @@ class JobRunner:
         """`_free_room` as the sizing saw it. None unless more room would give more ranks."""
         self._quarantined_at_launch: set[str] = set()
         self._reading = ReadingBytes()
-        self._scale_up = ScaleUpPolicy("")
+        self._scale_up, self._gathering = ScaleUpPolicy(""), ZoneGathering()
         self._allocator = shared.allocator
         self._stragglers = StragglerPolicy(
             shared.health, shared.allocator, self._ranks_without, self._timeouts.heartbeat_s
@@ -237,6 +238,8 @@ class JobRunner:
             reason = Reason.OTHER_CORES
         elif self.reservation.has_more_spare_memory(job, self.group.placed):
             reason = Reason.MORE_MEMORY
+        elif self._fits_fewer_zones(job, self.group):
+            reason = Reason.FEWER_ZONES
         self._is_outdated = reason is not None
         may_stay = self._departures.can_replace_all() and not self._departures.overdue()
         return reason or (None if may_stay else Reason.MACHINE_LEAVES)
@@ -244,6 +247,21 @@ class JobRunner:
     def _should_scale_up(self, job: Job) -> bool:
         gather_s = _SCALE_UP_SETTLES * self._timeouts.settle_s
         return self._scale_up.is_due(self._possible_ranks(job, set()), gather_s, clock.now())
+
+    def _fits_fewer_zones(self, job: Job, group: RankGroup) -> bool:
+        """Saved files and the search for a faulty machine outweigh zones, as in the allocation."""
+        claim, membership = self.reservation.claim, self._membership
+        is_bound = job.is_request or job.home or claim.suspects
+        is_apart = len({machine.zone for machine in group.counts}) > 1
+        if is_bound or not is_apart or membership.quiet_s < self._timeouts.settle_s:
+            return False
+        offers = self._offers(set())
+        room = {
+            machine: max(group.counts.get(machine, 0), room_on(offers[machine.name], group.placed))
+            for machine in membership.having("ready")
+            if machine.name in offers and not job.limit_on(machine)
+        }
+        return self._gathering.is_due(group.counts, room)
 
     def _should_restart(self, job: Job) -> bool:
         """Whether this step would end sooner on more ranks that have come, or without slow ones.
@@ -276,17 +294,22 @@ class JobRunner:
 
     def _free_room(self, left_out: set[str]) -> tuple[int, int]:
         """The slots that the job could have, and the ranks that other machines have memory for."""
-        claim = self.reservation.claim
-        assert self.group and claim.room
-        left_out = left_out | self._health.quarantined(clock.now()).keys()
-        offers = {
-            name: Offer(slots, 0, memory_bytes)
-            for name, (slots, memory_bytes) in claim.room.by_name().items()
-            if slots and name not in left_out
-        }
+        claim, offers = self.reservation.claim, self._offers(left_out)
+        assert self.group
         others = (offer for name, offer in offers.items() if name not in claim.counts)
         slots = claim.usable(sum(offer.slots for offer in offers.values()))
         return slots, sum(room_on(offer, self.group.placed) for offer in others)
+
+    def _offers(self, left_out: set[str]) -> dict[str, Offer]:
+        """Find the room that the job could have on each machine that is not set aside."""
+        room = self.reservation.claim.room
+        assert room
+        left_out = left_out | self._health.quarantined(clock.now()).keys()
+        return {
+            name: Offer(slots, 0, memory_bytes)
+            for name, (slots, memory_bytes) in room.by_name().items()
+            if slots and name not in left_out
+        }
 
     def _ranks_without(self, job: Job, names: Set[str]) -> int:
         """The ranks that the job could have without these machines, at most as many as now.

@@ -3,8 +3,12 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING
 
 from qshard.forecast.machines import spread
+
+if TYPE_CHECKING:
+    from qshard.cluster.coordinator.membership import Machine
 
 
 def slots_by_zone(machines: Iterable[tuple[str, int]]) -> Counter[str]:
@@ -27,6 +31,24 @@ def choose_zones(room: Counter[str], held: Mapping[str, int], ranks: int, spares
         if sum(room[each] for each in chosen) < ranks:
             chosen.append(zone)
     return chosen
+
+
+class ZoneGathering:
+    """Decides when one job starts again, because machines have come that put it in fewer zones."""
+
+    def __init__(self) -> None:
+        self._tried: set[str] = set()
+        """The machines of the zones for which it last did, until it fits no fewer."""
+
+    def is_due(self, counts: Mapping["Machine", int], room: Mapping["Machine", int]) -> bool:
+        """Compare the ranks that the job has on each machine with those that it could have."""
+        by_zone = slots_by_zone((machine.zone, ranks) for machine, ranks in room.items())
+        chosen = choose_zones(by_zone, {}, ranks := sum(counts.values()), 0)
+        has_room = sum(by_zone[zone] for zone in chosen) >= ranks
+        is_better = has_room and len(chosen) < len({machine.zone for machine in counts})
+        wanted = {m.name for m in room if room[m] and m.zone in chosen} if is_better else set()
+        tried, self._tried = self._tried, wanted
+        return is_better and wanted != tried
 
 
 def confined(
