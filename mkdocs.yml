@@ -42,6 +42,7 @@ nav:
       - guide/exact.md
       - guide/losses.md
       - guide/evolution.md
+      - guide/spectra.md
       - guide/materials.md
       - guide/python.md
       - guide/adapters.md

@@ -40,6 +40,14 @@ from .api.parameter_sweep import sweep as sweep
 from .api.planning import plan as plan
 from .api.probing import SiteProbe as SiteProbe
 from .api.probing import probe as probe
+from .api.response import absorption as absorption
+from .api.response import greens_function as greens_function
+from .api.response import spectrum as spectrum
+from .api.response import structure_factor as structure_factor
+from .api.response_results import GreensFunction as GreensFunction
+from .api.response_results import Poles as Poles
+from .api.response_results import Spectrum as Spectrum
+from .api.response_results import read_spectrum as read_spectrum
 from .api.run_states import RunState as RunState
 from .api.run_states import trained_circuit as trained_circuit
 from .api.runs import delete as delete

@@ -68,7 +68,7 @@ def test_an_interrupted_run_ends_with_the_same_bits(kind, save_state, cluster, t
 
 def test_a_state_of_exact_only_turns_its_phase(cluster, tmp_path):
     states = qshard.exact(HUBBARD, states=2, tolerance=1e-12, run=tmp_path / "r", cluster=cluster)
-    found = qshard.evolve(states[1], HUBBARD, [2.0, -1.0], cluster=cluster)
+    found = qshard.evolve(states[1], None, [2.0, -1.0], cluster=cluster)
     wanted = np.exp(-1j * states.energies[1] * found.times)
     assert_allclose(found.overlaps, wanted, rtol=0, atol=1e-10)
 
@@ -83,6 +83,7 @@ def test_the_last_state_serves_as_any_other(quench, cluster, tmp_path):
     steps = steps_in(qshard.history(quench.run, **where))
     assert [step.energy for step in steps] == [*quench.energies]
     commands.qshard("report", quench.run, "--output", tmp_path / "report.html")
+    assert "Observable spin" in (tmp_path / "report.html").read_text()
 
 
 def test_lost_files_are_computed_again(quench, cluster, tmp_path):

@@ -13,15 +13,17 @@ from qshard.model.problem import Problem
 from qshard.procedures.evolution import EvolutionRecord, EvolutionSettings
 from qshard.procedures.exact import SearchRecord
 from qshard.procedures.kinds import KINDS
+from qshard.procedures.response_records import ResponseRecord, ResponseSettings
 from qshard.procedures.simulation import Trial
 from qshard.rank.loss_terms import LossTerms
 from qshard.storage.history import StoredAnswer
 from qshard.storage.manifest import RunEntry
 from tests.compat import clusters, runs
 
-KINDS_SINCE_THE_LAST_RELEASE = {"client", "evolve"}
+KINDS_SINCE_THE_LAST_RELEASE = {"client", "evolve", "spectrum"}
 ROOTS = (
     *(EvolutionRecord, EvolutionSettings, LossTerms, StoredAnswer),
+    *(ResponseRecord, ResponseSettings),
     *(Plan, Problem, RunEntry, SearchRecord, Trial),
 )
 NEVER_STORED = """
@@ -49,6 +51,9 @@ SINCE_THE_LAST_RELEASE = """
     TargetState
     EvolutionForm EvolutionRecord EvolutionSettings Plan.evolution PlannedEvolution
     Problem.evolution Problem.observables Reached
+    Image ImageRoute ChainLink Plan.response PlannedResponse Problem.response ResponsePart
+    ResponseRecord ResponseSettings
+    EigenSearch.weights PastMoves SearchRound SearchProgress.round Start.kept
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes

@@ -12,13 +12,18 @@ from qshard.model.pauli import PauliSum
 from qshard.placement.placement import place
 from qshard.procedures.evolution import TimeEvolution
 from qshard.procedures.exact import ExactSearch
+from qshard.procedures.response import Response
 from qshard.rank.eigen.progress import Application, SearchProgress
 from qshard.rank.program import Program
 from qshard.rank.requests import Operate
 from qshard.rank.worker import Worker
 from tests.support.meshes import run_on_mesh
 
-OPERATIONS = {"exact": ExactSearch.operate, "evolve": TimeEvolution.operate}
+OPERATIONS = {
+    "exact": ExactSearch.operate,
+    "evolve": TimeEvolution.operate,
+    "spectrum": Response.operate,
+}
 POLISHES = True
 
 

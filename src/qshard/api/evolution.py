@@ -23,19 +23,16 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
-    load_operator,
     load_point,
-    load_problem,
-    read_operator,
 )
 from qshard.api.losses import span_of_stored
-from qshard.api.named_states import StateLike, check_alike, load_states
-from qshard.api.notes import ChemistryNotes
+from qshard.api.named_states import StateLike, check_alike, load_states, problem_on
 from qshard.api.run_states import ResultAtStep, RunState
 from qshard.api.runs import OnStep, detach_from, follow, temporary_run
-from qshard.api.spin_order import known_order, molecular_terms, order_label, order_of_states
+from qshard.api.sameness import hamiltonian_of
+from qshard.api.spin_order import order_label
 from qshard.arrays import Complexes, Floats
-from qshard.chemistry import Molecule, SpinLattice, SpinOrder
+from qshard.chemistry import SpinOrder
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule
@@ -94,7 +91,8 @@ def evolve(
 
     Args:
         state: That at time 0: a run, one of its states, or a circuit with its parameters.
-        hamiltonian: H. With a `step` it is only measured, and may be None.
+        hamiltonian: H. None is that of the state's run. With a `step` it is only measured, and
+            None is zero.
         times: They are reached in the given order. Each is one step of the run.
         observables: Operators by name.
         run: A directory, or with `cluster` a name. Without one, nothing is kept.
@@ -140,14 +138,14 @@ def evolve(
                 labels=order_label(problem),
             )  # fmt: skip
             detach_from(connection, events) if detach else follow(connection, events, on_step)
-            found = _result(connection, connection.client.snapshot(events.run))
+            found = evolution_of(connection, connection.client.snapshot(events.run))
         return found if run is not None else replace(found, run=None)
 
 
 def read_evolution(run: RunLike, *, cluster: Cluster = None) -> Evolution:
     """What a run of `evolve` has observed so far, also while it goes on."""
     with connected(cluster) as connection:
-        return _result(connection, connection.client.snapshot(run_ref(run)))
+        return evolution_of(connection, connection.client.snapshot(run_ref(run)))
 
 
 def evolution_problem(
@@ -161,27 +159,14 @@ def evolution_problem(
     step: CircuitLike | tuple[CircuitLike, ParamsLike] | None = None,
 ) -> tuple[Problem, TargetState]:
     """Make the problem of an evolution, and its start as the ranks are told of it."""
-    if hamiltonian is None and step is None:
-        raise InputError("an evolution needs a Hamiltonian, or a circuit as its step")
     (source,) = load_states(connection, replace(options, storage=None, layout=None), state)
-    content = PauliSum.from_terms([]) if hamiltonian is None else read_operator(hamiltonian)
-    contents, circuit = [content, *map(read_operator, observables)], source.problem.circuit
-    order = known_order(source.problem, spin_order)
-    if Molecule in map(type, contents) or molecular_terms(source.problem, contents):
-        order = order_of_states([source], spin_order, operators=contents)
-    given = hamiltonian if isinstance(hamiltonian, SpinLattice) else content
-    problem = load_problem(circuit, given, order, checks_fit=False)
-    check_alike(source.problem, problem)
-    notes, electrons = ChemistryNotes.of(problem), ChemistryNotes.of(source.problem).electrons
-    if notes.electrons or order:  # The state need not have the molecule's own electrons.
-        notes = replace(
-            notes, electrons=electrons or notes.electrons, spin_order=order or "interleaved"
-        )
-        problem = replace(problem, notes=notes.stored())
+    if hamiltonian is None and step is None and not (hamiltonian := hamiltonian_of(source.problem)):
+        raise InputError("an evolution needs a Hamiltonian, or a circuit as its step")
+    operator = PauliSum.from_terms([]) if hamiltonian is None else hamiltonian
+    problem = problem_on(source, operator, observables, spin_order)
     span = span_of_stored(source) if source.stored else None
     form = EvolutionForm(imaginary, None if step is None else _bound(step, problem), span)
-    measured = tuple(load_operator(each, order or "interleaved") for each in contents[1:])
-    problem = replace(problem, observables=measured, evolution=form)
+    problem = replace(problem, evolution=form)
     return problem, TargetState(np.array(source.params), None, source.stored)
 
 
@@ -213,7 +198,8 @@ def _checked_times(times: ArrayLike, imaginary: bool, has_step: bool) -> Floats:
     return found
 
 
-def _result(connection: Connection, run: RunSnapshot) -> Evolution:
+def evolution_of(connection: Connection, run: RunSnapshot) -> Evolution:
+    """Read the rows of a run at one step."""
     if run.entry.spec.kind != KIND:
         raise InputError(f"the run {run.name} is no evolution")
     settings = codec.decode(run.entry.spec.settings, EvolutionSettings)

@@ -3,11 +3,23 @@
 from os import PathLike
 from typing import TypeAlias
 
+from msgspec.structs import replace
+
 from qshard.api.connection import Connection, RunLike
-from qshard.api.inputs import CircuitLike, ParamsLike, load_point
+from qshard.api.inputs import (
+    CircuitLike,
+    OperatorLike,
+    ParamsLike,
+    load_operator,
+    load_point,
+    load_problem,
+    read_operator,
+)
+from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState, StateSource, snapshots_of, state_of
 from qshard.api.sameness import same_orbitals
-from qshard.api.spin_order import order_of_state
+from qshard.api.spin_order import known_order, molecular_terms, order_of_state, order_of_states
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
@@ -39,6 +51,30 @@ def _circuit_state(state: StateLike) -> StateSource:
     raise InputError(
         f"a state is a run or a pair (circuit, parameters), and not a {type(state).__name__} alone"
     )
+
+
+def problem_on(
+    source: StateSource,
+    hamiltonian: OperatorLike,
+    observables: list[OperatorLike],
+    spin_order: SpinOrder | None,
+) -> Problem:
+    """Load operators that are to act on a state, in its spin order."""
+    contents, circuit = [*map(read_operator, (hamiltonian, *observables))], source.problem.circuit
+    order = known_order(source.problem, spin_order)
+    if Molecule in map(type, contents) or molecular_terms(source.problem, contents):
+        order = order_of_states([source], spin_order, operators=contents)
+    given = hamiltonian if isinstance(hamiltonian, SpinLattice) else contents[0]
+    problem = load_problem(circuit, given, order, checks_fit=False)
+    check_alike(source.problem, problem)
+    notes, electrons = ChemistryNotes.of(problem), ChemistryNotes.of(source.problem).electrons
+    if notes.electrons or order:  # The state need not have the molecule's own electrons.
+        notes = replace(
+            notes, electrons=electrons or notes.electrons, spin_order=order or "interleaved"
+        )
+        problem = replace(problem, notes=notes.stored())
+    measured = tuple(load_operator(each, order or "interleaved") for each in contents[1:])
+    return replace(problem, observables=measured)
 
 
 def check_alike(bra: Problem, ket: Problem) -> None:

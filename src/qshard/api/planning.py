@@ -11,12 +11,14 @@ from qshard.api.connection import connected
 from qshard.api.exact import checked_counts, load_searched
 from qshard.api.inputs import (
     CircuitLike,
+    OperatorLike,
     load_circuit_for,
     load_operator,
     read_operator,
 )
 from qshard.api.losses import Loss, LossLike, operator_of, with_loss
 from qshard.api.probing import read_probe
+from qshard.api.response_problem import planned_response
 from qshard.api.search_problem import Wanted, search_problem
 from qshard.api.starts import start_for
 from qshard.chemistry import SpinOrder
@@ -28,6 +30,8 @@ from qshard.cluster.protocol.options import (
     check_schedule,
     whole_number,
 )
+from qshard.compiler.planner import Planner
+from qshard.compiler.response_planner import part_planners
 from qshard.compiler.space_planner import planner_for
 from qshard.errors import InputError
 from qshard.forecast.advice import review_storage
@@ -45,6 +49,8 @@ from qshard.state.sector import Storage
 
 _BYTES_A_CORE = 4 << 30
 """The memory of a machine that is counted, if none is given."""
+_OF_MEMORY = "memory_per_rank_bytes", "memory_per_machine_bytes", "fits", "machines_needed"
+"""For spectra these may be set by a plan that only makes images, and the rest by one with H."""
 
 
 def plan(
@@ -68,6 +74,8 @@ def plan(
     vectors: int | None = None,
     evolve: bool = False,
     imaginary: bool = False,
+    spectrum: OperatorLike | None = None,
+    greens_function: Sequence[int] | None = None,
 ) -> Forecast:
     """Predict memory, traffic and time on described machines, without making a state.
 
@@ -83,6 +91,8 @@ def plan(
     With `exact`, the first argument, `states` and `vectors` are those of `qshard.exact`, and a step
     is one application of H. Machines are counted for the fewest vectors that will do.
     A step is the same with `evolve`, which is for the circuit's state, in real or `imaginary` time.
+    So it is for the `spectrum` of an operator or the `greens_function` of some orbitals, in the
+    circuit's state or with `exact` in the lowest one.
     """
     ranks, planned_ranks = (
         None if value is None else whole_number(name, value, 1, MAX_RANKS)
@@ -101,6 +111,11 @@ def plan(
         raise InputError("--exact takes one molecule, lattice or Hamiltonian, and no circuit")
     if (evolve or imaginary) and (exact or hamiltonian is None or isinstance(hamiltonian, Loss)):
         raise InputError("--evolve takes a circuit and a Hamiltonian")
+    responds = spectrum is not None or greens_function is not None
+    if responds and (
+        evolve or imaginary or not (exact or hamiltonian) or isinstance(hamiltonian, Loss)
+    ):
+        raise InputError("spectra take a circuit and a Hamiltonian, or --exact and a molecule")
     if exact:
         machines = -(-(planned_ranks or ranks or 0) // described.ranks_per_machine)
         room = machines and machines * (described.memory_bytes or math.inf)
@@ -125,8 +140,40 @@ def plan(
         elif operator is not None:
             problem = as_planned(problem, settings)
         gradient &= needs_gradient(settings)
+    sizes = ranks, planned_ranks, described, site.machines if site else None, steps
+    if responds:
+        problem = planned_response(problem, order, spectrum, greens_function, options.storage)
+        parts = part_planners(problem, options.layout, options.storage)
+        applying = (
+            own for own, part in zip(parts, problem.response, strict=True) if part.has_hamiltonian
+        )
+        slowest = max(applying, key=lambda own: own.state_bytes(1))
+        found = _forecast(slowest, *sizes, step_seconds)
+        if (largest := max(slowest, *parts, key=lambda own: own.state_bytes(1))) is slowest:
+            return found
+        needs = _forecast(largest, *sizes, None)
+        if not ranks and needs.machines > found.machines:
+            found = _forecast(slowest, needs.active_ranks, None, needs.hardware, None, steps, None)
+        elif not ranks:
+            needs = replace(
+                _forecast(largest, found.active_ranks, None, found.hardware, None, None, None),
+                machines_needed=needs.machines_needed,
+            )
+        return replace(found, **{name: getattr(needs, name) for name in _OF_MEMORY})
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
+    return _forecast(planner, *sizes, step_seconds)
+
+
+def _forecast(
+    planner: Planner,
+    ranks: int | None,
+    planned_ranks: int | None,
+    described: Hardware,
+    site_machines: int | None,
+    steps: int | None,
+    step_seconds: float | None,
+) -> Forecast:
     if ranks:
         chosen, found = forecast_within_memory(
             planner, planned_ranks or ranks, ranks, described, steps
@@ -142,7 +189,7 @@ def plan(
         described = replace(described, memory_bytes=cores * _BYTES_A_CORE)
     search = MachineSearch(planner, described, steps)
     needed = search.fewest_that_fit()
-    machines, is_reached = site.machines if site else needed, False
+    machines, is_reached = site_machines or needed, False
     if step_seconds:
         machines, is_reached = search.fewest_that_reach(step_seconds, needed)
     for_step = machines if is_reached else None

@@ -24,6 +24,7 @@ from qshard.model.problem import Problem
 from qshard.model.readout import changes_samples
 from qshard.model.search import basis_state_circuit
 from qshard.model.spin_order import SpinOrder, in_spin_order
+from qshard.procedures import response
 from qshard.rank.loss_terms import StoredVector
 from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare
@@ -128,6 +129,8 @@ def trained_state(connection: Connection, run: RunSnapshot, index: int = 0) -> S
 def _undoubted_result(connection: Connection, run: RunSnapshot) -> tuple[Problem, Floats]:
     if doubt := run.entry.audit.doubt:
         raise QshardError(f"the run {run.name} has no state to give, since {doubt}")
+    if run.entry.spec.kind == response.KIND:
+        raise InputError(f"the run {run.name} holds spectra, and no state. Use read_spectrum")
     return connection.client.result(run)
 
 

@@ -46,6 +46,8 @@ def intact_problem(connection: Connection, run: RunRef) -> Problem | None:
 
 def circuit_of(result: Problem) -> Circuit:
     """Return the circuit that makes a run's state, and refuse a run that has none."""
+    if result.response:
+        raise InputError("that run holds spectra, and no state. Use read_spectrum")
     if result.search or result.evolution:
         held = "exact eigenstates" if result.search else "evolved states"
         raise InputError(
@@ -168,6 +170,8 @@ def follow(connection: Connection, events: RunEvents, on_step: OnStep | None) ->
     with closing(events):
         if not (on_step is None or callable(on_step)):
             raise InputError(f"on_step must be a function, not {on_step!r:.60}")
+        if events.may_end_early and (expect := getattr(on_step, "expect", None)):
+            expect(events.steps)
         for event in events:
             if not isinstance(event, Committed):
                 announce(event)
@@ -182,7 +186,11 @@ def follow(connection: Connection, events: RunEvents, on_step: OnStep | None) ->
             "function of the parameters, or begin a new run from this one with --warm-start.",
             found.step,
         )
-    elif found.state == "done" and not found.converged and found.step < events.steps:
+    elif (
+        found.state == "done"
+        and found.step < events.steps
+        and not (found.converged or events.may_end_early)
+    ):
         raise QshardError(
             f"the run ended at step {found.step}, short of the {events.steps} asked for. Another "
             "command lowered that, or the ledger was rolled back. The same command goes on with it"

@@ -158,6 +158,13 @@ class PlannedEvolution(Struct, frozen=True):
         return (self.highest - self.lowest) / 2
 
 
+class PlannedResponse(Struct, frozen=True):
+    """What marks the plan of one part of a run of spectra."""
+
+    others: tuple[bytes, ...] = field(name="others")
+    """In the first part's plan, those of the other parts, encoded."""
+
+
 STEP = "step"
 
 
@@ -224,6 +231,8 @@ class Plan(Struct, frozen=True):
     """Its observables repeat too."""
     grid: PlannedGrid | UnsetType = field(name="grid", default=UNSET)
     """If its phases round psi and lam before they send them."""
+    response: PlannedResponse | UnsetType = field(name="response", default=UNSET)
+    """So do the operators that make its images, which are the `observable_phase`s."""
 
     @property
     def other_circuits(self) -> tuple["Plan", ...]:
@@ -263,7 +272,7 @@ class Plan(Struct, frozen=True):
 
     def runs_of(self, phase: str) -> int:
         """Count how often one state's step runs a phase. With the metric, that is the most."""
-        if self.evolution:  # Its step, for a forecast, is one application of H.
+        if self.evolution or self.response:  # Its step, for a forecast, is one application of H.
             return int(phase == "hamiltonian")
         if not (self.loss and "backward" in self.phases):
             return 1

@@ -26,6 +26,7 @@ from qshard.cli import (
     molecules,
     parameter_sweep,
     planning,
+    response,
     runs,
     training,
     transition,
@@ -47,6 +48,8 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         computing.overlap,
         losses.metric,
         evolution.evolve,
+        response.spectrum,
+        response.greens_function,
         transition.transition,
         planning.plan,
     ),
@@ -139,7 +142,11 @@ def build_app(wanted: str = "") -> typer.Typer:
         pretty_exceptions_enable=False,
         context_settings={"help_option_names": ["-h", "--help"]},
     )
-    by_name = {command.__name__: command for panel in _PANELS.values() for command in panel}
+    by_name = {
+        command.__name__.replace("_", "-"): command
+        for panel in _PANELS.values()
+        for command in panel
+    }
     if wanted in by_name:
         app.command()(with_groups(by_name[wanted]))
         return app

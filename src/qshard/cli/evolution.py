@@ -1,7 +1,7 @@
 """`evolve`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option
 
@@ -23,6 +23,9 @@ from qshard.cli.progress import show_outcome
 from qshard.cli.training import following, show_detached
 from qshard.errors import InputError
 from qshard.paths import local_path
+
+if TYPE_CHECKING:
+    from qshard.api.named_states import StateLike
 
 
 def evolve(
@@ -48,12 +51,10 @@ def evolve(
     resources: ResourceOptions,
 ) -> None:
     """Evolve a state in time. Each time's values are saved, and the same command again resumes."""
-    is_circuit, moments = Path(local_path(start)).is_file(), _times(times)
-    if params and not is_circuit:
-        raise InputError(f"--params is for a circuit, and {start} is no file")
+    state, moments = state_given(start, params), numbers_or_range(times, "--times")
     with following(run, len(moments), resources.cluster, json) as display:
         found = qshard.evolve(
-            (start, params) if is_circuit else state_named(start),
+            state,
             hamiltonian,
             moments,
             {str(path): path for path in observable or ()},
@@ -80,7 +81,17 @@ def evolve(
     print_table([(*columns, *found.values), *([f"{x:z.10f}" for x in row] for row in rows)])
 
 
-def _times(text: str) -> list[float]:
+def state_given(text: str, params: Path | None) -> "StateLike":
+    """Read a circuit's file, which may have parameters, or else [STATE:]RUN."""
+    if Path(local_path(text)).is_file():
+        return text, params
+    if params:
+        raise InputError(f"--params is for a circuit, and {text} is no file")
+    return state_named(text)
+
+
+def numbers_or_range(text: str, option: str) -> list[float]:
+    """Read numbers with commas between, or FIRST:LAST:COUNT."""
     try:
         if ":" not in text:
             return [*map(float, text.replace(",", " ").split())]
@@ -91,5 +102,5 @@ def _times(text: str) -> list[float]:
         ]
     except ValueError:
         raise InputError(
-            f"--times takes numbers with commas between, or FIRST:LAST:COUNT, not {text!r}"
+            f"{option} takes numbers with commas between, or FIRST:LAST:COUNT, not {text!r}"
         ) from None

@@ -129,6 +129,13 @@ def plan(
         bool, Option("--evolve", help="For qshard evolve. A step is one application of H.")
     ] = False,
     imaginary: Annotated[bool, Option("--imaginary", help="With --evolve.")] = False,
+    spectrum: Annotated[
+        Path | None,
+        Option(help="For qshard spectrum with this operator. A step is as for --evolve."),
+    ] = None,
+    greens_function: Annotated[
+        str | None, Option(metavar="P,Q,...", help="Likewise, for these orbitals.")
+    ] = None,
     layout: LayoutOption = None,
     storage: StorageOption = None,
     determinants: DeterminantsFile = None,
@@ -157,6 +164,8 @@ def plan(
         vectors=vectors,
         evolve=evolve,
         imaginary=imaginary,
+        spectrum=spectrum,
+        greens_function=integers(greens_function, "--greens-function"),
     )
     if json:
         print_json(found)

@@ -98,6 +98,12 @@ class StepDisplay:
             _handler.steps_bars = None
             self._live.stop()
 
+    def expect(self, steps: int) -> None:
+        """Take the run's total, which for spectra only the submitted run knows."""
+        self._steps = None if steps == UNLIMITED_STEPS else steps
+        if self._live:
+            self._live.update(self._live.task_ids[0], total=self._steps)
+
     def __call__(self, step: "Committed") -> None:
         if self._as_json:
             print_json(asdict(step))

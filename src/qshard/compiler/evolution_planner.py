@@ -13,11 +13,13 @@ from qshard.compiler.loss_planner import LossPlanner
 from qshard.compiler.lowering.lower import lower_for_any_state
 from qshard.compiler.planner import plan_for
 from qshard.compiler.repeating import back_to_rest, with_repeating_operators
+from qshard.compiler.search_space import in_sector
 from qshard.compiler.sector.gates import plan_gates
 from qshard.compiler.spectral_bounds import spectral_bounds
 from qshard.model.evolution import EvolutionForm
 from qshard.model.loss import LossForm
 from qshard.model.problem import Problem
+from qshard.model.search import Space
 from qshard.numerics.gf2 import units
 from qshard.state.layout import Shape
 from qshard.state.sector import Storage
@@ -45,18 +47,19 @@ class EvolutionPlanner(LossPlanner):
         if self._step:
             self._also_hold([replace(self._step, initial=self._own.initial)])
 
+    def space_on(self, shape: Shape) -> Space:
+        """Describe the vectors that H and the step make of the start."""
+        space = self._space(shape, self._joint)
+        return in_sector(space, shape.sector) if shape.sector else space
+
     def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own
         assert problem.hamiltonian is not None
         start, layout = Problem(problem.circuit), self._layout_for(circuit, shape)
         plan = plan_for(start, self._stored(circuit), shape, layout, False, self._rules)
-        space = self._space(shape, self._joint)
-        if sector := shape.sector:
-            space = replace(space, row_axes=sector.row_axes, counts=sector.counts)
-            space = replace(space, labels=sector.labels, irrep=sector.irrep)
         observables = {observable_phase(k): each for k, each in enumerate(problem.observables)}
         operators = {"hamiltonian": problem.hamiltonian} | observables
-        problem = replace(problem, space=space, observables=())
+        problem = replace(problem, space=self.space_on(shape), observables=())
         plan = with_repeating_operators(plan, problem, operators, self._rules)
         phases, step = {"basis": replace(plan.phases["basis"], vectors=1)}, None
         if self._step:

@@ -151,12 +151,16 @@ def space_holding(problem: Problem, span: Span, storage: Storage) -> Space:
             Rotation(flip, 0, (), 0) for flip in (*span.flips, span.reference ^ circuit.initial)
         )
         circuit = replace(circuit, operations=(*circuit.operations, *moves))
-        sector = with_group(sector, problem, circuit, storage)
-        space = replace(space, row_axes=sector.row_axes, counts=sector.counts)
-        space = replace(space, labels=sector.labels, irrep=sector.irrep)
+        space = in_sector(space, with_group(sector, problem, circuit, storage))
     if not space.suits(storage):
         raise InputError(f"these eigenstates cannot use {storage} storage. Use --storage auto")
     return space
+
+
+def in_sector(space: Space, sector: Sector) -> Space:
+    """Return the space with this storage."""
+    space = replace(space, row_axes=sector.row_axes, counts=sector.counts)
+    return replace(space, labels=sector.labels, irrep=sector.irrep)
 
 
 def _sector_of(span: Span, flips: np.ndarray, *, is_square: bool = False) -> Sector | None:
@@ -180,10 +184,11 @@ def _conserves(circuit: LoweredCircuit, span: Span) -> bool:
 
 
 def _vector_bytes(space: Space, qubits: int) -> int:
-    return (8 if space.real else 16) * _stored_amplitudes(space, qubits)
+    return (8 if space.real else 16) * stored_amplitudes(space, qubits)
 
 
-def _stored_amplitudes(space: Space, qubits: int) -> int:
+def stored_amplitudes(space: Space, qubits: int) -> int:
+    """Count those of one vector, with its padding."""
     if not space.counts:
         return 1 << qubits
     columns = ((1 << max(qubits, MIN_SHARD_QUBITS)) - 1) & ~space.row_axes

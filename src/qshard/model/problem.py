@@ -13,6 +13,7 @@ from qshard.model.evolution import EvolutionForm
 from qshard.model.loss import LossForm
 from qshard.model.pauli import PauliSum
 from qshard.model.relaxation import OrbitalSpace, Relaxation, RelaxedOrbitals
+from qshard.model.response import ResponsePart
 from qshard.model.search import EigenSearch, Space
 from qshard.model.starts import Starts
 
@@ -60,6 +61,8 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     loss: LossForm | None = field(name="loss", default=None)
     """If lam is not simply H psi: for fidelities, the variance, or products with the metric."""
     evolution: EvolutionForm | None = field(name="evolution", default=None)
+    response: tuple[ResponsePart, ...] = field(name="response", default=())
+    """If spectra of the state are computed: what each of the run's plans is for."""
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
         """Return the problem with these generators of the pool after its circuit."""
@@ -74,7 +77,7 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     @property
     def repeats_operators(self) -> bool:
         """Whether they meet other vectors than the circuit's state, and add to what lam holds."""
-        return bool(self.search or self.loss or self.evolution)
+        return bool(self.search or self.loss or self.evolution or self.response)
 
     @property
     def operators(self) -> list[PauliSum]:

@@ -30,6 +30,12 @@ def labels_of(parities: Sequence[int], qubits: int) -> tuple[int, ...]:
     return tuple(restrict(1 << qubit, parities) for qubit in range(qubits))
 
 
+def parities_of(labels: Sequence[int]) -> list[int]:
+    """Undo `labels_of`."""
+    bits = range(max(labels, default=0).bit_length())
+    return [sum((label >> bit & 1) << k for k, label in enumerate(labels)) for bit in bits]
+
+
 def kept_labels(flips: Iterable[int] | Ints, qubits: int) -> Ints:
     """For each of so many qubits. A mask has the label zero if it is a sum of the flips."""
     parities = echelon_form(kept_parities(flips, (1 << qubits) - 1))

@@ -1,6 +1,5 @@
 """An evolution in time. Each step commits the row of observables at one time."""
 
-import math
 from collections.abc import Generator, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -9,6 +8,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
+from qshard.errors import InputError
 from qshard.procedures.procedure import (
     Actions,
     Ask,
@@ -17,6 +17,7 @@ from qshard.procedures.procedure import (
     Procedure,
     ProcedureAction,
 )
+from qshard.procedures.repetition import repeated
 from qshard.rank.evolution_legs import Arrival, Leg, Reached
 from qshard.rank.loss_terms import TargetState
 from qshard.rank.requests import Operate, Outcome
@@ -32,7 +33,6 @@ KIND = "evolve"
 _UNSAVED_S = 60.0
 """The state is saved once so much work would be lost, if a save can be afforded."""
 _PROOF_VECTOR = "lam"
-_MOST_REPETITIONS = 3
 
 _Reaching = Generator[ProcedureAction, Any, Reached]
 
@@ -73,11 +73,19 @@ class TimeEvolution(Procedure):
     """
 
     command = "evolve"
-    loads_vectors = True
+    loads_vectors = rehearses_hamiltonian = True
 
     @classmethod
     def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
         return (codec.decode(settings, EvolutionSettings).start,)
+
+    @classmethod
+    def total_steps(cls, settings: bytes, given: int) -> int:
+        if given != len(codec.decode(settings, EvolutionSettings).times):
+            raise InputError(
+                "an evolution's steps are its times. To go further, evolve it in another --run"
+            )
+        return given
 
     @staticmethod
     def operate(state: "LocalState", data: bytes) -> Outcome:
@@ -99,12 +107,6 @@ class TimeEvolution(Procedure):
     @property
     def needs_ranks(self) -> bool:
         return super().needs_ranks or self._owes_its_state
-
-    @property
-    def own_rehearsal(self) -> tuple[Floats, float] | None:
-        recent = self.entry.steps.recent
-        seconds = recent[-1].phase_seconds.get("hamiltonian", 0.0) if recent else math.inf
-        return self.entry.spec.initial_params, seconds
 
     def proof(self, plan: bytes) -> Ask | None:
         return None if self._record.proof is None else self._ask_proof()
@@ -149,21 +151,10 @@ class TimeEvolution(Procedure):
         return self.is_complete and self.save_state != "never" and not is_saved
 
     def _catch_up(self) -> _Reaching:
-        """Bring new ranks to the last committed step.
-
-        Damage that is too small for any check may have changed that. So a repetition takes its
-        place if it comes out twice alike, on machines that pass the proof in between.
-        """
-        latest, earlier = self._record.latest, None
-        for _ in range(_MOST_REPETITIONS):
-            if earlier:
-                yield self._ask_proof()
-            reached = yield from self._repeat()
-            if latest in (None, reached) or reached == earlier:
-                break
-            earlier = reached
-        else:
-            assert latest
+        """Bring new ranks to the last committed step, or to a repetition that takes its place."""
+        latest = self._record.latest
+        reached, is_trusted = yield from repeated(self._repeat, latest, self._ask_proof())
+        if latest and not is_trusted:
             yield self._ask_leg(reached, reached.time)._replace(digests={PSI: latest.digest})
         message, saved = "", self.entry.saved
         if self.files_are_damaged:

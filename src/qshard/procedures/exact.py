@@ -1,6 +1,5 @@
 """The search for exact eigenstates. Each step applies H once, or moves the orbitals."""
 
-import math
 from collections.abc import Collection, Generator, Sequence
 from typing import TYPE_CHECKING, Any, TypeAlias
 
@@ -8,7 +7,6 @@ from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import replace
 
 from qshard import codec
-from qshard.arrays import Floats
 from qshard.model.relaxation import PackedIntegrals, RelaxedOrbitals
 from qshard.procedures.procedure import (
     Actions,
@@ -97,7 +95,7 @@ class ExactSearch(Procedure):
     """
 
     command = "exact"
-    loads_vectors = True
+    loads_vectors = rehearses_hamiltonian = True
     _integrals: PackedIntegrals | None = None
     """Over all orbitals, if they relax."""
 
@@ -149,12 +147,6 @@ class ExactSearch(Procedure):
         record = SearchRecord.of(self.entry)
         is_awaited = record.is_provisional and record.latest.is_finished
         return record.latest.digests.values() if is_awaited else ()
-
-    @property
-    def own_rehearsal(self) -> tuple[Floats, float] | None:
-        recent = self.entry.steps.recent
-        seconds = recent[-1].phase_seconds.get("hamiltonian", 0.0) if recent else math.inf
-        return self.entry.spec.initial_params, seconds
 
     def proof(self, plan: bytes) -> Ask | None:
         return None if SearchRecord.of(self.entry).proof is None else self._ask_proof()

@@ -6,6 +6,7 @@ from qshard.procedures.client_steps import ClientSteps
 from qshard.procedures.evolution import TimeEvolution
 from qshard.procedures.exact import ExactSearch
 from qshard.procedures.procedure import Procedure
+from qshard.procedures.response import Response
 from qshard.procedures.simulation import StagedSimulation
 from qshard.procedures.training import Training
 from qshard.storage.manifest import RunEntry
@@ -17,6 +18,7 @@ KINDS: dict[str, type[Procedure]] = {
     "exact": ExactSearch,
     "client": ClientSteps,
     "evolve": TimeEvolution,
+    "spectrum": Response,
 }
 
 

@@ -1,5 +1,6 @@
 """What a kind of durable job provides, and the actions that it may ask its driver for."""
 
+import math
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Literal, NamedTuple, TypeAlias
@@ -117,6 +118,10 @@ class Procedure:
     """Whether it goes on from its stored vectors. It must also go on when they are lost."""
     proves_a_sample: ClassVar[bool] = False
     """Whether its proof may lack a kernel that a rehearsal runs, and so cannot overrule that."""
+    rehearses_hamiltonian: ClassVar[bool] = False
+    """Whether a machine's rehearsal is one application of H, and no step of a training."""
+    may_end_early: ClassVar[bool] = False
+    """Whether it can reach its goal in fewer steps without having converged."""
     makes_plans: ClassVar[bool] = False
     """Whether its ranks are sent the problem, and plan it again."""
 
@@ -142,6 +147,11 @@ class Procedure:
     def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
         """List the further states that the ranks of a run with these settings make or load."""
         return ()
+
+    @classmethod
+    def total_steps(cls, settings: bytes, given: int) -> int:
+        """Turn the steps that a user asks for into the run's goal, or refuse them."""
+        return given
 
     @classmethod
     def needs_lam(cls, optimizer: OptimizerSettings | None) -> bool:
@@ -209,7 +219,11 @@ class Procedure:
     @property
     def own_rehearsal(self) -> tuple[Floats, float] | None:
         """The parameters and seconds of a rehearsal, if that is no step of a training."""
-        return None
+        if not self.rehearses_hamiltonian:
+            return None
+        recent = self.entry.steps.recent
+        seconds = recent[-1].phase_seconds.get("hamiltonian", 0.0) if recent else math.inf
+        return self.entry.spec.initial_params, seconds
 
     def proof(self, plan: bytes) -> Ask | None:
         """Choose committed work that a machine must reproduce before it is trusted with more."""

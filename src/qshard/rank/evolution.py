@@ -15,7 +15,7 @@ from qshard.numerics import softmath
 from qshard.numerics.chebyshev import exponential_coefficients
 from qshard.rank.algebra.grids import rest, restore_row_order
 from qshard.rank.algebra.operators import Operators
-from qshard.rank.algebra.states import make_target, trip_after_gates
+from qshard.rank.algebra.states import make_noise, make_target, trip_after_gates
 from qshard.rank.algebra.trips import LAM, PSI
 from qshard.rank.evolution_legs import Arrival, Leg, Reached
 from qshard.rank.health import expect
@@ -28,7 +28,6 @@ _LONGEST_REACH = 500.0
 """Half the spectrum's width times a segment's time. The state's length is checked after each."""
 _MOST_DECAY = 3.0
 """In imaginary time a segment's sum shrinks by at most exp of this, so that few digits cancel."""
-_PROOF_SEED = -2
 
 
 def travel(state: LocalState, leg: Leg) -> Outcome:
@@ -73,16 +72,7 @@ def _begin(state: LocalState, leg: Leg) -> Outcome:
 
 def _prove(state: LocalState) -> Outcome:
     """Leave in lam what H makes of a random vector that has taken any step, as a machine's test."""
-    rest(state)
-    for vector in state.vectors[:2]:
-        state.scan(clear, vector)
-    operators = Operators(state, {}, 0.0)
-    state.custody.watch(operators.digests)
-    trip = operators.trip()
-    trip.write(_STATE, noise := trip.random(_PROOF_SEED))
-    square = trip.dot(noise, noise)
-    trip.run()
-    _take_state(operators, 1 / math.sqrt(square()))
+    operators = make_noise(state)
     if STEP in state.program.plan.phases:
         _repeat_step(operators, 1)
     operators.mean_and_spread("hamiltonian", within_span=False)

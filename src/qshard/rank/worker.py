@@ -25,7 +25,7 @@ from qshard.optimizers.self_test import check_optimizer
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState, as_reported, block_of
 from qshard.optimizers.update import initial_state, retreated, steepest_for, update
-from qshard.rank import evolution  # noqa: F401  It must be loaded before ranks are forked.
+from qshard.rank import evolution, response  # noqa: F401  They must be loaded before ranks fork.
 from qshard.rank.answers import answer_all
 from qshard.rank.averaging import for_each_start, mean_evaluation
 from qshard.rank.eigen import search  # noqa: F401  It must be loaded before ranks are forked.

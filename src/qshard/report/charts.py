@@ -1,7 +1,7 @@
 """A run's charts, as SVG text. They share the step axis, apart from the timeline."""
 
 import io
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 
 import numpy as np
@@ -10,6 +10,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator
 
+from qshard.arrays import Floats
 from qshard.cluster.protocol.events import Committed, Notice
 from qshard.units import CHEMICAL_ACCURACY
 
@@ -26,6 +27,7 @@ PHASE_COLOURS = {
 }
 _LINE, _MUTED, _ALARM, _GOOD = "#0072b2", "#8a8f98", "#d55e00", "#009e73"
 _MOST_BARS = 240
+_MOST_CURVES = 4
 
 
 def phase_seconds(steps: Sequence[Committed], notices: Sequence[Notice]) -> list[dict[str, float]]:
@@ -80,6 +82,15 @@ def gradient_chart(steps: Sequence[Committed]) -> str:
     axes = _step_axes("gradient norm")
     _draw(axes, [(s.step, s.gradient_norm) for s in steps if s.accepted and s.gradient_norm])
     axes.set_yscale("log")
+    return _svg(axes)
+
+
+def curves_chart(across: str, up: str, points: Floats, curves: Mapping[str, Floats]) -> str:
+    """Draw the first few curves, by their names."""
+    axes = _axes(across, up)
+    for name, values in [*curves.items()][:_MOST_CURVES]:
+        label = " " + name.replace("$", r"\$")  # Matplotlib hides "_a", and typesets "$a$".
+        axes.plot(points, values, linewidth=1.5, marker="." * (len(points) <= 60), label=label)
     return _svg(axes)
 
 

@@ -1,7 +1,7 @@
 """Fills the page's template. Jinja escapes every value, so names and messages stay text."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from statistics import median
@@ -16,6 +16,7 @@ from qshard.model.problem import Problem
 from qshard.paths import FilePath, local_path
 from qshard.permissions import write_private
 from qshard.report import charts
+from qshard.report.results import result_charts
 from qshard.units import UNLIMITED_STEPS, counted, duration, size
 
 _LISTED_NOTICES = 500
@@ -34,8 +35,10 @@ def write_report(run: FilePath, path: FilePath | None = None, *, cluster: Cluste
         found = client.snapshot(name)
         status, problem = client.status(found), client.result(found)[0]
         history = client.surviving_history(found)
+        results = result_charts(connection, found)
     gaps = [*map(str, history.gaps)]
-    page = render(name, status, problem, [e for e in history.events if e.step <= status.step], gaps)
+    events = [event for event in history.events if event.step <= status.step]
+    page = render(name, status, problem, events, gaps, results)
     write_private(target, page.encode(errors="replace"))
     if gaps:
         raise HistoryGapError(f"{'; '.join(gaps)}. {target} shows the rest", history.events)
@@ -48,6 +51,7 @@ def render(
     problem: Problem,
     history: Sequence[Event],
     gaps: Sequence[str] = (),
+    results: Mapping[str, str] = {},
 ) -> str:
     steps = [event for event in history if isinstance(event, Committed)]
     notices = [event for event in history if isinstance(event, Notice)]
@@ -64,6 +68,7 @@ def render(
         subject=_subject(status, problem),
         figures=_figures(status, steps, notices, notes),
         charts=_charts(steps, notices, notes) if steps else {},
+        results=results,
         phases=_phases(steps, notices),
         notices=notices[-_LISTED_NOTICES:],
         unlisted=max(len(notices) - _LISTED_NOTICES, 0),

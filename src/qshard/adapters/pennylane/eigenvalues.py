@@ -27,43 +27,43 @@ _ROUNDING = 1e-12
 _PAULIS = {"X": qml.X, "Y": qml.Y, "Z": qml.Z}
 
 
-class Spectrum(NamedTuple):
+class Eigenbasis(NamedTuple):
     """After `gates`, the observable is diagonal. A constant's `values` are one number."""
 
     gates: list[Any]
     values: Callable[[WireBits], Any]
 
 
-def spectrum_of(observable: Any) -> Spectrum:
+def spectrum_of(observable: Any) -> Eigenbasis:
     if isinstance(observable, Moment):
         base, centre, power = observable.hyperparameters.values()
         inner = spectrum_of(base)
-        return Spectrum(inner.gates, lambda bits: (np.real(inner.values(bits)) - centre) ** power)
+        return Eigenbasis(inner.gates, lambda bits: (np.real(inner.values(bits)) - centre) ** power)
     if (found := _in_one_pauli_basis(observable)) is not None:
         return found
     if isinstance(observable, qml.ops.SProd):
         inner, scalar = spectrum_of(observable.base), as_array(observable.scalar)
-        return Spectrum(inner.gates, lambda bits: scalar * inner.values(bits))
+        return Eigenbasis(inner.gates, lambda bits: scalar * inner.values(bits))
     if isinstance(observable, qml.ops.Adjoint | qml.ops.Pow | qml.ops.Controlled):
         return _through_modifier(observable, spectrum_of(observable.base))
     if isinstance(observable, qml.ops.Exp):
         inner, factor = spectrum_of(observable.base), as_array(observable.coeff)
-        return Spectrum(inner.gates, lambda bits: np.exp(factor * inner.values(bits)))
+        return Eigenbasis(inner.gates, lambda bits: np.exp(factor * inner.values(bits)))
     if isinstance(observable, qml.ops.Sum | qml.ops.Prod):
         is_sum = isinstance(observable, qml.ops.Sum)
         parts = [_of_overlapping(group, is_sum) for group in observable.overlapping_ops]
         join: Any = sum if is_sum else math.prod
         gates = [gate for part in parts for gate in part.gates]
-        return Spectrum(gates, lambda bits: join(part.values(bits) for part in parts))
+        return Eigenbasis(gates, lambda bits: join(part.values(bits) for part in parts))
     wires = observable.wires
     if isinstance(observable, qml.Projector) and len(observable.data[0]) == len(wires):
         state = dict(zip(wires, as_array(observable.data[0]), strict=True))
-        return Spectrum([], lambda bits: 1.0 * math.prod(bits[w] == b for w, b in state.items()))
+        return Eigenbasis([], lambda bits: 1.0 * math.prod(bits[w] == b for w, b in state.items()))
     gates, listed = observable.diagonalizing_gates(), as_array(observable.eigvals())
-    return Spectrum(gates, lambda bits: listed[index_of(bits, wires)])
+    return Eigenbasis(gates, lambda bits: listed[index_of(bits, wires)])
 
 
-def _of_overlapping(operands: list[Any], is_sum: bool) -> Spectrum:
+def _of_overlapping(operands: list[Any], is_sum: bool) -> Eigenbasis:
     """Of their sum or product. PennyLane's eigenvectors are orthogonal only for some of those."""
     if len(operands) == 1:
         return spectrum_of(operands[0])
@@ -84,10 +84,10 @@ def _of_overlapping(operands: list[Any], is_sum: bool) -> Spectrum:
         if abs(np.triu(triangle, 1)).max() > rounding:
             raise DeviceError(f"{whole} cannot be sampled, since it has no orthogonal eigenbasis")
     gates = [qml.QubitUnitary(vectors.conj().T, wires)]
-    return Spectrum(gates, lambda bits: listed[index_of(bits, wires)])
+    return Eigenbasis(gates, lambda bits: listed[index_of(bits, wires)])
 
 
-def _through_modifier(observable: Any, inner: Spectrum) -> Spectrum:
+def _through_modifier(observable: Any, inner: Eigenbasis) -> Eigenbasis:
     """PennyLane's eigenvalues of a controlled operator ignore its control values."""
 
     def values(bits: WireBits) -> Any:
@@ -99,7 +99,7 @@ def _through_modifier(observable: Any, inner: Spectrum) -> Spectrum:
         pairs = zip(observable.control_wires, observable.control_values, strict=True)
         return np.where(math.prod(bits[wire] == value for wire, value in pairs), own, 1.0)
 
-    return Spectrum(inner.gates, values)
+    return Eigenbasis(inner.gates, values)
 
 
 def index_of(bits: WireBits, wires: Any) -> Any:
@@ -107,7 +107,7 @@ def index_of(bits: WireBits, wires: Any) -> Any:
     return sum(bits[wire] << place for place, wire in enumerate(reversed(wires.labels)))
 
 
-def _in_one_pauli_basis(observable: Any) -> Spectrum | None:
+def _in_one_pauli_basis(observable: Any) -> Eigenbasis | None:
     if (terms := pauli_terms(observable)) is None:
         return None
     letters = dict.fromkeys(pair for word in terms for pair in word.items())
@@ -120,4 +120,4 @@ def _in_one_pauli_basis(observable: Any) -> Spectrum | None:
         signs = (1 - 2 * (sum(bits[wire] for wire in word) & 1) for word in terms)
         return sum(weight * sign for weight, sign in zip(weights, signs, strict=True))
 
-    return Spectrum(gates, values)
+    return Eigenbasis(gates, values)

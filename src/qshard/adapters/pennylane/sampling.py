@@ -12,7 +12,7 @@ from pennylane.exceptions import DeviceError, DiagGatesUndefinedError
 
 from qshard.adapters.backend import tally_of
 from qshard.adapters.pennylane.autodiff import as_array
-from qshard.adapters.pennylane.eigenvalues import Spectrum, index_of, spectrum_of
+from qshard.adapters.pennylane.eigenvalues import Eigenbasis, index_of, spectrum_of
 from qshard.adapters.pennylane.gates import GATE_TYPES
 from qshard.adapters.pennylane.sampled_sums import TermGroup
 from qshard.arrays import Ints
@@ -37,7 +37,7 @@ class Sampled(NamedTuple):
     """A measurement, and its observable's spectrum if its result is made of eigenvalues."""
 
     measurement: Any
-    spectrum: Spectrum | None
+    spectrum: Eigenbasis | None
 
     @classmethod
     def of(cls, measurement: Any) -> "Sampled":
@@ -118,7 +118,7 @@ def results_of(wanted: Sequence[Sampled], drawn: Ints | Tally, wires: Any) -> li
     tally = cache(lambda: as_tally(drawn))
     rows = cache(lambda: _as_rows(cast(Ints, drawn), len(wires)))
 
-    def result(measurement: Any, spectrum: Spectrum | None) -> Any:
+    def result(measurement: Any, spectrum: Eigenbasis | None) -> Any:
         if follows_from_tally(measurement):
             return _from_tally(measurement, spectrum, tally(), wires)
         if spectrum is None or type(measurement) is not kinds.SampleMP:
@@ -144,7 +144,7 @@ def follows_from_tally(measurement: Any) -> bool:
     return type(measurement) in (kinds.ExpectationMP, kinds.VarianceMP, kinds.ProbabilityMP)
 
 
-def _from_tally(measurement: Any, spectrum: Spectrum | None, tally: Tally, wires: Any) -> Any:
+def _from_tally(measurement: Any, spectrum: Eigenbasis | None, tally: Tally, wires: Any) -> Any:
     shots, width = tally.counts.sum(), len(measurement.wires)
     if isinstance(measurement, kinds.CountsMP):
         return _counts(measurement, spectrum, tally, wires)
@@ -160,7 +160,7 @@ def _from_tally(measurement: Any, spectrum: Spectrum | None, tally: Tally, wires
     return (np.abs(values - mean) ** 2 * tally.counts).sum() / shots
 
 
-def _counts(measurement: Any, spectrum: Spectrum | None, tally: Tally, wires: Any) -> Any:
+def _counts(measurement: Any, spectrum: Eigenbasis | None, tally: Tally, wires: Any) -> Any:
     values, width = (
         _eigenvalues(measurement, spectrum, tally.indices, wires),
         len(measurement.wires),
@@ -179,7 +179,7 @@ def _counts(measurement: Any, spectrum: Spectrum | None, tally: Tally, wires: An
     return found if spectrum else {f"{state:0{width}b}": count for state, count in found.items()}
 
 
-def _eigenvalues(measurement: Any, spectrum: Spectrum | None, states: Ints, wires: Any) -> Any:
+def _eigenvalues(measurement: Any, spectrum: Eigenbasis | None, states: Ints, wires: Any) -> Any:
     """One for each state. Without a spectrum it is the number that the measured wires spell."""
     bits = {wire: (states >> wires.index(wire)) & 1 for wire in measurement.wires}
     values = spectrum.values(bits) if spectrum else index_of(bits, measurement.wires)

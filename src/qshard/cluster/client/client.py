@@ -41,8 +41,8 @@ from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.model.search import Space
 from qshard.optimizers.settings import OptimizerSettings
-from qshard.procedures import client_steps, evolution
-from qshard.procedures.kinds import procedure_at
+from qshard.procedures import client_steps
+from qshard.procedures.kinds import procedure_at, procedure_of
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
 from qshard.storage.history import StoredAnswer
@@ -168,6 +168,7 @@ class Client:
             submission.require_current_plan(entry, partial(self._stored_object, run), steps)
         submission.require_storage(entry, options)
         goal = calls.GivenGoal(*check_schedule(steps, save_state), options)
+        goal = replace(goal, steps=procedure_of(kind).total_steps(settings, steps))
         job_options = self._job_options(entry, options)
         plan = self._planner(planned := submission.as_planned(problem, optimizer), job_options)
         if like:
@@ -195,9 +196,9 @@ class Client:
         goal, new_plan = calls.GivenGoal(*check_schedule(steps, save_state), options), None
         run, entry = self._existing(run)
         records.require_resumable(run.name, entry)
-        if entry.spec.kind == evolution.KIND and steps is not None:
-            raise InputError(
-                "an evolution's steps are its times. To go further, evolve it in another --run"
+        if steps is not None:
+            goal = replace(
+                goal, steps=procedure_of(entry.spec.kind).total_steps(entry.spec.settings, steps)
             )
         if replan:
             job_options = self._job_options(entry, options)
@@ -520,7 +521,9 @@ class Client:
             accepted = self._backend.leader().ask(call, calls.Accepted)
             events, steps = self._backend.follow(call, accepted), call.goal.steps or accepted.steps
             stop = partial(self._backend.release, accepted.run.name)
-            return RunEvents(accepted.run, events, steps, stop, held.pop_all().close)
+            found = RunEvents(accepted.run, events, steps, stop, held.pop_all().close)
+            found.may_end_early = procedure_of(call.creation.spec.kind).may_end_early
+            return found
 
 
 def _backend_of(cluster_file: Path, offline: bool) -> StandingBackend:

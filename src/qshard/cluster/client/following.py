@@ -33,6 +33,8 @@ class RunEvents(Iterator[Event]):
         self._on_abandon, self._on_close, self._is_open = on_abandon, on_close, True
         self.steps = steps
         """The run's length when this client submitted it."""
+        self.may_end_early = False
+        """Whether its kind counts its steps itself, and can reach its goal in fewer."""
         self.last_entry: RunEntry | None = None
         """As the run ended, whatever has become of it since."""
 

@@ -130,6 +130,7 @@ class PlanMaker:
         self, problem: Problem, options: JobOptions, is_for_run: bool, gradient: bool, strict: bool
     ) -> bytes:
         from qshard.compiler.planner import Planner, is_tiny
+        from qshard.compiler.response_planner import part_planners, with_others
         from qshard.compiler.rounding import as_chosen
         from qshard.compiler.space_planner import planner_for
         from qshard.forecast.sizing import plan_for_job
@@ -150,12 +151,18 @@ class PlanMaker:
             key = codec.content_hash(codec.encode(inputs))
         last_key, last_sizes, plan = self._last
         if key != last_key or (last_sizes is not None and last_sizes != sizes()):
-            planner = planner_for(
-                problem, options.layout, gradient=gradient, storage=options.storage, strict=strict
-            )
             advise = is_for_run or self._is_new_and_large(problem.circuit)
-            planned = plan_for_job(planner, machines, options.threads, advise=advise)
-            plan = codec.encode(as_chosen(planned, planner.problem, options.rounding))
+            plan_by = partial(plan_for_job, machines=machines, threads=options.threads)
+            layout, storage = options.layout, options.storage
+            if problem.response:
+                parts = part_planners(problem, layout, storage)
+                plan = codec.encode(with_others(*(plan_by(each, advise=False) for each in parts)))
+            else:
+                planner = planner_for(
+                    problem, layout, gradient=gradient, storage=storage, strict=strict
+                )
+                planned = plan_by(planner, advise=advise)
+                plan = codec.encode(as_chosen(planned, planner.problem, options.rounding))
             if key:
                 self._last = key, sizes() if sizes.cache_info().currsize else None, plan
         return plan

@@ -1,5 +1,6 @@
 """Brings states to the resting layout, as the first vector of a trip."""
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -7,7 +8,9 @@ import numpy as np
 from qshard.arithmetic.plan import target_phase
 from qshard.arrays import Floats
 from qshard.errors import CorruptionError
-from qshard.rank.algebra.grids import restore_row_order
+from qshard.kernels.state.sums import clear
+from qshard.rank.algebra.grids import rest, restore_row_order
+from qshard.rank.algebra.operators import Operators
 from qshard.rank.algebra.trips import PSI, HeldVector, VectorTrip
 from qshard.rank.health import expect
 from qshard.rank.loss_terms import TargetState
@@ -15,6 +18,8 @@ from qshard.rank.padding import check_padding
 from qshard.rank.saving import load_state
 from qshard.rank.state import LocalState
 from qshard.storage.manifest import CIRCUIT_END
+
+_PROOF_SEED = -2
 
 
 def run_to_rest(state: LocalState) -> None:
@@ -51,6 +56,22 @@ def _run_other_circuit(state: LocalState, number: int, params: Floats) -> None:
     state.reset(phase := target_phase(number))
     state.run(phase, "forward")
     restore_row_order(state)
+
+
+def make_noise(state: LocalState) -> Operators:
+    """Make psi a fixed random unit vector, on which machines are tested. lam is lost."""
+    rest(state)
+    for vector in state.vectors[:2]:
+        state.scan(clear, vector)
+    operators = Operators(state, {}, 0.0)
+    state.custody.watch(operators.digests)
+    trip = operators.trip()
+    square = trip.dot(noise := trip.random(_PROOF_SEED), noise)
+    trip.run()
+    trip = operators.trip()
+    trip.write(PSI, trip.combine([(1 / math.sqrt(square()), trip.random(_PROOF_SEED))]))
+    trip.run()
+    return operators
 
 
 def trip_after_gates(state: LocalState, digests: dict[int, int]) -> tuple[VectorTrip, HeldVector]:

@@ -9,6 +9,7 @@ import math
 
 from qshard.numerics.tridiagonal import lowest_eigenvalue, lowest_vector
 from qshard.rank.algebra.operators import Operators
+from qshard.rank.algebra.recurrence import next_vector
 from qshard.rank.algebra.trips import LAM, PSI
 from qshard.rank.eigen.progress import Eigenvalue, Recurrence, Tridiagonal
 from qshard.rank.eigen.starts import normalise
@@ -33,24 +34,9 @@ def _lowest(cycle: Tridiagonal) -> tuple[float, list[float]]:
 
 
 def _extend(operators: Operators, cycle: Tridiagonal) -> Eigenvalue:
-    """Go from v[j] in psi and beta[j] v[j + 1] in lam to the next two."""
-    trip, bound = operators.trip(), operators.bound
-    psi, lam = trip.read(PSI), None
-    if cycle.betas:
-        lam = trip.combine([(-cycle.betas[-1], psi)], bound)
-        psi = trip.combine([(1 / cycle.betas[-1], trip.read(LAM))])
-    staged = operators.stage(trip, psi, lam)
-    trip.run()
-    trip = operators.apply(staged)
-    alpha = trip.dot(trip.read(PSI), trip.read(LAM))
-    trip.run()
-    trip = operators.trip()
-    lam = trip.project(trip.combine([(1.0, trip.read(LAM)), (-alpha(), trip.read(PSI))], bound))
-    trip.write(LAM, lam)
-    square = trip.dot(lam, lam)
-    trip.run()
-    cycle.alphas.append(alpha())
-    cycle.betas.append(math.sqrt(square()))
+    alpha, beta, _ = next_vector(operators, cycle.betas[-1] if cycle.betas else 0.0)
+    cycle.alphas.append(alpha)
+    cycle.betas.append(beta)
     energy, state = _lowest(cycle)
     return Eigenvalue(energy + operators.constant, abs(state[-1]) * cycle.betas[-1])
 

@@ -1,0 +1,29 @@
+"""How new ranks get back the vectors of the last committed step."""
+
+from collections.abc import Callable, Generator
+from typing import Any, TypeVar
+
+from qshard.procedures.procedure import Ask, ProcedureAction
+
+T = TypeVar("T")
+
+_MOST_REPETITIONS = 3
+
+
+def repeated(
+    repeat: Callable[[], Generator[ProcedureAction, Any, T]], committed: T | None, proof: Ask
+) -> Generator[ProcedureAction, Any, tuple[T, bool]]:
+    """Repeat the work since the last save. Return what it reached, and whether that can be trusted.
+
+    Damage that is too small for any check may have changed the committed step. So a repetition is
+    also trusted if it comes out twice alike, on machines that pass the proof in between.
+    """
+    reached = yield from repeat()
+    is_trusted = committed in (None, reached)
+    for _ in range(_MOST_REPETITIONS - 1):
+        if is_trusted:
+            break
+        yield proof
+        earlier, reached = reached, (yield from repeat())
+        is_trusted = reached in (committed, earlier)
+    return reached, is_trusted

@@ -1,0 +1,326 @@
+"""Spectra by Lanczos's method. Each step commits some more coefficients of one recurrence."""
+
+from collections.abc import Generator, Sequence
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.errors import InputError
+from qshard.procedures.procedure import (
+    Actions,
+    Ask,
+    Commit,
+    JointAnswer,
+    Procedure,
+    ProcedureAction,
+    Read,
+)
+from qshard.procedures.repetition import repeated
+from qshard.procedures.response_records import ResponseRecord, ResponseSettings
+from qshard.rank.loss_terms import TargetState
+from qshard.rank.requests import Operate, Outcome
+from qshard.rank.response_legs import (
+    FIRST_HELD,
+    ChainLink,
+    Extend,
+    Extension,
+    HoldImage,
+    Image,
+    MakeImage,
+    Prove,
+)
+from qshard.storage.advance import Advance
+from qshard.storage.history import StoredAnswer, StoredEvent
+from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
+from qshard.storage.state import StoredState
+from qshard.storage.view import RunView
+
+if TYPE_CHECKING:
+    from qshard.rank.state import LocalState
+
+KIND = "spectrum"
+MOST_APPLICATIONS = 5000
+"""Of one recurrence. Its matrix is diagonalised whole."""
+_LAM = "lam"
+_UNSAVED_S = 60.0
+"""A recurrence is saved once so much work would be lost, or half as much has been repeated."""
+
+
+class _Others(Struct):
+    others: tuple[bytes, ...]
+
+
+class _RootPlan(Struct):
+    """All that the leader needs of the first part's plan."""
+
+    response: _Others
+
+
+class Response(Procedure):
+    """The job of `spectrum` and `greens_function`. It takes its recurrences in turn.
+
+    Each needs the plan of its storage. An image that is made in another passes through files.
+    """
+
+    command = "spectrum"
+    loads_vectors = rehearses_hamiltonian = may_end_early = True
+
+    @classmethod
+    def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
+        return (codec.decode(settings, ResponseSettings).state,)
+
+    @classmethod
+    def total_steps(cls, settings: bytes, given: int) -> int:
+        if given > MOST_APPLICATIONS:
+            raise InputError(f"a recurrence has at most {MOST_APPLICATIONS:,} steps, not {given:,}")
+        return codec.decode(settings, ResponseSettings).total_steps(given)
+
+    @staticmethod
+    def operate(state: "LocalState", data: bytes) -> Outcome:
+        from qshard.rank.response import respond
+
+        return respond(state, data) if data else Outcome()
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._settings = codec.decode(self.entry.spec.settings, ResponseSettings)
+
+    @property
+    def energy(self) -> float | None:
+        return self._settings.energy
+
+    @property
+    def is_complete(self) -> bool:
+        return self._next is None
+
+    @property
+    def proof_plan(self) -> str:
+        record = self._record
+        known = (
+            plan for part, (plan, _) in record.proofs.items() if record.part not in record.proofs
+        )
+        return next(known, record.plan)
+
+    def proof(self, plan: bytes) -> Ask | None:
+        digest = dict(self._record.proofs.values()).get(codec.content_hash(plan))
+        return None if digest is None else self._ask_proof(digest)
+
+    def next_ask(self) -> Ask | None:
+        number, record = self._next, self._record
+        if self.repair_only or number is None or number not in record.latest:
+            return None
+        if self._settings.starts[number].part != record.part:
+            return None
+        return self._ask_extension(number, record.latest[number], self.step + 1)
+
+    def actions(self, stops: Sequence[int]) -> Actions:
+        if self.files_are_damaged and not self.is_inside_next_ask:
+            message = "the saved vectors were given up, and are computed again when they are needed"
+            yield self._commit({}, message, saved={})
+        has_images = False
+        while not self.repair_only and (number := self._next) is not None:
+            start = self._settings.starts[number]
+            lacking = [] if self.is_inside_next_ask else self._lacking_files(number)
+            if (part := start.source if lacking else start.part) != self._record.part:
+                return (yield from self._change_plan(part))
+            if part not in self._record.proofs:
+                digest = (yield self._ask_proof(None)).vectors[_LAM].digest
+                yield self._commit(proofs=self._record.proofs | {part: (self._record.plan, digest)})
+            if lacking:
+                for each in lacking:
+                    yield from self._make_image(each, saves=True)
+                continue
+            if not (has_images or self.is_inside_next_ask):
+                yield from self._hold_images(number)
+            has_images = True
+            yield from self._extend(number)
+
+    @property
+    def _record(self) -> ResponseRecord:
+        return ResponseRecord.of(self.entry)
+
+    @property
+    def _applications(self) -> int:
+        """The goal of each recurrence."""
+        return self._settings.stride * -(-self.steps // len(self._settings.recurrences))
+
+    @property
+    def _next(self) -> int | None:
+        """The first recurrence that is short of the goal."""
+        record, goal = self._record, self._applications
+        return next(
+            (k for k in self._settings.recurrences if not record.has_reached(k, goal)), None
+        )
+
+    def _lacking_files(self, number: int) -> list[int]:
+        """List the images that another plan must save before this recurrence's part can go on."""
+        settings, record, goal = self._settings, self._record, self._applications
+        if (start := settings.starts[number]).source == start.part:
+            return []
+        needed = settings.held_for(number) or [
+            each
+            for each in settings.recurrences
+            if settings.starts[each].part == start.part
+            and settings.starts[each].source == start.source
+            if not (each in record.saved or record.has_reached(each, goal))
+        ]
+        return [k for k in needed if not (record.is_zero(k) or _image(k) in self.entry.vectors)]
+
+    def _change_plan(self, part: int) -> Actions:
+        def read(run: RunView, root: str = self._record.root) -> bytes:
+            first = run.blob(root)
+            return codec.decode(first, _RootPlan).response.others[part - 1] if part else first
+
+        plan: bytes = yield Read(read)
+        kept = {name: each for name, each in self.entry.vectors.items() if self._is_needed(name)}
+        commit = self._commit(kept, plan=codec.content_hash(plan), part=part)
+        yield Commit(replace(commit.advance, plan=plan))
+
+    def _is_needed(self, name: str) -> bool:
+        """Tell whether a vector is other than an image of a part that has reached the goal."""
+        starts, number = self._settings.starts, self._next
+        done = (
+            k for k, each in enumerate(starts) if number is None or each.part < starts[number].part
+        )
+        return name not in map(_image, done)
+
+    def _make_image(self, number: int, saves: bool = False) -> Actions:
+        making = MakeImage(self.targets[0], self._settings.starts[number].operators)
+        answer: JointAnswer = yield self._interlude(making)._replace(saves=(PSI,) * saves)
+        image, vectors = codec.decode(answer.outcome.data, Image), None
+        if earlier := self._record.images.get(number):  # Another plan may round it otherwise.
+            image = replace(image, norm=earlier.norm)
+        if saves and image.norm:
+            vectors = self.entry.vectors | {_image(number): self._saved(answer.vectors[PSI])}
+        if vectors or image != earlier:
+            yield self._commit(vectors, images=self._record.images | {number: image})
+
+    def _fetch_image(self, number: int) -> Actions:
+        """Make psi an image, unless that is known to be zero."""
+        start, record = self._settings.starts[number], self._record
+        if record.is_zero(number):
+            return
+        if start.source == start.part:
+            yield from self._make_image(number)
+        else:
+            files = {PSI: self.entry.vectors[_image(number)].state}
+            yield self._ask_about(record.images[number].link, files)
+
+    def _hold_images(self, number: int) -> Actions:
+        for slot, each in enumerate(self._settings.held_for(number), FIRST_HELD):
+            yield from self._fetch_image(each)
+            if (image := self._record.images[each]).norm:
+                yield self._interlude(HoldImage(image.digest, slot))
+
+    def _extend(self, number: int) -> Actions:
+        """Take one recurrence to the goal, unless its last steps must first be given up."""
+        link = self._record.latest.get(number)
+        if not self.is_inside_next_ask:
+            link = yield from self._catch_up(number)
+        self.restored_ask = None
+        while link and self._next == number:
+            answer: JointAnswer = yield self._ask_extension(number, link, self.step + 1)
+            found = codec.decode(answer.outcome.data, Extension)
+            row, link = self._settings.row(number, link, found.rows), found.reached
+            is_last = link.is_last or link.length >= self._applications
+            is_due = self._is_save_due(number, link, _UNSAVED_S)
+            is_due |= isinstance(self.save_state, int) and (self.step + 1) % self.save_state == 0
+            is_due = not link.is_last and self.save_state != "never" and (is_due or is_last)
+            following = [self._ask_extension(number, link, self.step + 2)] * (
+                not (is_due or is_last)
+            )
+            advance = self._commit(latest=self._record.latest | {number: link}).advance
+            kept = StoredAnswer("", self._settings.energy, row)
+            yield Commit(replace(advance, answer=kept), True, following)
+            if is_due:
+                yield from self._save(number, link)
+
+    def _catch_up(self, number: int) -> Generator[ProcedureAction, Any, ChainLink | None]:
+        """Give the ranks the vectors of a recurrence's last commit, and return that, if any."""
+        latest, proof = self._record.latest.get(number), self._record.proofs[self._record.part][1]
+        repeat = partial(self._repeat, number, latest.length if latest else 0)
+        link, is_trusted = yield from repeated(repeat, latest, self._ask_proof(proof))
+        if latest and link != latest:
+            if not is_trusted:
+                yield self._ask_about(latest)
+            # Coefficients of two repetitions must not mix, since the recurrence magnifies changes.
+            record = self._record
+            others = {each: own for each, own in record.latest.items() if each != number}
+            back = {number: record.saved[number]} if number in record.saved else {}
+            message = (
+                f"the steps up to {self.step} came out otherwise when tested machines repeated "
+                "them, twice alike. Those since the last save are computed again"
+            )
+            yield self._commit(None, message, latest=others | back)
+            return None
+        if self.save_state != "never" and self._is_save_due(number, link, _UNSAVED_S / 2):
+            yield from self._save(number, link)
+        return link
+
+    def _repeat(self, number: int, length: int) -> Generator[ProcedureAction, Any, ChainLink]:
+        if link := self._record.saved.get(number):
+            files = {name: self.entry.vectors[_end(number, name)].state for name in (PSI, _LAM)}
+            yield self._ask_about(link, files)
+        else:
+            yield from self._fetch_image(number)
+            link = self._record.images[number].link
+        while link.length < length and not link.is_last:
+            ask = self._ask_extension(number, link, self.step)._replace(is_interlude=True)
+            link = codec.decode((yield ask).outcome.data, Extension).reached
+        return link
+
+    def _is_save_due(self, number: int, link: ChainLink, seconds: float) -> bool:
+        saved, recent = self._record.saved.get(number), self.entry.steps.recent
+        steps = (link.length - (saved.length if saved else 0)) / self._settings.stride
+        step_s = sum(recent[-1].phase_seconds.values()) if recent else 0.0
+        return self.can_afford_a_save and steps * step_s > seconds
+
+    def _save(self, number: int, link: ChainLink) -> Actions:
+        answer: JointAnswer = yield self._ask_about(link)._replace(saves=(PSI, _LAM))
+        ends = {_end(number, name): self._saved(each) for name, each in answer.vectors.items()}
+        kept = {name: each for name, each in self.entry.vectors.items() if self._is_needed(name)}
+        yield self._commit(kept | ends, saved=self._record.saved | {number: link})
+
+    def _saved(self, state: StoredState) -> SavedState:
+        return SavedState(self.step, self.entry.spec.initial_params[:0], state)
+
+    def _commit(
+        self, vectors: dict[str, SavedState] | None = None, repair: str = "", **changes: Any
+    ) -> Commit:
+        events = (StoredEvent("repaired", repair),) if repair else ()
+        data = codec.encode(replace(self._record, **changes))
+        return Commit(Advance(data=data, vectors=vectors, events=events))
+
+    def _ask_proof(self, digest: int | None) -> Ask:
+        request = Operate(KIND, self.step, codec.encode(Prove()), (PSI, _LAM))
+        digests = {} if digest is None else {_LAM: digest}
+        return Ask(
+            request, (), digests, "the image of the spectrum's test vector", is_interlude=True
+        )
+
+    def _ask_extension(self, number: int, link: ChainLink, step: int) -> Ask:
+        settings, images = self._settings, self._record.images
+        held = enumerate(map(images.__getitem__, settings.held_for(number)), FIRST_HELD)
+        digests = {slot: image.digest for slot, image in held if image.norm}
+        data = codec.encode(Extend(link, settings.stride, digests, settings.energy))
+        return Ask(Operate(KIND, step, data, (PSI,)))
+
+    def _ask_about(self, link: ChainLink, files: dict[str, StoredState] | None = None) -> Ask:
+        """Ask the ranks to show that they hold the vectors of a link, or to load them."""
+        digests = dict(zip((PSI, _LAM), link.digests, strict=False))
+        request = Operate(KIND, self.step, b"", (*digests,), files or {}, CIRCUIT_END)
+        return Ask(request, (), digests, f"a vector of step {self.step}", is_interlude=True)
+
+    def _interlude(self, request: MakeImage | HoldImage) -> Ask:
+        return Ask(Operate(KIND, self.step, codec.encode(request), (PSI,)), is_interlude=True)
+
+
+def _image(number: int) -> str:
+    return f"image {number}"
+
+
+def _end(number: int, vector: str) -> str:
+    return f"{vector} {number}"
