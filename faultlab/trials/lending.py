@@ -1,15 +1,12 @@
-"""Faults while psi is lent to the Hamiltonian's stops, which only several machines do."""
+"""Faults while psi is lent to the Hamiltonian's stops."""
 
 import signal
-import tempfile
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
-from pathlib import Path
 from random import Random
 
 from faultlab.faults import machines
 from faultlab.faults.scene import Fault, Scene
-from faultlab.record import Outcome
 from faultlab.rig.cluster import Cluster, Setup
 from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Lab
@@ -23,18 +20,6 @@ _SETUP = Setup(nodes=_RANKS + 1, slots=1, timeouts=handovers.TIMEOUTS, small_dis
 _STEPS_TO_MEET_A_ROUND = 2
 _SHORT_OF_BYTES = 32 << 20
 """Of the spare memory that the run takes, which is 41 MiB on each machine."""
-
-
-@dataclass(frozen=True)
-class _LendingJob(Job):
-    def reference_run(self, lab: Lab, steps: int) -> Outcome:
-        """Run it on a cluster too, since one machine would get another plan."""
-        with tempfile.TemporaryDirectory() as folder, Lab(Path(folder), lab.storage) as other:
-            cluster = Cluster(other, replace(_SETUP, nodes=_RANKS))
-            twin = replace(self, cluster=cluster.file, save_state="never")
-            twin.train(other, steps).wait()
-            return twin.outcome(other)
-        raise RuntimeError("the reference run failed")
 
 
 def _in_a_round(point: str, action: faults.FaultAction, scene: Scene, **where: str) -> None:
@@ -109,7 +94,8 @@ def while_psi_is_lent(lab: Lab) -> None:
     lab.storage = "full"
     compile_kernels(lab)
     cluster = Cluster(lab, _SETUP)
-    job = _LendingJob("run", "rotated", ranks=_RANKS, save_state="final", cluster=cluster.file)
+    job = Job("run", "rotated", ranks=_RANKS, save_state="final", cluster=cluster.file)
+    job = replace(job, spare_memory_gib=1)  # Without it, so small a state goes on a tour.
     with Load(lab) as load:
         trainer = job.train(lab, demand=STOPPED)
         lab.await_steps(1)

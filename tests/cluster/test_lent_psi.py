@@ -1,15 +1,14 @@
-"""A real client on several machines gets lent psi by itself, within the memory that is reserved."""
+"""A real client keeps the bits of lent psi on machines of any size."""
 
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
 import numpy as np
 import pytest
-from numpy.testing import assert_allclose
 
 import qshard
 from qshard.chemistry import jordan_wigner
-from qshard.compiler.planner import make_plan
+from qshard.compiler.planner import Planner
 from qshard.forecast.memory import MIB, Memory
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
@@ -30,9 +29,9 @@ def params(problem):
     return np.random.default_rng(2).normal(size=len(problem[0].parameters))
 
 
-def test_a_gradient_sends_less_than_on_a_tour_and_has_its_values(problem, params, tmp_path):
-    options = {"gradient": True, "ranks": 4, "threads": 1}
-    toured = qshard.evaluate(*problem, params, transport="tcp", **options)
+def test_several_machines_have_the_bits_of_one_within_their_memory(problem, params, tmp_path):
+    options = {"gradient": True, "ranks": 4, "threads": 1, "spare_memory_gib": 1}
+    alone = qshard.evaluate(*problem, params, **options)
     with closing(StandingCluster(tmp_path)) as cluster, ThreadPoolExecutor(1) as pool:
         cluster.start(0, 1, 2, 3)
         lending = pool.submit(qshard.evaluate, *problem, params, cluster=cluster.path, **options)
@@ -42,25 +41,24 @@ def test_a_gradient_sends_less_than_on_a_tour_and_has_its_values(problem, params
             nodes = cluster.client.cluster_status().nodes
             reserved = max(reserved, *(node.reserved_bytes for node in nodes))
     lent = lending.result()
-    assert_allclose([lent.energy, *lent.gradient], [toured.energy, *toured.gradient], 0, 1e-10)
-    assert lent.bytes_sent < 0.8 * toured.bytes_sent
+    assert (lent.energy, lent.gradient.tobytes()) == (alone.energy, alone.gradient.tobytes())
     assert 0 < peak <= reserved
 
 
-@pytest.mark.slow
-def test_a_run_without_memory_for_its_blocks_goes_on_once_it_is_planned_anew(
-    problem, params, tmp_path
-):
-    toured = make_plan(Problem(*problem), 4)
-    least_bytes = Memory(toured, place(toured, 4).ownership, 1).fullest_machine(1) + 4 * MIB
+def test_a_run_moves_to_smaller_machines_with_the_same_bits(problem, params, tmp_path):
+    """They hold a tour in place and no more: first as many machines, and then twice as many."""
+    planner = Planner(Problem(*problem)).with_spare(1 << 27)
+    toured = planner.plan_like(planner.plan(4).shape)
+    assert planner.plan(4).lends_psi and not toured.lends_psi
+    options = {"threads": 1, "save_state": "never", "spare_memory_gib": 1}
+    wanted = qshard.train(*problem, params, run=tmp_path / "twin", steps=3, ranks=4, **options)
     with closing(StandingCluster(tmp_path)) as cluster:
         cluster.start(0, 1, 2, 3)
-        options = {"cluster": cluster.path, "threads": 1, "save_state": "never"}
-        first = qshard.train(*problem, params, run="a", steps=1, ranks=4, **options)
-        cluster.kill(0, 1, 2, 3)
-        cluster.start(0, 1, 2, 3, memory_bytes=least_bytes)
-        with pytest.raises(qshard.RefusedError, match="lends psi, so qshard resume --replan"):
-            qshard.resume("a", steps=2, **options)
-        last = qshard.resume("a", steps=2, replan=True, **options)
-    assert (last.step, first.step) == (2, 1)
-    assert_allclose(last.energy, qshard.evaluate(*problem, last.params).energy, 0, 1e-10)
+        qshard.train(*problem, params, run="a", steps=1, ranks=4, cluster=cluster.path, **options)
+        for steps, ranks in (2, 4), (3, 8):
+            need = Memory(toured, place(toured, ranks).ownership, 1).fullest_machine(1)
+            cluster.kill(0, 1, 2, 3)
+            cluster.start(*range(ranks), memory_bytes=need + 4 * MIB)
+            last = qshard.resume("a", steps=steps, ranks=ranks, cluster=cluster.path, **options)
+    assert (last.step, last.energy) == (3, wanted.energy)
+    assert last.params.tobytes() == wanted.params.tobytes()

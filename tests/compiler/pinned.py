@@ -188,6 +188,8 @@ def plan_of(name):
     planner = Planner(problem := build(), storage=storage)
     if isinstance(ranks, tuple):  # Only problems that take long to plan choose such a split.
         return planner._make_plan(split(planner.shapes(1)[0], *ranks))
+    if name == "rotated tour":  # So shallow a circuit would lend psi.
+        return planner.plan_like(planner.full_shape(ranks))
     plan = planner.with_spare(1 << 40 if name == "lent psi" else 0).plan(ranks)
     return grown_plan(plan, problem, range(0, 50, 3)) if problem.adaptation else plan
 

@@ -1,11 +1,11 @@
-"""When psi is lent: by the machines' memory, in rounds that fit it and keep the link busy."""
+"""When psi is lent: by the problem alone, in rounds that fit the memory and keep the link busy."""
 
 from functools import cache
 
 import numpy as np
 import pytest
 
-import qshard
+from qshard import codec
 from qshard.compiler.planner import Planner
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machines import Machines, MachineSize
@@ -18,7 +18,7 @@ from qshard.placement.placement import place
 from qshard.placement.spare import with_spare
 from qshard.placement.traffic import Traffic
 from tests.compiler.pinned import ladder, molecule
-from tests.support.lending import AMPLE
+from tests.support.marks import scrambled
 
 GIB = 1 << 30
 CLOUD = Hardware(cores_per_rank=16, network_bytes_per_s=7.5e9 / 8, core_speed=0.67)
@@ -29,43 +29,44 @@ def planner_of(qubits):
     return Planner(Problem(ladder(qubits, 2, ("ry", "rz")).build(), molecule(qubits // 2)))
 
 
-def plan_on(sizes):
+def plan_on(sizes, planner=None, spare_bytes=None):
     ranks = sum(size.slots for size in sizes)
-    machines = Machines(ranks, ranks, sizes=lambda: sizes)
-    return plan_for_job(planner_of(30), machines, None, advise=False)
+    machines = Machines(ranks, ranks, sizes=lambda: sizes, spare_bytes=spare_bytes)
+    return plan_for_job(planner or planner_of(30), machines, None, advise=False)
 
 
-@pytest.mark.parametrize(
-    ("sizes", "stops"),
-    [
-        ([MachineSize(1, 4, 8 * GIB)] * 16, 1),
-        ([MachineSize(1, 4, int(1.2 * GIB))] * 64, 4),
-        ([MachineSize(1, 4, int(0.92 * GIB))] * 64, 0),
-        ([MachineSize(16, 64, 128 * GIB)], 0),
-    ],
-    ids=["ample", "more ranks", "two vectors", "one machine"],
-)
-def test_the_size_of_the_machines_decides_on_the_stops(sizes, stops):
+def test_the_plan_is_the_same_on_any_machines():
     """The two vectors take 32 GiB."""
-    plan = plan_on(sizes)
-    assert len(plan.phases["hamiltonian"].lent_stops) == stops
-    needs = Memory(plan, place(plan, sum(size.slots for size in sizes)).ownership, 4)
-    assert needs.fullest_machine(sizes[0].slots) <= sizes[0].memory_bytes
-
-
-def test_a_forecast_chooses_as_a_job_does():
-    problem = planner_of(30).problem
-    roomy, short = (
-        qshard.plan(problem.circuit, problem.hamiltonian, ranks=16, hardware={"memory_bytes": size})
-        for size in (8 * GIB, int(2.9 * GIB))
+    clusters = (
+        [MachineSize(1, 4, 64 * GIB)] * 16,
+        [MachineSize(1, 4, int(2.5 * GIB))] * 16,
+        [MachineSize(16, 64, 128 * GIB)],
     )
-    assert roomy.exchanged_shards["hamiltonian"] < 2 < 4 < short.exchanged_shards["hamiltonian"]
-    assert roomy.fits and short.fits
+    plans = [plan_on(sizes) for sizes in clusters]
+    assert plans[0].lends_psi
+    assert len({codec.encode(plan) for plan in plans}) == 1
+
+
+def test_a_dear_forward_sweep_is_risked_only_for_stated_spare_memory():
+    planner = Planner(Problem(scrambled(26, 30), molecule(13)))
+    sizes = [MachineSize(1, 4, 64 * GIB)] * 8
+    lends = [plan_on(sizes, planner, stated).lends_psi for stated in (None, 1 << 20, GIB)]
+    assert lends == [False, False, True]
+
+
+@pytest.mark.parametrize("ranks", [16, 15, 32, 64])
+def test_lent_psi_needs_hardly_more_memory_than_a_tour_on_any_ranks(ranks):
+    planner = planner_of(30)
+    lent, toured = planner.plan(16), planner.plan_like(planner.plan(16).shape)
+    assert lent.lends_psi and not toured.lends_psi
+    ownership = place(lent, ranks).ownership
+    needs = [Memory(plan, ownership, 4).fullest_machine(1) for plan in (lent, toured)]
+    assert needs[0] <= 1.01 * needs[1]
 
 
 @cache
 def full_size():
-    return planner_of(38).with_spare(AMPLE).plan(512)
+    return planner_of(38).plan(512)
 
 
 @pytest.mark.parametrize("ranks", [512, 500])
@@ -79,6 +80,13 @@ def test_rounds_fit_the_memory_that_there_is(ranks):
         assert loan.bytes <= least.bytes + spare_bytes
         assert max(max(own.lent.max(), own.borrowed.max()) for own in rounds) <= loan.doubles
         assert np.sum([own.borrowed for own in rounds]) == 4 * lean.ownership.stored_doubles
+
+
+def test_at_full_size_two_vectors_are_quicker_than_the_tour():
+    plan = full_size()
+    toured = planner_of(38).plan_like(plan.shape)
+    lent_s, toured_s = (sum(step_time(own, place(own, 512), CLOUD)) for own in (plan, toured))
+    assert lent_s < 0.9 * toured_s
 
 
 def test_at_full_size_three_stops_travel_and_the_link_is_hardly_idle():

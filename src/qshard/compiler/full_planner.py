@@ -26,10 +26,12 @@ from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.operators.density import DensityElements
 from qshard.compiler.operators.excitations import noise_unit
+from qshard.compiler.operators.lent_stops import Lender
 from qshard.compiler.operators.planner import Tour, home_gain, plan_hamiltonian
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import union
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, mask_of
 
 _HEADROOM_BITS = 2
@@ -40,17 +42,23 @@ class _Wishes(NamedTuple):
 
     gradient: bool = False
     is_filled: bool = False
-    spare_doubles: int = 0
+    lender: Lender | None = None
 
 
 def with_full_phases(
-    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool, spare_doubles: int = 0
+    plan: Plan,
+    problem: Problem,
+    circuit: LoweredCircuit,
+    gradient: bool,
+    lender: Lender | None = None,
 ) -> Plan:
-    """Give the plan its phases. For a gradient, H may use `spare_doubles` more on each rank."""
+    """Give the plan its phases. With a `lender`, psi may be lent to H's stops for a gradient."""
     is_plain = gradient and not (problem.adaptation or problem.is_transition or problem.bra)
-    wishes = _Wishes(gradient, _fills(circuit), spare_doubles if is_plain else 0)
-    # Only the finished passes show on how many axes their tiles lie.
     options, usual = [], _circuits_by_cost(plan, circuit)
+    if lender:
+        lender = lender._replace(forward_nanoseconds=_forward_nanoseconds(circuit, usual[0]))
+    wishes = _Wishes(gradient, _fills(circuit), lender if is_plain else None)
+    # Only the finished passes show on how many axes their tiles lie.
     for gates in *_ending_at_a_stop(plan, problem, circuit, usual[0], wishes), *usual:
         options.append(_with_phases(plan, problem, gates, wishes))
         if _headroom(options[-1]) >= _HEADROOM_BITS:
@@ -65,6 +73,12 @@ def with_largest_tiles(
     gates = framed(plan_stages(circuit.operations, plan.shape), plan.shape, circuit.initial)
     gates = gates._replace(has_headroom=False)
     return _with_phases(plan, problem, gates, _Wishes(gradient, _fills(circuit)))
+
+
+def _forward_nanoseconds(circuit: LoweredCircuit, gates: FramedCircuit) -> float:
+    """Estimate the forward sweep's time for one double, as a third of both sweeps'."""
+    turns = (PLANNED_RATES["turns"] + PLANNED_RATES["adjoint turns"]) * len(circuit.operations)
+    return max(0.0, turns + sweep_cost(gates) * SWEPT_VECTOR_NANOSECONDS) / 3
 
 
 def _fills(circuit: LoweredCircuit) -> bool:
@@ -110,7 +124,7 @@ def _ending_at_a_stop(
     if operator is None or not wishes.is_filled:
         return []
     unit = noise_unit(operator) * operator_share(plan, wishes.gradient)
-    gain = home_gain(operator, shape, usual.last.global_mask, unit, wishes.spare_doubles)
+    gain = home_gain(operator, shape, usual.last.global_mask, unit, wishes.lender)
     forms = []
     for kept_local in gain.kept_local:
         earlier, last = split_off_last_stage(circuit.operations, shape, kept_local)
@@ -150,7 +164,7 @@ def _plan_operator(
     operator: PauliSum, entry: int, plan: Plan, wishes: _Wishes
 ) -> tuple[tuple[Stage, ...], Phase, float]:
     """The stages that change the basis, the operator's own phase, and its clean-up."""
-    shape, (gradient, is_filled, spare_doubles) = plan.shape, wishes
+    shape, (gradient, is_filled, lender) = plan.shape, wishes
     tour: Tour = "closed" if gradient else "open"
     unit = noise_unit(operator) * operator_share(plan, gradient)
     planned = plan_hamiltonian(
@@ -160,7 +174,7 @@ def _plan_operator(
         tour=tour,
         unit=unit,
         is_filled=is_filled,
-        spare_doubles=spare_doubles,
+        lender=lender,
     )
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup

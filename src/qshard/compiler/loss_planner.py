@@ -106,7 +106,7 @@ class LossPlanner(Planner):
                 yield replace(joint, conserved=tuple(filter(None, (counted & up, counted & ~up))))
         yield replace(joint, conserved=(counted,))
 
-    def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
+    def _make_plan(self, shape: Shape) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own
         assert problem.hamiltonian is not None
         sweeping = replace(problem, hamiltonian=PauliSum.from_terms([]))

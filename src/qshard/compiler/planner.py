@@ -29,7 +29,7 @@ from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles,
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
 from qshard.compiler.marking import with_marks
-from qshard.compiler.operators.lent_stops import useful_spare_doubles
+from qshard.compiler.operators.lent_stops import Lender, lender_for
 from qshard.compiler.placed_plan import PlacedPlan
 from qshard.compiler.pool import (
     followed_by,
@@ -114,12 +114,13 @@ class Planner:
             self.circuit = with_pool(self._own, self._pool)
         self.vectors = 1 + (gradient and problem.hamiltonian is not None)
         self._layout, self._gradient = layout, gradient
-        self._spare_doubles, self._may_be_even = 0, True
+        self._spare_doubles = 0
         self._forget_plans()
         self._real = self.circuit.real and all(map(is_real, problem.operators))
 
     def _forget_plans(self) -> None:
-        self._plan, self._chosen = cache(self._make_plan), dict[tuple[int, int, bool], Plan]()
+        self._plan, self._chosen = cache(self._make_plan), dict[tuple[int, int], Plan]()
+        self._lent = cache(self._plan_of_circuit)
 
     def with_operations(self, operations: tuple[Operation, ...]) -> "Planner":
         """For those of `loaded` in another order. Its plans serve only to compare costs."""
@@ -133,15 +134,9 @@ class Planner:
         return other
 
     def with_spare(self, doubles: int) -> "Planner":
-        """Return one whose plans may need so many more on each rank, to lend psi to H's stops."""
+        """Return one whose plans count on so many more for each rank, and are slower without."""
         other = copy.copy(self)
         other._spare_doubles = doubles
-        return other
-
-    def without_even_storage(self) -> "Planner":
-        """Return one that chooses as this does, but never even storage, which needs more memory."""
-        other = copy.copy(self)
-        other._may_be_even = False
         return other
 
     @cached_property
@@ -238,7 +233,7 @@ class Planner:
 
     def plan(self, ranks: int) -> Plan:
         """Return the plan whose step is quickest at `PLANNED` and `PLANNED_RATES`."""
-        key = ranks, 0 if self.shapes(ranks)[0].sector else self._spare_doubles, self._may_be_even
+        key = ranks, 0 if self.shapes(ranks)[0].sector else self._spare_doubles
         if key not in self._chosen:
             self._chosen[key] = (self._even_plan if self._must_be_even else self._best_plan)(ranks)
         return self._chosen[key]
@@ -267,13 +262,12 @@ class Planner:
 
     def _plans_on(self, shape: Shape, ranks: int) -> list[Plan]:
         """List a split's plans: that of the whole circuit, one with an even tour, or both."""
-        is_free = self._may_be_even and self.may_choose_half and not self.problem.is_analysed
-        if is_free and even_may_pay(shape, ranks):
+        if self.may_choose_half and not self.problem.is_analysed and even_may_pay(shape, ranks):
             with suppress(CannotHalveError):
                 is_surely_quicker = self.halving.judge_even_tour(shape)
                 even = self._plan(replace(shape, is_even=True))
                 return [even] if is_surely_quicker else [self._plan(shape), even]
-        return [self._roomy_plan(shape, ranks)]
+        return [self._lending_plan(shape, ranks)]
 
     def _even_plan(self, ranks: int) -> Plan:
         """Plan even storage, whatever it costs."""
@@ -299,11 +293,15 @@ class Planner:
         splits = promising_splits(shapes, ranks, swept, flips, self.vectors)
         return splits[:1] if self.storage == "half" else splits  # It is often the third to plan.
 
-    def _roomy_plan(self, shape: Shape, ranks: int) -> Plan:
-        spare = 0 if shape.sector else useful_spare_doubles(shape, ranks, self._spare_doubles)
-        return self._plan(shape, spare) if spare else self._plan(shape)
+    def _lending_plan(self, shape: Shape, ranks: int) -> Plan:
+        lender = lender_for(shape, ranks, self._spare_doubles)
+        is_more = self.problem.loss or self.problem.space or self.problem.evolution
+        return self._lent(shape, lender) if lender and not is_more else self._plan(shape)
 
-    def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
+    def _make_plan(self, shape: Shape) -> Plan:
+        return self._plan_of_circuit(shape, None)
+
+    def _plan_of_circuit(self, shape: Shape, lender: Lender | None) -> Plan:
         if shape.lacks_singles:
             return self._half_plan(shape)
         own = self.loaded if shape.sector else self._own
@@ -314,7 +312,7 @@ class Planner:
             circuit = tapered_circuit(circuit, shape.tapering)
         layout = self._layout_for(circuit, shape)
         options = self._gradient, self._rules, self._hasty
-        plan = plan_for(problem, circuit, shape, layout, *options, spare_doubles=spare_doubles)
+        plan = plan_for(problem, circuit, shape, layout, *options, lender=lender)
         if not (problem.adaptation and problem.hamiltonian):
             return plan
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
@@ -461,7 +459,7 @@ def plan_for(
     rules: Rules,
     hasty: bool = False,
     halving: Halving | None = None,
-    spare_doubles: int = 0,
+    lender: Lender | None = None,
 ) -> Plan:
     allowance = MOST_ROUNDING * (2 if problem.bra else 1) - circuit.rounding
     if circuit.start:
@@ -491,7 +489,7 @@ def plan_for(
     elif hasty:
         plan = with_largest_tiles(plan, problem, circuit, gradient)
     else:
-        plan = with_full_phases(plan, problem, circuit, gradient, spare_doubles)
+        plan = with_full_phases(plan, problem, circuit, gradient, lender)
     if problem.is_transition:
         plan = with_room_for_a_bra(plan)
     drift, removed = Drift(circuit.drift, allowance), circuit.rounding + plan.cleanup

@@ -70,7 +70,7 @@ class SpacePlanner(Planner):
         fewest = fewest_local_qubits(self.problem)
         return splits_of(replace(full, sector=sector), tiles, fewest, ranks)
 
-    def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
+    def _make_plan(self, shape: Shape) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own
         reading = replace(problem, hamiltonian=None, orbital_space=None)
         layout = self._layout_for(circuit, shape)

@@ -14,7 +14,6 @@ from qshard.forecast.forecast import AmpleMemory, Forecast, forecast
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machines import AMPLE_BYTES, Host, granted_spare_bytes, share_for_jobs
 from qshard.forecast.memory import MACHINE_BYTES, Memory
-from qshard.forecast.shortage import with_room_of
 from qshard.forecast.spare_memory import FEWEST_MARKED_BYTES, bytes_left, marked_for, size_for
 from qshard.placement.placement import most_ranks, place
 from qshard.placement.spare import with_spare
@@ -59,7 +58,7 @@ def forecast_within_memory(
     steps: int | None,
     with_marks: bool = True,
 ) -> tuple[Planner, Forecast]:
-    """Forecast the quickest plan, or a leaner one where a job would take it for lack of memory.
+    """Forecast the quickest plan, or half storage where a job would take it for lack of memory.
 
     Also return the planner of the one that was chosen. Marks change no need of memory.
     """
@@ -74,14 +73,10 @@ def forecast_within_memory(
         return known(chosen, planned_ranks).memory_per_machine_bytes <= room
 
     known, memory = cache(forecast_by), hardware.memory_bytes
-    if memory and planner.may_choose_half and not fits(planner, room := share_for_jobs(memory)):
-        planner = planner.without_even_storage()
-        if not fits(planner, room) and planner.halved and fits(planner.halved, memory):
-            planner = planner.halved
+    if memory and planner.may_choose_half and not fits(planner, share_for_jobs(memory)):
+        planner = planner.halved if planner.halved and fits(planner.halved, memory) else planner
     if memory:
-        roomy = with_room_of(planner, hosts := _job_hosts(planned_ranks, hardware))
-        is_too_large = roomy.plan(planned_ranks).lends_psi and not fits(roomy, memory)
-        planner = planner if is_too_large else roomy
+        hosts = _job_hosts(planned_ranks, hardware)
         if with_marks and (plan := marked_for(planner.plan(planned_ranks), hosts)).has_marks:
             return planner, fitting_forecast(plan, ranks, hardware, steps)
     return planner, known(planner, ranks)

@@ -98,11 +98,6 @@ class Memory:
         return Reserve(largest[-1], self._shared_bytes + sum(largest) - len(largest) * largest[-1])
 
 
-def room_for_vectors(memory_bytes: int, ranks: int, threads: int) -> int:
-    """Estimate the bytes that a machine leaves for each rank's vectors, before there is a plan."""
-    return (memory_bytes - MACHINE_BYTES) // ranks - _RANK_BYTES - threads * _THREAD_BYTES
-
-
 def scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> int:
     """For the pass that needs most. All sweeps of a rank share that memory."""
     passes = _passes(plan, ownership, threads)

@@ -1,5 +1,4 @@
-"""Chooses leaner storage for machines that are too small for the quickest plan, and lent psi for
-those with room to spare.
+"""Chooses half storage for machines that are too small for the quickest plan.
 
 Only the size of a machine's memory counts, and never what is free at the moment. So two runs that
 are started alike on the same machines get the same plan. See journal/last-singles.md.
@@ -11,8 +10,8 @@ from collections.abc import Callable, Sequence
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
 from qshard.forecast.fitting import can_hold
-from qshard.forecast.machines import Host, Machines, MachineSize, halvings, roomiest_hosts
-from qshard.forecast.memory import Memory, room_for_vectors
+from qshard.forecast.machines import Machines, MachineSize, halvings, roomiest_hosts
+from qshard.forecast.memory import Memory
 from qshard.placement.placement import ownerships
 from qshard.units import size
 
@@ -27,7 +26,7 @@ _CLOSE_CALL_BYTES = 1 << 30
 def plan_within_memory(
     planner: Planner, machines: Machines, threads: int | None, plan_by: Callable[[Planner], Plan]
 ) -> Plan:
-    """Return the quickest plan, unless the machines hold only a leaner one."""
+    """Return the quickest plan, unless the machines hold only that of half storage."""
     if not (machines.sizes and planner.may_choose_half):
         return plan_by(planner)
     if (whole_bytes := planner.state_bytes(machines.most_ranks)) < _FEWEST_BYTES:
@@ -35,8 +34,6 @@ def plan_within_memory(
     sizes = machines.sizes()
     room = sum(machine.memory_bytes for machine in sizes)
     quickest = plan_by(planner) if whole_bytes <= room else None
-    if quickest and quickest.shape.is_even and not _holds(sizes, quickest, machines, threads):
-        quickest = plan_by(planner.without_even_storage())
     if quickest and _holds(sizes, quickest, machines, threads):
         _warn_if_in_use(planner, machines, quickest)
         return quickest
@@ -50,28 +47,6 @@ def plan_within_memory(
         *map(size, (room, half_bytes, whole_bytes)),
     )
     return plan
-
-
-def with_room_of(planner: Planner, hosts: Sequence[Host]) -> Planner:
-    """Let the planner spend what these machines have beside the vectors, if they have links."""
-    ranks = sum(host.ranks for host in hosts)
-    if len(hosts) < 2 or planner.shapes(ranks)[0].sector:
-        return planner
-    room = min(room_for_vectors(host.memory_bytes, host.ranks, host.cores) for host in hosts)
-    return planner.with_spare(max(0, room - planner.state_bytes(ranks) // ranks) // 8)
-
-
-def plan_with_room(planner: Planner, machines: Machines, threads: int | None, ranks: int) -> Plan:
-    """Plan for so many ranks, with lent psi if that is quicker and the machines hold its rounds."""
-    if not machines.sizes or planner.state_bytes(ranks) < _FEWEST_BYTES:
-        return planner.plan(ranks)
-    if machines.spare_bytes is not None:
-        return planner.with_spare(machines.spare_bytes // 8 if ranks > 1 else 0).plan(ranks)
-    sizes = machines.sizes()
-    taken = min(ranks, machines.most_ranks, sum(machine.slots for machine in sizes))
-    plan = with_room_of(planner, [*roomiest_hosts(sizes, taken, threads).values()]).plan(ranks)
-    is_too_large = plan.lends_psi and not _holds(sizes, plan, machines, threads)
-    return planner.plan(ranks) if is_too_large else plan
 
 
 def _holds(

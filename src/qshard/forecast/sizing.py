@@ -22,7 +22,7 @@ from qshard.forecast.machines import (
 )
 from qshard.forecast.measured import speeds_at
 from qshard.forecast.memory import Memory
-from qshard.forecast.shortage import plan_with_room, plan_within_memory
+from qshard.forecast.shortage import plan_within_memory
 from qshard.forecast.step_time import step_time
 from qshard.placement.placement import place
 from qshard.state.layout import Shape
@@ -39,6 +39,7 @@ def plan_for_job(
 ) -> Plan:
     """Plan for the ranks that the job will get. `advise` names a gate that breaks conservation."""
     review_storage(planner, warn=advise)
+    planner = planner.with_spare((machines.spare_bytes or 0) // 8)
 
     def plan_by(chosen: Planner) -> Plan:
         if refusal := _far_too_large(chosen, machines):
@@ -84,7 +85,7 @@ def _plan_for(planner: Planner, machines: Machines, threads: int | None, ranks: 
     is_full = is_weighted and not planner.shapes(ranks)[0].sector
     if is_full and planner.state_bytes(ranks) >= LARGE_STATE_BYTES:
         ranks = math.ceil(ranks * machines.fineness)
-    return plan_with_room(planner, machines, threads, ranks)
+    return planner.plan(ranks)
 
 
 def _far_too_large(planner: Planner, machines: Machines) -> str | None:

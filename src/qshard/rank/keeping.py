@@ -60,6 +60,8 @@ class Keeper:
                 self._lay(items)
                 if restarts:
                     state.reset()
+                else:
+                    work.partings[:] = 0
             case Keep() if not self.is_lost:
                 copy = self._kept["copy", upkeep.position]
                 self._move(upkeep, part, True, copy.checksum)

@@ -6,14 +6,9 @@ from msgspec.structs import replace
 
 import qshard
 from qshard.compiler import halving_costs
-from qshard.compiler.planner import Planner, make_plan
+from qshard.compiler.planner import make_plan
 from qshard.errors import InputError
-from qshard.forecast import shortage
-from qshard.forecast.machines import Machines, MachineSize
-from qshard.forecast.memory import Memory
-from qshard.forecast.sizing import plan_for_job
 from qshard.model.problem import Problem
-from qshard.placement.placement import place
 from tests.compiler import pinned
 
 SMALL = pinned.coupled_cluster(12, 4)
@@ -30,23 +25,6 @@ def test_a_large_sector_takes_it_on_many_ranks_only():
     assert make_plan(problem, 8, storage="auto").shape.is_even
     assert not make_plan(problem, 2, storage="auto").shape.is_even
     assert not make_plan(PROBLEM, 8, storage="auto").shape.is_even
-
-
-def test_machines_that_hold_only_the_whole_circuit_s_plan_get_that(monkeypatch):
-    monkeypatch.setattr(shortage, "_FEWEST_BYTES", 0)
-    planner = Planner(pinned.coupled_cluster(17, 6), storage="auto")
-
-    def needed(plan):
-        return sum(Memory(plan, place(plan, 2).ownership, 1).reserve(1))
-
-    def plan_with(memory_bytes):
-        machines = Machines(2, 2, sizes=lambda: [MachineSize(1, 1, memory_bytes)] * 2)
-        return plan_for_job(planner, machines, 1, advise=False)
-
-    even, whole = planner.plan(2), planner.without_even_storage().plan(2)
-    assert even.shape.is_even and needed(whole) < needed(even)
-    assert plan_with(needed(even)) == even
-    assert plan_with(needed(whole)) == whole
 
 
 @pytest.mark.usefixtures("large_enough")

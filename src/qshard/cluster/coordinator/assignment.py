@@ -143,14 +143,11 @@ def _no_room(offers: Sequence[Offer], placed: Placed, room: int, least: int) -> 
             f"The {len(offers)} healthy machines have {_size(sum(memory))} free "
             f"({_size(min(memory))} to {_size(max(memory))} each)"
         )
-    leaner = (
-        ". Its plan lends psi, so qshard resume --replan needs less" if placed.lends_psi else ""
-    )
     return RefusedError(
         f"refused: not enough memory. The state vectors take {_size(placed.state_bytes)}. On "
         f"{placed.ranks} ranks each needs {_size(placed.rank_bytes)}, and each machine "
         f"{_size(placed.machine_bytes)} more. {has}, which holds {room} such ranks. "
-        f"Add machines or memory{', or lower --min-ranks' if least > 1 else ''}{leaner}"
+        f"Add machines or memory{', or lower --min-ranks' if least > 1 else ''}"
     )
 
 

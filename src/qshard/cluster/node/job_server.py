@@ -183,7 +183,6 @@ class JobServer:
             shares_of(memory, order.hosts),
             useful_spare_bytes(plan, placement),
             planned_spare_bytes=least_spare_bytes(plan, placement),
-            lends_psi=plan.lends_psi,
         )
 
     def _open(self, order: orders.Open) -> orders.Opened:

@@ -544,8 +544,6 @@ class Placed(_NodeMessage, frozen=True):
     """How much of that the leader has granted."""
     planned_spare_bytes: int = 0
     """With less, psi must be computed again more often than the plan's marks were chosen for."""
-    lends_psi: bool = False
-    """If so, another plan would need less memory."""
 
 
 class Opened(_NodeMessage, frozen=True):

@@ -1,4 +1,4 @@
-"""Chooses the stops to which psi is lent, if a rank has memory for their blocks.
+"""Chooses the stops to which psi is lent, where that is quick in two vectors too.
 
 One stop that turns all rows is enough while its blocks are small beside a shard. Otherwise three
 stops leave disjoint sets of rows unturned, and a fourth takes the rows' own terms. A stop sends
@@ -26,14 +26,29 @@ from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, members_of
 
 _MOST_SHARE = 0.36
-"""Of a rank's vector, in the largest block. A run needs two such blocks beside its vectors."""
+"""Of a rank's vector, in the largest block. Two such blocks and a class's sums then fit in psi."""
 _BUFFERS = 5
-"""Spare memory must hold so many largest blocks: two pairs, and one for tables and margins."""
+"""Stated spare memory counts if it holds so many largest blocks: two pairs, and a margin."""
+_SHARE_OF_TWO_PAIRS = 0.1875
+"""With larger blocks psi's own memory holds one pair, and no round travels beside another."""
 _TAIL_SHARE = 1 / 3
 """The rarest counts of one parity share blocks, up to this part of the commonest count's size."""
 _FURTHER_HIDDEN = 0.4
 """Of the shorter of computing and sending, what rounds hide beyond what a tour in place does."""
-_FEWEST_MODES, _SPARE_BITS = 6, 6
+_LEAST_GAIN = 1.02
+"""In a tie the tour is better, since a second forward sweep also slows a single machine."""
+_FEWEST_MODES = 6
+
+
+class Lender(NamedTuple):
+    """What decides whether a plan lends psi. None of it depends on the machines."""
+
+    doubles: int
+    """Of a rank's vector. Blocks go by the ranks, however many more shards the plan has."""
+    spare_doubles: int
+    """What the user has stated that each rank has to spare."""
+    forward_nanoseconds: float = 0.0
+    """For one double. Without spare memory, the forward sweep runs twice."""
 
 
 class Lending(NamedTuple):
@@ -45,34 +60,37 @@ class Lending(NamedTuple):
     hidden: float
     """So much more of that time is hidden by overlap than on a tour."""
 
+    def price(self, lender: Lender) -> float:
+        """Return the time to compare with a tour's: with the stated spare memory, or with none."""
+        block = max(largest_block(stop.rows, stop.columns) for stop in self.stops)
+        if _BUFFERS * block <= lender.spare_doubles:
+            return self.nanoseconds - self.hidden
+        unhidden = self.hidden if block > _SHARE_OF_TWO_PAIRS * lender.doubles else -self.hidden
+        return _LEAST_GAIN * (self.nanoseconds + unhidden + lender.forward_nanoseconds)
 
-def useful_spare_doubles(shape: Shape, ranks: int, doubles: int) -> int:
-    """Return how much of a rank's spare memory counts. Similar machines then share their plans.
 
-    Blocks go by the ranks, however many more shards the plan has.
-    """
+def lender_for(shape: Shape, ranks: int, spare_doubles: int) -> Lender | None:
+    """Describe the ranks of a full vector, unless it is too small for rotated bases."""
     shape = replace(shape, global_bits=min(shape.global_bits, (ranks - 1).bit_length()))
-    useful = min(doubles, int(_BUFFERS * _MOST_SHARE * (1 << shape.shard_bits)))
-    ignored = max(0, useful.bit_length() - _SPARE_BITS)
-    return useful >> ignored << ignored if rotated_tours.is_large_enough(shape) else 0
+    if shape.sector or not (shape.global_bits and rotated_tours.is_large_enough(shape)):
+        return None
+    return Lender(1 << shape.shard_bits, spare_doubles)
 
 
-def choose_lending(
-    found: Excitations, shape: Shape, home: int, spare_doubles: int
-) -> Lending | None:
+def choose_lending(found: Excitations, shape: Shape, home: int, lender: Lender) -> Lending | None:
     """Return the quickest stops whose blocks fit, if the operator is nothing but a molecule."""
     spins = found.spins
     modes = sum(spins) // (sum(spins) & -sum(spins))
     is_molecule = not (len(found.rest) or modes & modes + 1)
     if not (is_molecule and shape.global_bits and spins[1].bit_count() >= _FEWEST_MODES):
         return None
-    most = spare_doubles // _BUFFERS
+    most = int(_MOST_SHARE * lender.doubles)
     options = [
         _priced(stops, shape, home)
         for rows, columns in (spins, spins[::-1])
         for stops in _fitting_stops(rows, columns, home, most)
     ]
-    return min(options, key=lambda option: option.nanoseconds - option.hidden, default=None)
+    return min(options, key=lambda option: option.price(lender), default=None)
 
 
 def _fitting_stops(rows: int, columns: int, home: int, most: int) -> Iterator[list[LentStop]]:

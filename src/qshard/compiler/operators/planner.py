@@ -28,7 +28,7 @@ from qshard.compiler.operators.electron_tours import plan_electron_tour, tile_to
 from qshard.compiler.operators.encodings import to_jordan_wigner
 from qshard.compiler.operators.excitations import Excitations, find_excitations, usual_spins
 from qshard.compiler.operators.flip_tiles import FlipGroup, fill_layout, plan_groups
-from qshard.compiler.operators.lent_stops import Lending, choose_lending, plan_lent_pass
+from qshard.compiler.operators.lent_stops import Lender, Lending, choose_lending, plan_lent_pass
 from qshard.compiler.operators.parity_frames import ModePass, ParityAxes, in_parity_frames
 from qshard.compiler.operators.rotated_tours import (
     choose_rotated_tour,
@@ -100,12 +100,12 @@ def plan_hamiltonian(
     unit: float = 1.0,
     is_filled: bool = True,
     keeps_basis: bool = False,
-    spare_doubles: int = 0,
+    lender: Lender | None = None,
 ) -> HamiltonianPlan:
     """Return passes for all terms but the constant, which start with `entry_global_mask` global.
 
     Unless the state `is_filled`, they are of the kinds that skip its blocks of zeros.
-    psi may be lent to the stops if each rank has enough `spare_doubles` of memory.
+    With a `lender`, psi may be lent to the stops.
     """
     terms = terms_of(operator, shape)
     basis_change, terms = ((), terms) if keeps_basis else to_jordan_wigner(terms, shape)
@@ -113,7 +113,7 @@ def plan_hamiltonian(
     if basis_change and is_tour:
         entry_global_mask = plan_stages(basis_change, shape)[-1].global_mask
     entry = flip_tiles.global_set((1 << shape.qubits) - 1, shape, entry_global_mask)
-    if spare_doubles and is_filled and (lent := _lent(terms, shape, entry, unit, spare_doubles)):
+    if lender and is_filled and (lent := _lent(terms, shape, entry, unit, lender)):
         return HamiltonianPlan((lent[0],), basis_change, lent[1])
     passes: list[_Applying]
     if shares := list(_shares(terms, shape, entry, unit, is_filled)):
@@ -136,10 +136,10 @@ class HomeGain(NamedTuple):
 
 
 def home_gain(
-    operator: PauliSum, shape: Shape, home: int, unit: float, spare_doubles: int
+    operator: PauliSum, shape: Shape, home: int, unit: float, lender: Lender | None
 ) -> HomeGain:
     """Compare `home` with one that has a whole spin local, and so can be a stop of the tour."""
-    if not (shape.global_bits and (spare_doubles or is_large_enough(shape))):
+    if not (shape.global_bits and (lender or is_large_enough(shape))):
         return HomeGain()
     basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
     if basis_change or not (found := _real_molecule(terms, shape, unit)):
@@ -148,9 +148,8 @@ def home_gain(
     if not all(home & spin for spin in spins) or spins[1].bit_count() < shape.global_bits:
         return HomeGain()
     aligned = sum(units(spins[1])[: shape.global_bits])
-    if (lending := _lending(found, shape, aligned, spare_doubles)) and (
-        usual := choose_lending(found, shape, home, spare_doubles)
-    ):
+    lending = lender and _lending(found, shape, aligned, lender)
+    if lender and lending and (usual := choose_lending(found, shape, home, lender)):
         gain = usual.nanoseconds - lending.nanoseconds
     elif tour := choose_rotated_tour(found, shape, aligned):
         gain = tour_nanoseconds(found, shape, home) - tour.nanoseconds
@@ -167,19 +166,19 @@ def _real_molecule(terms: Terms, shape: Shape, unit: float) -> Excitations | Non
     return found if len(found.parts) == 1 and len(found.doubles) > _fewest_doubles(shape) else None
 
 
-def _lending(found: Excitations, shape: Shape, home: int, spare_doubles: int) -> Lending | None:
+def _lending(found: Excitations, shape: Shape, home: int, lender: Lender) -> Lending | None:
     """Return the stops to lend psi to, if that is quicker than any tour."""
-    if not (best := choose_lending(found, shape, home, spare_doubles)):
+    if not (best := choose_lending(found, shape, home, lender)):
         return None
-    return best if best.nanoseconds - best.hidden < tour_nanoseconds(found, shape, home) else None
+    return best if best.price(lender) < tour_nanoseconds(found, shape, home) else None
 
 
 def _lent(
-    terms: Terms, shape: Shape, home: int, unit: float, spare_doubles: int
+    terms: Terms, shape: Shape, home: int, unit: float, lender: Lender
 ) -> tuple[LentPass, float] | None:
     """Return the pass that lends psi, with its clean-up, if that is the quickest way."""
     found = _real_molecule(terms, shape, unit)
-    if not (found and (lending := _lending(found, shape, home, spare_doubles))):
+    if not (found and (lending := _lending(found, shape, home, lender))):
         return None
     return plan_lent_pass(found, lending, shape, home, unit)
 

@@ -147,7 +147,7 @@ def _scratch(stored: LentPass, setting: PassSetting) -> int:
     sides = ((stop.rows, stop.columns) for stop in stored.stops)
     largest = [[max(string_counts(side)) for side in both] for both in sides]
     doubles = max(stop_doubles(setting.threads, height, width) for height, width in largest)
-    height, width = map(max, *largest, (0, 0))
+    height, width = (max(own[side] for own in largest) for side in (0, 1))
     if height * width <= least_loan(stored.stops, setting.ownership).doubles:
         return doubles
     buffers = 2 * Results.IN_PLACE.buffers(height, overlaps=True)
