@@ -21,6 +21,8 @@ from qshard.rank.trace import RankActivity, RequestTrace
 
 ACTIVITIES = get_args(RankActivity)
 _PERCENTS = 50, 90, 100
+_SLIP_S = 0.05
+"""By which the date may be adjusted during a request."""
 _SAME_PHASE = {"basis": "hamiltonian", "singles": "hamiltonian"}
 
 
@@ -98,7 +100,10 @@ def phase_rows(traces):
 
 
 def rank_rows(traces, count):
-    """Yield the median rank's figures, and those of the ranks that others awaited longest."""
+    """Yield the median rank's figures, and those of ranks that were awaited or worked longest.
+
+    Short waits name no peer, so a slow rank need not be among the awaited.
+    """
     awaited = sum((Counter(each.awaited_s) for each in traces), Counter())
     spent = [seconds_in(each, 0, np.inf) for each in traces]
     names = "computing", "computing CPU", "sending", "disk", "frozen", "idle"
@@ -115,7 +120,8 @@ def rank_rows(traces, count):
     yield ["Rank", "Awaited by the mean rank, s", "Sent, GB", *(f"{each}, s" for each in names)]
     for name, share in ("median", 50), ("99th percentile", 99):
         yield [name, *(f"{each:.3g}" for each in np.percentile(figures, share, axis=0))]
-    for place in np.argsort(-figures[:, 0])[:count]:
+    longest = np.argmax([own["computing"] + own["disk"] + own["frozen"] for own in spent])
+    for place in dict.fromkeys([*np.argsort(-figures[:, 0])[:count], longest]):
         name = f"{traces[place].rank} on {traces[place].node}"
         yield [name, *(f"{each:.3g}" for each in figures[place])]
 
@@ -136,6 +142,12 @@ def heading(traces, before):
         text += f", after a gap of {began - ends_of(before)[1]:.3g} s"
         text += " with a new launch (a fault, a move or an audit)" * (
             first.epoch != before[0].epoch
+        )
+    if moved := [
+        each for each in traces if each.phases and each.phases[0][1] < each.began - _SLIP_S
+    ]:
+        text += (
+            f". {len(moved)} went on from a handover or a saved position, and show only the rest"
         )
     return text
 

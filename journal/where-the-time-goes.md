@@ -81,8 +81,10 @@ A model that had not written them traced runs on four network namespaces, and co
 | --- | --- | --- |
 | A molecule on 24 qubits: the step, computing and sending, s | 5.42, 3.1, 2.2 | 5.42, 3.13, 2.26 by the ranks' stopwatches |
 | Spare memory for kept states, and a save: computing, sending and disk, s | 0.3, 0.8, 0.1 | 0.25, 0.84, 0.05 |
+| Lent psi on links of 100 Mbit/s: the step and sending, s | 9.51, 7.95 | 9.52, and 8.3 for its bytes at that rate |
+| One rank of those has a quarter of its core: its computing over the median | 3.1 | 4.4 by the leader's gauges |
 | A machine is killed: the gap, an audit and the repeated step, s | 2.53 + 1.35 + 1.23 | 5.12 from commit to commit |
 
-Tracing changed no bit. But [the tools had six faults](bugs/tracer-ended-runs-and-misread-faults.md), all outside the clean steps of the table above.
-A rank that is killed leaves no trace of that attempt, so a fault shows only as a gap with a new launch. The limit is still worked out by hand, from the bytes and a link's rate.
+Tracing changed no bit. But [the tools had seven faults](bugs/tracer-ended-runs-and-misread-faults.md), all outside the clean steps of the table above.
+A handover's pause counts as waiting for data. A rank that is killed leaves no trace of that attempt, so a fault shows only as a gap with a new launch. The limit is still worked out by hand, from the bytes and a link's rate.
 The table has no row for single requests. The tool now prints their median and 99th percentile, but none was timed on separate machines.

@@ -11,6 +11,7 @@ State: fixed
 | A rank that was stopped for 3 s had been "sending" | A late look with no processor time counts as *frozen* |
 | One line that was cut short made the whole folder unreadable | It is named and left out, and each record begins a new line |
 | Ranks of different attempts at a step were mixed, and the time lost between them did not show | Records carry their request's ticket, and a heading gives the gap before it |
+| A slow rank whose peers' waits were all short was not listed, and a handover did not show | The rank that computed longest is listed, and the heading counts ranks that moved |
 | With several states, all sweeps after the first counted as its last phase | A phase that comes again gets a row of its own |
 
 **Cause.** Both were written for one measurement, of clean steps with one state.

@@ -125,3 +125,13 @@ def test_a_phase_that_comes_again_gets_its_own_time():
     phases, spent = [*zip(names, range(7), strict=True)], [Interval("computing", 7, 0, 0)]
     spans = step_table.spans_of(RequestTrace("run", 1, 0, "", 0, phases, spent, 0, {}))
     assert (spans["hamiltonian"], spans["backward"], spans["forward 2"]) == ((1, 3), (3, 4), (4, 5))
+
+
+def test_a_slow_rank_that_nobody_awaits_and_one_that_has_moved_are_named():
+    def trace(rank, began, computing_s):
+        spent = [Interval("computing", began + computing_s, 0, 0), Interval("sending", 10, 0, 0)]
+        return RequestTrace("run", 1, rank, f"n{rank}", began, [("forward", 0)], spent, 0, {0: 1})
+
+    traces = [trace(0, 0, 1), trace(1, 5, 1), trace(2, 0, 8)]
+    assert [row[0] for row in step_table.rank_rows(traces, 1)][3:] == ["0 on n0", "2 on n2"]
+    assert "1 went on from a handover" in step_table.heading(traces, None)
