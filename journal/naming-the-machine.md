@@ -36,3 +36,5 @@ Acting on the first outage would save one more stall, but a single one is no sig
 One run on very busy cores then had 82% useful time in its first 90 s, and 93% in 180 s. That does not measure this count: an outage broke a link there, and the rule for slow links set the machine aside first.
 An independent check (by a model) then saw the count act, with eight ranks, a spare and steps of 1.7 s. The machine was set aside after its second outage, at 24 s. Useful time was 83% in the first 90 s, and 92% in 180 s.
 So the aim of 90% is missed in the first 150 s. Each outage of 5 s cost 9 s, probably because TCP waits ever longer before it sends again, and nothing was lost after the second.
+
+The count needs one step without an outage. With steps of 15 s and a link that was down for 3 s in every 11 from the start, there was none. The rule for slow links then set the machine aside, after 56 s, though its notice put a step of 22 s at 81 s.

@@ -85,6 +85,6 @@ A model that had not written them traced runs on four network namespaces, and co
 | One rank of those has a quarter of its core: its computing over the median | 3.1 | 4.4 by the leader's gauges |
 | A machine is killed: the gap, an audit and the repeated step, s | 2.53 + 1.35 + 1.23 | 5.12 from commit to commit |
 
-Tracing changed no bit. But [the tools had seven faults](bugs/tracer-ended-runs-and-misread-faults.md), all outside the clean steps of the table above.
+Tracing changed no bit, and added 1.6 ms to a step of 7 ms. A disk for traces that hangs would still stall its ranks. But [the tools had eight faults](bugs/tracer-ended-runs-and-misread-faults.md), all outside the clean steps of the table above.
 A handover's pause counts as waiting for data. A rank that is killed leaves no trace of that attempt, so a fault shows only as a gap with a new launch. The limit is still worked out by hand, from the bytes and a link's rate.
 The table has no row for single requests. The tool now prints their median and 99th percentile, but none was timed on separate machines.

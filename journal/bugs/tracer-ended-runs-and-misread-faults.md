@@ -7,6 +7,7 @@ State: fixed
 | How it showed | Fix |
 | --- | --- |
 | A folder for traces that took no write ended the run | The rank warns once, and goes on |
+| A URL as the folder, on one node, would fail every job that met that node | The node refuses to start |
 | The files grew without bound, perhaps on the ledger's disk | A rank keeps two files of about 4 MiB |
 | A rank that was stopped for 3 s had been "sending" | A late look with no processor time counts as *frozen* |
 | One line that was cut short made the whole folder unreadable | It is named and left out, and each record begins a new line |

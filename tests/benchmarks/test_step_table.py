@@ -10,10 +10,12 @@ import pytest
 import qshard
 from faultlab.rig.workloads import workload
 from qshard import faults
+from qshard.cluster.node.main import run_node
 from qshard.rank import trace as tracer
 from qshard.rank.progress import Timeline
 from qshard.rank.stopwatch import Stopwatch
-from qshard.rank.trace import FOLDER_VARIABLE, Interval, RequestTrace
+from qshard.rank.trace import Interval, RequestTrace
+from qshard.rank.trace_folder import FOLDER_VARIABLE
 from tests.support import pauses
 from tests.support.clusters import descendant
 from tests.support.etcd import eventually
@@ -80,6 +82,13 @@ def test_a_full_disk_for_traces_changes_nothing_in_a_run(tmp_path, traces, monke
     traced = train(tmp_path / "traced")
     monkeypatch.delenv(FOLDER_VARIABLE)
     assert traced == train(tmp_path / "plain")
+
+
+def test_a_node_refuses_a_url_for_traces_before_it_can_fail_a_job(tmp_path, monkeypatch):
+    qshard.cluster_init(path := tmp_path / "cluster.toml", store=tmp_path / "store")
+    monkeypatch.setenv(FOLDER_VARIABLE, "s3://bucket/traces")
+    with pytest.raises(qshard.InputError, match="URLs are not supported"):
+        run_node(path, coordinator=0)  # Without the check, that option is what is refused.
 
 
 def test_a_rank_keeps_only_its_latest_traces(traces, monkeypatch):

@@ -24,13 +24,12 @@ from msgspec import Struct
 
 from qshard.exchange import collectives
 from qshard.exchange.mesh import Mesh
-from qshard.paths import local_path
 from qshard.permissions import make_private_folder, private_opener
 from qshard.rank.progress import Timeline
 from qshard.rank.stopwatch import Stopwatch
+from qshard.rank.trace_folder import trace_folder
 from qshard.storage import position_files, shard_files
 
-FOLDER_VARIABLE = "QSHARD_TRACE"
 _LOOK_S = 0.05
 _FROZEN_S, _FROZEN_CPU_SHARE = 0.5, 0.25
 """A look that comes so late, with so little of a core used meanwhile, shows a frozen process."""
@@ -90,10 +89,10 @@ def tracing(
     kind: str,
 ) -> Iterator[None]:
     """Trace the request that this thread answers inside, if tracing is on."""
-    if not (folder := os.environ.get(FOLDER_VARIABLE)):
+    if not (folder := trace_folder()):
         yield
         return
-    path = Path(local_path(folder), f"rank-{mesh.rank}.jsonl")
+    path = folder / f"rank-{mesh.rank}.jsonl"
     began, sent_before, sampler = time.time(), mesh.bytes_sent, _Sampler(mesh, stopwatch)
     sampler.start()
     try:

@@ -23,6 +23,7 @@ from qshard.cluster.protocol.options import MAX_RANKS
 from qshard.cluster.protocol.seats import DownOrder, down_orders
 from qshard.errors import InputError, QshardError
 from qshard.faults import fault_point
+from qshard.rank.trace_folder import trace_folder
 from qshard.storage.ledger import UnavailableError, checked_name
 from qshard.storage.store.opening import open_store, require_store
 from qshard.wire.addresses import exchange_address
@@ -61,6 +62,7 @@ def run_node(
     cluster = read_cluster_file(path)
     name = name or socket.gethostname()
     _check(name, slots, rank_port, cores, memory_bytes, notice_s)
+    trace_folder()  # Or each job that came here would be refused.
     if cluster.store and coordinator not in (None, -1):
         raise InputError(
             "any node may lead a cluster with a store, so leave --coordinator out, or give -1 "
