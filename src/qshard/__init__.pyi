@@ -35,7 +35,6 @@ from .api.notes import Penalties as Penalties
 from .api.objective import Objective as Objective
 from .api.objective import open_run as open_run
 from .api.overlap import overlap as overlap
-from .api.parameter_sweep import SweepPoint as SweepPoint
 from .api.parameter_sweep import sweep as sweep
 from .api.planning import plan as plan
 from .api.probing import SiteProbe as SiteProbe
@@ -59,6 +58,7 @@ from .api.runs import watch as watch
 from .api.solution import Solution as Solution
 from .api.sources import load_molecule as load_molecule
 from .api.starts import start_from as start_from
+from .api.sweeping import SweepPoint as SweepPoint
 from .api.training import resume as resume
 from .api.training import train as train
 from .api.transition import Transition as Transition

@@ -40,8 +40,6 @@ from qshard.errors import InputError, QshardError
 from qshard.model.circuit import Circuit
 from qshard.paths import FilePath
 
-__all__ = ["Deferred", "SweepPoint", "sweep"]
-
 _MOST_AT_ONCE = 256
 """Each run that is followed takes a thread and a connection."""
 _MOST_STARTS = 100_000

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from rich.progress import Progress as Bars
     from rich.progress import TaskID
 
-    from qshard.api.parameter_sweep import SweepPoint
+    from qshard.api.sweeping import SweepPoint
     from qshard.cluster.protocol.events import Committed, RunStatus
 
 _AVERAGED_STEPS = 50
