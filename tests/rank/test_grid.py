@@ -31,6 +31,7 @@ from tests.support.grids import PLANS, RANKS, case, coarsen, rounded
 from tests.support.instruction_sets import output_with_avx2
 from tests.support.meshes import run_on_mesh
 from tests.support.ranks import outcome_of, run_ranks, state_digest
+from tests.support.resting import strike_each_number
 from tests.support.schedules import allow_tiny_pieces
 
 
@@ -203,6 +204,15 @@ def test_damage_at_any_moment_is_detected(kind, tmp_path):
     program, requests = Program(plan, place(plan, 1)), [Evaluate(params, True)]
     for change in damage.psi_by(1.01e-10), damage.lam_by(1e-7):
         assert not damage.missed(damage.strike_at_each_moment(program, requests, change, tmp_path))
+
+
+@pytest.mark.parametrize("moves", [None, "handover"])
+def test_no_number_of_a_grid_rests_without_a_seal(moves, tmp_path):
+    problem, params = damage.problem("sector"), damage.PARAMS
+    plan = rounded(problem := Problem(problem.circuit, problem.hamiltonian), make_plan(problem, 2))
+    requests = steps(OptimizerSettings("adam"), params, 2)
+    missed, detected = strike_each_number(Program(plan, place(plan, 1)), requests, tmp_path, moves)
+    assert detected > 5 and not missed, missed
 
 
 def test_a_watch_for_damage_sees_none_in_roundings(monkeypatch, tmp_path):

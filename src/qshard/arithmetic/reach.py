@@ -6,10 +6,14 @@ has its initial value, and after double excitations alone the excitation level i
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from qshard.arithmetic.operations import Condition
 from qshard.numerics.gf2 import Basis, dot, null_space, restrict, union, units
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
+
+_MOST_LABELS = 64
 
 
 def reached_by(flips: Iterable[int], initial: int, shape: Shape) -> tuple[Condition, ...]:
@@ -48,8 +52,13 @@ def most_reached(shape: Shape, conditions: Iterable[Condition]) -> int:
     conditions = list(conditions)
     if not shape.sector:
         return shape.stored_doubles >> len(Basis(mask for mask, _ in conditions).vectors)
-    fixed, ones, _ = fixed_by(conditions)
-    return _rest(shape.sector, fixed, ones).size << bool(shape.imaginary_mask & ~fixed)
+    sector, (fixed, ones, _) = shape.sector, fixed_by(conditions)
+    for mask, value in conditions:  # A parity of several qubits is one more bit of the labels.
+        if mask.bit_count() > 1 and not mask & shape.imaginary_mask and sector.order < _MOST_LABELS:
+            bit, labels = sector.order, sector.labels or (0,) * shape.qubits
+            labels = tuple(own | bit * (mask >> qubit & 1) for qubit, own in enumerate(labels))
+            sector = replace(sector, labels=labels, irrep=sector.irrep | bit * value)
+    return _rest(sector, fixed, ones).size << bool(shape.imaginary_mask & ~fixed)
 
 
 def stored_parities(shape: Shape) -> list[int]:

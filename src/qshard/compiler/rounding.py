@@ -63,10 +63,8 @@ def with_grid(plan: Plan, hamiltonian: PauliSum) -> Plan:
     ranks = most_shards(plan.shape) if plan.shape.sector else 1 << plan.shape.global_bits
     placement = place(plan, ranks, rates=PLANNED_RATES)
     found = {name: list(_roundings(plan, placement, name)) for name in _rounded_phases(plan)}
-    if not any(found.values()):
+    if sum(map(len, found.values())) == 1:  # That is the circuit's end, and nothing travels.
         return plan
-    last = len(plan.phases["forward"].passes) - 1
-    found["forward"] += [_after(plan, plan.phases["forward"], last, (0,))]
     factor = _LATE_WEIGHT if plan.has_late_terms else _DOUBLED_WEIGHT if plan.skips_terms else 1
     grid = PlannedGrid(factor * math.fsum(sizes.tolist()), _uses(plan))
     rounded = _with_roundings(replace(plan, grid=grid), found)
@@ -85,28 +83,35 @@ def _with_roundings(plan: Plan, found: dict[str, list[Rounding]]) -> Plan:
 
 
 def _roundings(plan: Plan, placement: Placement, name: str) -> Iterator[Rounding]:
-    """Yield one for each pass that a remap follows, and for each that sends by itself."""
-    phase, traffic = plan.phases[name], Traffic(placement.ownership)
+    """Yield one for each pass that an exchange follows, and for each that sends by itself."""
+    phase = plan.phases[name]
+    is_operator, (moved, sent) = phase.kind == "operator", _volumes(plan, placement, name)
     first_inside = plan.first_with_whole_lam if phase.kind == "adjoint" else 0
-    done, sent, is_turned = 0, 0.0, False
-    for action in (*placement.in_a_step(plan)[name].actions, None):
+    is_turned = False  # Otherwise an operator has left psi on its grid.
+    for index, own in enumerate(phase.passes[: len(sent)]):
+        if sent[index] and index >= first_inside:
+            yield _inside(plan, phase, index)
+        is_turned |= own.turns_psi
+        is_borrowed = is_turned and any(sent[index + 1 : index + 2])
+        is_moved = moved[index + 1] >= _LEAST_SENT
+        is_circuit_end = name == "forward" and index == len(sent) - 1
+        if (is_moved or is_borrowed or is_circuit_end) and not own.ends_in_another_basis:
+            count = phase.vectors_before(index + 1) if is_moved else 1
+            vectors, is_turned = range(is_operator and not is_turned, count), False
+            yield _after(plan, phase, index, tuple(vectors))
+
+
+def _volumes(plan: Plan, placement: Placement, name: str) -> tuple[list[float], list[float]]:
+    """List what remaps send of a vector at each position of a phase, and what each pass sends."""
+    phase, traffic = plan.phases[name], Traffic(placement.ownership)
+    moved, sent = [0.0], []
+    for action in placement.in_a_step(plan)[name].actions:
         if isinstance(action, Remap):
-            sent += float(traffic.sent(action, phase).max()) / action.vectors
-        elif action is None or isinstance(action, PassRange):
-            is_last_state = action is None and name == "forward"
-            is_due = done and sent >= _LEAST_SENT and not is_last_state
-            if is_due and not phase.passes[done - 1].ends_in_another_basis:
-                # An operator leaves psi on its grid, unless it has turned it and turned it back.
-                vectors = range(
-                    phase.kind == "operator" and not is_turned, phase.vectors_before(done)
-                )
-                yield from [_after(plan, phase, done - 1, tuple(vectors))]
-                is_turned = False
-            for one in single_passes(action, phase) if action else ():
-                done, sent = one.stop, 0.0
-                is_turned |= phase.passes[one.start].turns_psi
-                if one.start >= first_inside and traffic.sent(one, phase).any():
-                    yield from _inside(plan, phase, one.start)
+            moved[-1] += float(traffic.sent(action, phase).max()) / action.vectors
+        for one in single_passes(action, phase) if isinstance(action, PassRange) else ():
+            sent.append(float(traffic.sent(one, phase).max()))
+            moved.append(0.0)
+    return moved, sent
 
 
 def _after(plan: Plan, phase: Phase, index: int, vectors: tuple[int, ...]) -> Rounding:
@@ -115,18 +120,18 @@ def _after(plan: Plan, phase: Phase, index: int, vectors: tuple[int, ...]) -> Ro
     return Rounding(index=index, vectors=vectors, doubles=doubles, reached=reached)
 
 
-def _inside(plan: Plan, phase: Phase, index: int) -> Iterator[Rounding]:
+def _inside(plan: Plan, phase: Phase, index: int) -> Rounding:
+    """A pass that only borrows psi rounds nothing. Its entry serves the forecast."""
     own, shape = phase.passes[index], plan.shape
+    found = Rounding(index=index, vectors=(), doubles=shape.stored_doubles, is_inside=True)
     if own.halves:
         (rotation,), vectors = _rotations_in(own), tuple(range(phase.vectors))
-        doubles = sum(most_reached(shape, half) for half in own.halves)
-        yield Rounding(
-            index=index, vectors=vectors, doubles=doubles, is_inside=True, angle=rotation.angle
-        )
-    elif own.lent_stops and phase.vectors > 1:
+        doubles = sum(most_reached(shape, half + own.reached) for half in own.halves)
+        return replace(found, vectors=vectors, doubles=doubles, angle=rotation.angle)
+    if own.lent_stops and phase.vectors > 1:
         # The errors of n stops add up to n times that of one, which is as for n^2 times its values.
-        doubles = len(own.lent_stops) ** 2 * shape.stored_doubles
-        yield Rounding(index=index, vectors=(1,), doubles=doubles, is_inside=True)
+        return replace(found, vectors=(1,), doubles=len(own.lent_stops) ** 2 * found.doubles)
+    return found
 
 
 def _uses(plan: Plan) -> Ints:
@@ -176,7 +181,8 @@ def _with_bits(
         steps = last if name == "backward" and own.index >= whole else first
         root = math.sqrt(plan.shape.stored_doubles if own.is_inside else own.doubles)
         psi, lam = _bits(1 / root, steps.undone), _bits(spread / root, steps.lam)
-        return replace(own, bits=(psi, lam * (1 in own.vectors)))
+        has_psi = name == "hamiltonian" or 0 in own.vectors
+        return replace(own, bits=(psi * has_psi, lam * (1 in own.vectors)))
 
     return {name: [with_bits(name, own) for own in every] for name, every in found.items()}
 

@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.placement.costs import UNROUNDED_SHARE
 from qshard.state.layout import Layout, Parities
 
 Scope: TypeAlias = Literal["all", "home", "overflow"]
@@ -27,6 +28,8 @@ class Remap(Struct, frozen=True, tag=True):
     scope: Scope = "all"
     first: int = 0
     """The vectors begin with this one: 0 is psi, and 1 is lam."""
+    share: float = UNROUNDED_SHARE
+    """What TCP is forecast to carry of their bytes."""
 
     def layout_after(self, layout: Layout) -> Layout:
         axes = list(layout)

@@ -23,6 +23,7 @@ from qshard.placement.dealing import (
 )
 from qshard.placement.detours import with_detours
 from qshard.placement.excursions import allows_excursions, with_excursions
+from qshard.placement.grid_shares import with_shares
 from qshard.placement.lending.rounds import least_loan
 from qshard.placement.loads import in_turns
 from qshard.placement.moves import PassRange, Remap, Scope, Shuffle, phase_of
@@ -336,7 +337,8 @@ def _place(
             start_layout = walk.layout
         for name in chain:
             phase, before = plan.phases[name], walk.layout
-            phases[name] = walk.through(phase, _guides(plan, phases) if phase.marks else ())
+            placed = walk.through(phase, _guides(plan, phases) if phase.marks else ())
+            phases[name] = with_shares(plan, name, placed)
             if phase.lent_stops:  # Its pass takes the shards wherever they are.
                 *before_it, run = phases[name].actions
                 lending = replace(run, loan=least_loan(phase.lent_stops, ownership))

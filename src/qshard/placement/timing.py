@@ -104,10 +104,17 @@ class Workload:
             return [(sector_kind if self._sector else "moves", doubles)]
         sites = sites_of(action, phase, self.holdings)
         work = [counts for each, site in sites for counts in row_of(each).work(each, site)]
+        work += self._of_roundings(action, phase)
         if action.scope == "all":
             return work
         shares = self._doubles_in[action.scope] / self._doubles
         return [(kind, shares * counts) for kind, counts in work]
+
+    def _of_roundings(self, run: PassRange, phase: Phase) -> WorkCounts:
+        for own in phase.roundings or ():
+            if run.start <= own.index < run.stop:
+                share = min(own.doubles / self.plan.shape.stored_doubles, 1.0)
+                yield "moves", len(own.vectors) * share * self._doubles
 
     def doubles_in(self, scope: Scope, reached: Parities) -> Floats:
         """Count each rank's doubles of one vector that are in the scope and may not be zero."""

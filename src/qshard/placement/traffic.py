@@ -6,6 +6,7 @@ import numpy as np
 
 from qshard.arithmetic.plan import Phase
 from qshard.arrays import Floats
+from qshard.placement.grid_shares import share_in_pass
 from qshard.placement.moves import Action, LentRound, PassRange, Remap, SpinSwap
 from qshard.placement.passes.lent import stage_sent
 from qshard.placement.passes.row import Holdings, sites_of
@@ -34,13 +35,17 @@ class Traffic:
             routes, shares = self._routes, self._holdings.sent_shares(action.reached)
             volumes = routes.spin_swap if isinstance(action, SpinSwap) else routes.remap(swapped)
             peers = routes.peers((1 << len(action.swaps)) - 1)
-            yield Transmission(action.vectors * (volumes * shares), peers)
+            yield Transmission(action.vectors * (volumes * shares), peers, share=action.share)
         elif isinstance(action, LentRound) and action.stage in ("send", "compute", "return"):
-            yield stage_sent(action, phase, self._holdings, self._routes)
+            sent = stage_sent(action, phase, self._holdings, self._routes)
+            yield sent._replace(share=share_in_pass(phase, action.run.start, action.stage))
         elif isinstance(action, PassRange) and action.role != "replayed":
-            for each, site in sites_of(action, phase, self._holdings):
+            sites = sites_of(action, phase, self._holdings)
+            for index, (each, site) in enumerate(sites, action.start):
                 for sent in row_of(each).sent(each, site, self._routes):
                     # A gate's row knows which half it sends, and so counts the zeros itself.
                     reached = each.reached if phase.kind == "operator" else ()
                     shares = self._holdings.sent_shares(conditions_at(reached, site.layout))
-                    yield sent._replace(volumes=sent.volumes * shares)
+                    yield sent._replace(
+                        volumes=sent.volumes * shares, share=share_in_pass(phase, index)
+                    )

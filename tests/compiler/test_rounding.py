@@ -1,0 +1,121 @@
+"""Which plans get a grid, and what the bound and the forecast take from them."""
+
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from qshard.compiler.rounding import as_chosen, with_grid
+from qshard.compiler.space_planner import planner_for
+from qshard.model import reference
+from qshard.model.loss import LossForm
+from qshard.model.problem import Problem
+from qshard.model.tape import AngleTape
+from qshard.placement.placement import place
+from qshard.placement.traffic import Traffic
+from qshard.rank.program import Program
+from qshard.rank.requests import Evaluate
+from qshard.rank.worker import Worker
+from qshard.sweeps import rounding
+from qshard.sweeps.sector.gates.direct import DirectSweep
+from tests.compiler.pinned import ladder, molecule
+from tests.rank import test_relaxation
+from tests.support.grids import PLANS, as_if_large, case
+from tests.support.meshes import run_on_mesh
+
+
+@pytest.mark.parametrize("kind", ["loss", "observables", "orbitals", "no Hamiltonian"])
+def test_a_plan_that_the_proof_does_not_cover_gets_no_grid(kind):
+    problem = case("doubled")[0]
+    problem = {
+        "loss": lambda: replace(problem, loss=LossForm()),
+        "observables": lambda: replace(problem, observables=(problem.hamiltonian,)),
+        "orbitals": lambda: test_relaxation.relaxing(True, 0.25, 6, (3, 3))[1],
+        "no Hamiltonian": lambda: replace(problem, hamiltonian=None),
+    }[kind]()
+    plan = planner_for(problem, None, gradient=True, storage="sector").plan(4)
+    assert plan.shape.global_bits and as_chosen(plan, problem, "grid") is plan
+
+
+@pytest.mark.parametrize("kind", ["layers", "full", "uccsd", "complex", "irrep", "even", "product"])
+def test_no_rounding_meets_more_values_than_the_bound_counts(kind, monkeypatch):
+    (_, params, _, plan), met, stated, now = case(kind), Counter(), {}, []
+
+    def entering(method, name_of):
+        def entered(sweep, work, *others):
+            now[:] = [name_of(sweep)]
+            method(sweep, work, *others)
+
+        return entered
+
+    def after(sweep):
+        stated[sweep] = sweep._rounding.doubles
+        return sweep
+
+    def inside(sweep):
+        name = "backward" if sweep._binding.is_adjoint else "forward"
+        own = (each for each in plan.phases[name].roundings if each.is_inside)
+        stated[sweep] = max((each.doubles for each in own if each.angle == sweep._angle), default=0)
+        return sweep
+
+    def counted(work, values, starts, runs, step, *others, run=rounding._round_rows):
+        before = values.copy()
+        gains = run(work, values, starts, runs, step, *others)
+        are_both = now[0]._binding.is_adjoint and work.steps.undone == work.steps.lam
+        met[now[0], step] += np.count_nonzero(before != values) / (1 + are_both)
+        return gains
+
+    monkeypatch.setattr(rounding, "_round_rows", counted)
+    for owner, name, name_of in (
+        (rounding.RoundedSweep, "_round", after),
+        (DirectSweep, "run", inside),
+    ):
+        monkeypatch.setattr(owner, name, entering(getattr(owner, name), name_of))
+
+    def serve(mesh):
+        Worker(Program(plan, place(plan, 1)), mesh, 1, Path()).handle(Evaluate(params, True))
+        return [count / stated[sweep] for (sweep, _), count in met.items()]
+
+    assert 0.2 < max(run_on_mesh(serve, [1])[0]) <= 1
+
+
+@pytest.mark.parametrize("kind", PLANS)
+def test_the_slopes_bound_the_state_s_derivative(kind):
+    problem, params, _, plan = case(kind)
+    outer, inner = plan.grid.slopes(AngleTape(plan.angles, len(params)), params)
+    assert (outer <= inner).all()
+    psi = reference.state(problem.circuit, params)
+    for index in np.random.default_rng(0).permutation(len(params))[:6]:
+        moved = reference.state(problem.circuit, params + 1e-6 * (np.arange(len(params)) == index))
+        across = np.linalg.norm(moved - np.vdot(psi, moved) * psi) / 1e-6
+        assert across <= outer[index] / 2 + 1e-5
+
+
+def test_the_forecast_knows_what_the_links_carry():
+    circuit = ladder(18, 12, ("ry",)).build()
+    problem = Problem(circuit, molecule(9))
+    plain = as_if_large(problem, "full")
+    params = np.random.default_rng(0).uniform(-3, 3, plain.parameter_count)
+
+    def carried(plan, ranks):
+        program = Program(plan, placement := place(plan, ranks))
+
+        def serve(mesh):
+            Worker(program, mesh, 1, Path()).handle(Evaluate(params, True))
+            return mesh.exchanger.tcp.wire_bytes
+
+        forecast = sum(
+            8 * placement.ownership.most_doubles * sent.share * sent.volumes.sum()
+            for name, placed in placement.phases.items()
+            for action in placed.counted_actions
+            for sent in Traffic(placement.ownership).transmissions(action, plan.phases[name])
+        )
+        return np.array([sum(run_on_mesh(serve, [1] * ranks)), forecast])
+
+    for ranks, least in (4, 1.25), (8, 1.05):
+        measured, forecast = carried(plain, ranks) / carried(
+            with_grid(plain, problem.hamiltonian), ranks
+        )
+        assert least < measured == pytest.approx(forecast, rel=0.04)
