@@ -1,6 +1,6 @@
 # Two outside checks reported old ledger bugs on a starved machine
 
-State: not a bug
+State: no promise broken
 
 **Found by** an independent tester, a model, at a load of 300 on 32 cores. The checks of [a copied etcd](ledger-copy-of-site-etcd-is-led.md) and of [bad sectors](ledger-eio-is-not-damage.md) each said that their bug was back. Later runs passed, which settled nothing, and the first outputs were not kept.
 
@@ -8,7 +8,7 @@ State: not a bug
 
 | Check | Share of a core | Unchanged | With the longer limit |
 | --- | --- | --- | --- |
-| Bad sectors | A fifth | Passes, with 24 s for a `resume` | Not run |
+| Bad sectors | A fifth | Two commands pass, one of them in 24 s. The third is ended at 30 s | Not run |
 | | An eighth | "Cannot go on": all three were ended at 30 s | All three go on, with the right energy |
 | Copied etcd | A fifth, and an eighth | Passes | Passes at an eighth |
 | | A twentieth, from the copy on | "Shows 10 of 20 steps": it was ended at 40 s, had shown no step, and was printing the refusal | Refused after 45 s |
