@@ -25,6 +25,7 @@ from qshard.bases.layers import (
     random_rings,
     step_along,
 )
+from qshard.state.layout import members_of
 
 BasisChain: TypeAlias = tuple[RotatedBasis, ...]
 
@@ -129,7 +130,7 @@ class _ChainSearch:
 
     def _best_of_many(self, stop: int, depth: int) -> _DrawnBasis:
         """The last bases decide the amplification, and are the quickest to judge."""
-        turned, size = self._stops[stop].bit_count(), self._size
+        turned = self._stops[stop].bit_count()
         draws = _DRAWS if len(self._missing) > self._most_added(self._stops[stop]) else _LAST_DRAWS
         rings = random_rings(self._stops[stop], draws, self._random)
         orbitals, draw = np.tile(self._ends[stop], (draws, 1, 1)), np.arange(draws)[:, None]
@@ -138,12 +139,24 @@ class _ChainSearch:
             p, q = np.sort(order.reshape(draws, -1, 2)).transpose(2, 0, 1)
             lower, upper = orbitals[draw, p] * math.sqrt(0.5), orbitals[draw, q] * math.sqrt(0.5)
             orbitals[draw, p], orbitals[draw, q] = lower + upper, upper - lower
-        operators = self._operators(orbitals.reshape(-1, size))
-        added = product(operators, (self._missing * self._lengths).T)
-        added = added.reshape(draws, -1, len(self._missing))
+        added = self._added_by(orbitals, self._stops[stop])
         judged = zip(rings, orbitals, map(orthonormalised, added), strict=True)
         candidates = (
             _DrawnBasis(len(directions), volume, depth, ring, turned, directions)
             for ring, turned, (directions, volume) in judged
         )
         return max(candidates, key=lambda candidate: candidate[:2])
+
+    def _added_by(self, bases: Floats, stop: int) -> Floats:
+        """Return each basis's `_operators` in the coordinates of the missing ones.
+
+        Only the pairs within the stop count, and they are few if it has many global orbitals.
+        """
+        turned, (p, q) = list(members_of(stop)), np.tril_indices(self._size)
+        own, missing = bases[:, turned].reshape(-1, self._size), self._missing * self._lengths
+        added = np.zeros((*bases.shape[:2], len(self._classes), len(missing)))
+        for number, kind in enumerate(self._classes):
+            pairs = np.flatnonzero(kind & pairs_within(stop, self._size))
+            found = product(own[:, p[pairs]] * own[:, q[pairs]], missing[:, pairs].T)
+            added[:, turned, number] = found.reshape(len(bases), len(turned), -1)
+        return added.reshape(len(bases), -1, len(missing))

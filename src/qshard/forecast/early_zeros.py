@@ -11,14 +11,15 @@ from typing import cast
 
 import numpy as np
 
-from qshard.arithmetic.plan import Plan
+from qshard.arithmetic.plan import Phase, Plan
 from qshard.arithmetic.reach import reached_share
 from qshard.arithmetic.sector_gates import SectorSweepPass
 from qshard.arrays import Ints
+from qshard.compiler.recent import remembered
 from qshard.numerics.bit_tables import bit_counts, parities
 from qshard.numerics.gf2 import eliminate
 from qshard.placement.passes.row import squeezed
-from qshard.state.layout import Parities
+from qshard.state.layout import Parities, Shape
 from qshard.state.sector import Sector
 from qshard.state.strings import BINOMIALS
 
@@ -28,25 +29,33 @@ _LARGEST_SHARE = 0.4
 
 def early_shares(plan: Plan) -> Iterator[float]:
     """Before each of a sector's first passes: what is sent, over what its parities would leave."""
-    if not (sector := plan.shape.sector) or plan.product:
+    if not plan.shape.sector or plan.product:
         return
-    forward, qubits = plan.phases["forward"], sector.row_axes | sector.column_axes
-    listings = (_listed(plan, sector, axes) for axes in (qubits, qubits & forward.basis_state))
-    for bounds, each in zip(zip_longest(*listings, fillvalue=1.0), forward.passes, strict=False):
-        shares = min(bounds), reached_share(plan.shape, each.reached)
+    forward = plan.phases["forward"]
+    states = plan.start.states if plan.start else np.array([forward.basis_state])
+    for bound, each in zip(_bounds(forward, states, plan.shape), forward.passes, strict=False):
+        shares = bound, reached_share(plan.shape, each.reached)
         listed, proved = squeezed(np.ones(2), np.array(shares)).tolist()
         yield min(1.0, listed / proved)
 
 
-def _listed(plan: Plan, sector: Sector, axes: int) -> Iterator[float]:
+@remembered
+def _bounds(forward: Phase, states: Ints, shape: Shape) -> list[float]:
+    """Bound the share that is reached before each of the first passes. It can take seconds."""
+    assert shape.sector
+    qubits = shape.sector.row_axes | shape.sector.column_axes
+    masks = qubits, qubits & forward.basis_state
+    listings = (_listed(forward, states, shape, axes) for axes in masks)
+    return list(map(min, zip_longest(*listings, fillvalue=1.0)))
+
+
+def _listed(forward: Phase, states: Ints, shape: Shape, axes: int) -> Iterator[float]:
     """Before each pass: the share of the sector whose strings on these axes can be reached."""
-    forward, others = plan.phases["forward"], ((1 << plan.shape.axes) - 1) ^ axes
-    strings = np.unique(
-        np.bitwise_and(plan.start.states if plan.start else forward.basis_state, axes)
-    )
+    assert shape.sector
+    strings, others = np.unique(states & axes), ((1 << shape.axes) - 1) ^ axes
     applied: set[tuple[int, Parities]] = set()  # These gates would add nothing to the strings.
     for each in cast(tuple[SectorSweepPass, ...], forward.passes):
-        yield (share := _share_with(strings, axes, sector))
+        yield (share := _share_with(strings, axes, shape.sector))
         for rotation in each.rotations:
             if len(strings) > _MOST_STRINGS or share > _LARGEST_SHARE:
                 return

@@ -95,8 +95,8 @@ class Routes:
         [(ones, _)], side = stored.counts, stored.row_bits + stored.global_row_bits
         low = min(stored.row_bits, stored.column_bits)
         highs = np.arange(1 << (side - low))
-        left = ones - bit_counts(highs)
-        strings = BINOMIALS[low][left] * (left >= 0)
+        highs = highs[bit_counts(highs) <= ones]
+        strings = BINOMIALS[low][ones - bit_counts(highs)]
         as_rows = highs >> (stored.row_bits - low) << stored.global_column_bits
         as_columns = highs >> (stored.column_bits - low)
         leaving = np.zeros(len(self._machines), np.int64)

@@ -249,6 +249,8 @@ def members_of(mask: int) -> tuple[int, ...]:
 
 def bits_of(axes: int, layout: Layout) -> int:
     """The mask of the bits at which these axes lie."""
+    if axes > 0 and not axes & (axes - 1) and (only := axes.bit_length() - 1) in layout:
+        return 1 << layout.index(only)  # Most conditions test one axis.
     return sum(1 << bit for bit, axis in enumerate(layout) if axes >> axis & 1)
 
 

@@ -143,9 +143,9 @@ def _sent_directly(each: SectorDirectPass, site: Site, routes: Routes) -> Iterat
     held, ownership, vectors = site.holdings, site.ownership, site.phase.vectors
     if flip := bits_of(each.rotation.x, site.layout) >> ownership.shard_bits:
         apart, doubles = routes.are_apart(flip), np.zeros(held.ranks)
-        for half in each.halves:
-            both = (conditions_at(own, site.layout) for own in (half, half + each.reached))
-            doubles += squeezed(*(held.reached(conditions, apart) for conditions in both))
+        reached = conditions_at(each.reached, site.layout)
+        for half in (conditions_at(own, site.layout) for own in each.halves):
+            doubles += squeezed(held.reached(half, apart), held.reached(half + reached, apart))
         volumes = vectors * doubles / ownership.most_doubles
         rounds = rounds_between_machines(each, site.layout, held, vectors)
         yield Transmission(volumes, routes.peers(1), rounds)
