@@ -33,23 +33,26 @@ def early_shares(plan: Plan) -> Iterator[float]:
         return
     forward = plan.phases["forward"]
     states = plan.start.states if plan.start else np.array([forward.basis_state])
-    for bound, each in zip(_bounds(forward, states, plan.shape), forward.passes, strict=False):
+    bounds = _bounds(forward, states, plan.shape, _MOST_STRINGS)
+    for bound, each in zip(bounds, forward.passes, strict=False):
         shares = bound, reached_share(plan.shape, each.reached)
         listed, proved = squeezed(np.ones(2), np.array(shares)).tolist()
         yield min(1.0, listed / proved)
 
 
 @remembered
-def _bounds(forward: Phase, states: Ints, shape: Shape) -> list[float]:
+def _bounds(forward: Phase, states: Ints, shape: Shape, most_strings: int) -> list[float]:
     """Bound the share that is reached before each of the first passes. It can take seconds."""
     assert shape.sector
     qubits = shape.sector.row_axes | shape.sector.column_axes
     masks = qubits, qubits & forward.basis_state
-    listings = (_listed(forward, states, shape, axes) for axes in masks)
+    listings = (_listed(forward, states, shape, axes, most_strings) for axes in masks)
     return list(map(min, zip_longest(*listings, fillvalue=1.0)))
 
 
-def _listed(forward: Phase, states: Ints, shape: Shape, axes: int) -> Iterator[float]:
+def _listed(
+    forward: Phase, states: Ints, shape: Shape, axes: int, most_strings: int
+) -> Iterator[float]:
     """Before each pass: the share of the sector whose strings on these axes can be reached."""
     assert shape.sector
     strings, others = np.unique(states & axes), ((1 << shape.axes) - 1) ^ axes
@@ -57,7 +60,7 @@ def _listed(forward: Phase, states: Ints, shape: Shape, axes: int) -> Iterator[f
     for each in cast(tuple[SectorSweepPass, ...], forward.passes):
         yield (share := _share_with(strings, axes, shape.sector))
         for rotation in each.rotations:
-            if len(strings) > _MOST_STRINGS or share > _LARGEST_SHARE:
+            if len(strings) > most_strings or share > _LARGEST_SHARE:
                 return
             gate = rotation.x & axes, tuple(eliminate(rotation.conditions, others)[1])
             if gate[0] and gate not in applied:

@@ -31,6 +31,8 @@ _DENSITY_BYTES = 480
 """For each element of a two-particle matrix: three pairs of spins, and copies of their sums."""
 _REFILL_BYTES, _LEAVING_BYTES = 560, 800
 """Likewise, with half storage: a rank's own tables of H, and its Pauli terms for the variance."""
+_EVEN_REFILL_BYTES = 320
+"""Likewise, with even storage: the turned integrals, a fit, and the tables of its weights."""
 _FACTOR_BYTES = 64
 """For each double of a product's factors: itself, tables, sums, and copies of those on the wire."""
 _MACHINE_COPIES, _RANK_COPIES = 8, 3
@@ -156,6 +158,8 @@ def _factor_bytes(plan: Plan) -> int:
 
 def _turned_bytes(plan: Plan) -> int:
     """Count what each rank makes of a step's turned integrals. An analysis makes more."""
+    if plan.shape.is_even:
+        return _EVEN_REFILL_BYTES * (plan.qubits // 2) ** 4
     if not plan.whole:
         return _REFILL_BYTES * bool(plan.relaxation) * (plan.qubits // 2) ** 4
     return (_REFILL_BYTES + _LEAVING_BYTES * bool(plan.whole.analysis)) * (plan.qubits // 2) ** 4

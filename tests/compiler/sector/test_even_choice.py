@@ -8,7 +8,9 @@ import qshard
 from qshard.compiler import halving_costs
 from qshard.compiler.planner import make_plan
 from qshard.errors import InputError
+from qshard.forecast.memory import Memory
 from qshard.model.problem import Problem
+from qshard.placement.placement import place
 from tests.compiler import pinned
 
 SMALL = pinned.coupled_cluster(12, 4)
@@ -25,6 +27,21 @@ def test_a_large_sector_takes_it_on_many_ranks_only():
     assert make_plan(problem, 8, storage="auto").shape.is_even
     assert not make_plan(problem, 2, storage="auto").shape.is_even
     assert not make_plan(PROBLEM, 8, storage="auto").shape.is_even
+
+
+@pytest.mark.parametrize(("orbitals", "ranks"), [(16, 1), (16, 8), (18, 4)])
+def test_it_needs_the_memory_of_the_whole_circuit_but_for_its_larger_plan(orbitals, ranks):
+    problem = pinned.coupled_cluster(orbitals, orbitals // 2)
+    even, whole = (make_plan(problem, ranks, storage=storage) for storage in ("auto", "sector"))
+    assert even.shape.is_even
+    for threads in 1, 8, 64:
+        found, usual = (Memory(own, place(own, ranks).ownership, threads) for own in (even, whole))
+        assert found.fullest_machine(ranks) <= 1.002 * usual.fullest_machine(ranks)
+
+
+def test_a_bad_storage_is_refused_with_all_choices():
+    with pytest.raises(InputError, match="auto, full, sector, irrep, half or even"):
+        qshard.plan(SMALL.circuit, storage="odd")
 
 
 @pytest.mark.usefixtures("large_enough")

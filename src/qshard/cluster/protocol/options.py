@@ -125,7 +125,8 @@ class Options(Struct, frozen=True):
             raise InputError(f"--rounding is {self.rounding!r}, but must be auto, grid or none")
         if self.storage not in (None, *get_args(Storage)):
             raise InputError(
-                f"--storage is {self.storage!r}, but must be auto, full, sector, irrep or half"
+                f"--storage is {self.storage!r}, but must be auto, full, sector, irrep, half or "
+                "even"
             )
         if self.layout is not None and not _is_auto(self.layout):
             if not isinstance(self.layout, Iterable):
