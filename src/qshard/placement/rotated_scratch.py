@@ -31,14 +31,17 @@ def borrower_doubles(own: RotatedRowsPass, orbitals: int, electrons: int) -> int
     return thread_doubles(max(parts, default=0))
 
 
-def panel_batch(own: RotatedRowsPass, threads: int) -> int:
-    """Return how many borrowed panels give each thread 8 lanes of its own.
+def panel_batch(threads: int) -> int:
+    """Return how many borrowed panels give each thread 8 lanes of its own."""
+    return -(-threads * LANES // PANEL_ROW)
 
-    If blocks cut a panel, threads can share one. An even tour then borrows half as many, which
-    leaves the room for the whole copies that it measures.
+
+def borrows_half(own: RotatedRowsPass) -> bool:
+    """Tell whether a pass needs room to measure whole panels, where its blocks take only parts.
+
+    Threads can share the parts of a panel, so half as many panels keep them nearly as busy.
     """
-    lanes = LANES // 2 if own.measures and len(own.blocks) > 1 else LANES
-    return -(-threads * lanes // PANEL_ROW)
+    return own.measures and len(own.blocks) > 1
 
 
 def stop_doubles(threads: int, height: int, width: int, ranges: int = 1) -> int:

@@ -60,6 +60,8 @@ class Borrowing(NamedTuple):
     """Whether exchanges run beside the arithmetic, as they do between machines."""
     batch: int = 1
     """So many items keep a rank's threads busy. A full round takes a multiple of them."""
+    is_halved: bool = False
+    """Whether batches and rounds are half as large, to leave room for a pass's other needs."""
 
     @property
     def items_a_round(self) -> int:
@@ -74,8 +76,9 @@ class Borrowing(NamedTuple):
         if self.overlaps:
             share = self.items * self.item_doubles // (ranks * _OVERLAPPED_ROUNDS)
             doubles = min(doubles, max(share, ranks * LEAST_MESSAGE_DOUBLES))
-        batches = max(1, doubles // (self.batch * self.item_doubles))
-        return max(1, -(-self.items // (ranks * batches * self.batch)))
+        batch = -(-self.batch >> self.is_halved)
+        batches = max(1, (doubles >> self.is_halved) // (batch * self.item_doubles))
+        return max(1, -(-self.items // (ranks * batches * batch)))
 
     def buffer_doubles(self, results: Results) -> int:
         """For the fullest rank, which lends more than it borrows, with or without overlap."""

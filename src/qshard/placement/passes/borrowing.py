@@ -37,8 +37,13 @@ def panels_sent(own: OnOneSide, site: Site, routes: Routes) -> Iterator[Transmis
             yield panels.transmission(routes, site.phase.vectors)
 
 
-def panel_scratch(own: OnOneSide, setting: PassSetting, batch: int = 1) -> int:
-    every = [panels._replace(batch=batch) for panels in _panels(own, setting.ownership)]
+def panel_scratch(
+    own: OnOneSide, setting: PassSetting, batch: int = 1, is_halved: bool = False
+) -> int:
+    every = [
+        panels._replace(batch=batch, is_halved=is_halved)
+        for panels in _panels(own, setting.ownership)
+    ]
     if streamed_bits(own, setting.ownership):
         return max(panels.buffer_doubles(Results.APART) for panels in every)
     panel = max(panels.item_doubles for panels in every)

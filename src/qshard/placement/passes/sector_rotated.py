@@ -25,6 +25,7 @@ from qshard.placement.passes.row import (
 from qshard.placement.rotated_scratch import (
     SLICED_ROW_BITS,
     borrower_doubles,
+    borrows_half,
     panel_batch,
     stop_doubles,
 )
@@ -124,8 +125,9 @@ def _rows_scratch(own: RotatedRowsPass, setting: PassSetting) -> int:
     assert sector
     orbitals = sector.row_axes.bit_count()
     copies = max(borrower_doubles(own, orbitals, ones) for ones, _ in sector.counts)
-    batches = 1, panel_batch(own, setting.threads)  # Another rank may have fewer threads.
-    return max(panel_scratch(own, setting, batch) for batch in batches) + setting.threads * copies
+    batches = 1, panel_batch(setting.threads)  # Another rank may have fewer threads.
+    panels = max(panel_scratch(own, setting, batch, borrows_half(own)) for batch in batches)
+    return panels + setting.threads * copies
 
 
 ROWS: list[Row[Any]] = [

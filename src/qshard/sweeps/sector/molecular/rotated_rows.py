@@ -14,7 +14,7 @@ from qshard.kernels.sector.molecular.same_tables import END_PANEL, FIRST_PANEL, 
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import deposit_bits
 from qshard.numerics.seals import sealed_cache, unchanged
-from qshard.placement.rotated_scratch import borrower_doubles, panel_batch
+from qshard.placement.rotated_scratch import borrower_doubles, borrows_half, panel_batch
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
@@ -67,7 +67,7 @@ class _RotatedProduct(PanelProduct):
         super().__init__(
             header, tables, *no_cores, PanelDealer(binding, True, electrons), electrons
         )
-        self._planes, self._batch = binding.format.planes, partial(panel_batch, stored)
+        self._planes, self._is_halved = binding.format.planes, borrows_half(stored)
         self._schedule = partial(_schedule_of, binding, electrons)
         for_blocks = borrower_doubles(stored, orbitals, electrons)
         self.scratch_doubles = max(self.scratch_doubles, for_blocks)
@@ -84,10 +84,10 @@ class _RotatedProduct(PanelProduct):
 
     def run(self, work: Workspace, part: Slice) -> None:
         assert part == WHOLE
-        borrowing = self._dealer.borrowing(work.overlaps)
+        borrowing = self._dealer.borrowing(work.overlaps)._replace(is_halved=self._is_halved)
         if borrowing.rounds > 1 and not work.is_rehearsal:
             threads = _fewest_threads(work, borrowing.ownership.ranks)
-            borrowing = borrowing._replace(batch=self._batch(threads))
+            borrowing = borrowing._replace(batch=panel_batch(threads))
         self._stream(work, borrowing)
 
     def _multiply_round(
