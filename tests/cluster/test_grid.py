@@ -1,5 +1,7 @@
 """A run with a grid reports its bound, and keeps its bits on other ranks and through faults."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -91,3 +93,39 @@ def test_the_command_gives_the_bound_with_its_result(tmp_path):
     (rounded,), (plain,) = (qshard_json(*words, f"--rounding={own}") for own in ("grid", "none"))
     assert 0 == plain["rounding_bound"] < rounded["rounding_bound"] <= BUDGET
     assert 0 < abs(np.subtract(rounded["gradient"], plain["gradient"])).max() <= BUDGET
+
+
+def test_each_round_of_a_growing_circuit_has_a_grid_and_the_same_choices(tmp_path):
+    molecule = qshard.bundled_molecule("lih")
+
+    def grown(name, **options):
+        options |= {"ansatz": "adapt", "exact": False, "cluster": connection}
+        solution = qshard.solve(molecule, run=tmp_path / name, **options)
+        steps = steps_in(connection.client.history(str(tmp_path / name)))
+        return solution.status, np.array([(step.energy, step.rounding_bound) for step in steps])
+
+    with qshard.Connection() as connection:
+        status, rounded = grown("a", steps=12, ranks=4, rounding="grid", storage="sector")
+        grown("b", steps=5, ranks=4, rounding="grid", storage="sector")
+        _, moved = grown("b", steps=12, ranks=3)
+        unrounded, plain = grown("c", steps=12, ranks=4, rounding="none", storage="sector")
+    assert status.round == unrounded.round > 1 and rounded[2:, 1].all()
+    assert moved.tobytes() == rounded.tobytes()
+    np.testing.assert_allclose(rounded[:, 0], plain[:, 0], rtol=0, atol=1e-9)
+
+
+def test_pennylane_s_device_rounds_only_if_it_is_told_to(monkeypatch):
+    qml = pytest.importorskip("pennylane")
+    monkeypatch.setattr(rounding, "FEWEST_ROUNDED_BYTES", 1 << 10)
+
+    def circuit():
+        for layer, wire in product(range(3), range(10)):
+            qml.RY(0.1 + wire + layer, wire)
+            qml.CZ([wire, (wire + 3) % 10])
+        return qml.expval(qml.X(0) @ qml.X(9) + qml.Z(4))
+
+    usual, none, auto = (
+        qml.QNode(circuit, qml.device("qshard.qubit", ranks=4, rounding=choice))()
+        for choice in (None, "none", "auto")
+    )
+    assert usual == none != auto == pytest.approx(none, abs=BUDGET)

@@ -7,23 +7,32 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import qshard
+from qshard import codec
+from qshard.arithmetic.plan import Plan
+from qshard.compiler.planner import grown_plan, make_plan
+from qshard.compiler.recent import recent_results
 from qshard.compiler.rounding import as_chosen, with_grid
 from qshard.compiler.space_planner import planner_for
 from qshard.model import reference
 from qshard.model.loss import LossForm
 from qshard.model.problem import Problem
 from qshard.model.tape import AngleTape
+from qshard.optimizers.update import initial_state
 from qshard.placement.placement import place
 from qshard.placement.traffic import Traffic
 from qshard.rank.program import Program
-from qshard.rank.requests import Evaluate
+from qshard.rank.requests import Evaluate, Grow
 from qshard.rank.worker import Worker
 from qshard.sweeps import rounding
 from qshard.sweeps.sector.gates.direct import DirectSweep
 from tests.compiler.pinned import ladder, molecule
+from tests.rank import test_even_growth as even_growth
 from tests.rank import test_relaxation
 from tests.support.grids import PLANS, as_if_large, case
 from tests.support.meshes import run_on_mesh
+from tests.support.ranks import run_ranks, state_digest
+from tests.support.rotating import force_rotated_sectors
 
 
 @pytest.mark.parametrize("kind", ["loss", "observables", "orbitals", "no Hamiltonian"])
@@ -119,3 +128,36 @@ def test_the_forecast_knows_what_the_links_carry():
             with_grid(plain, problem.hamiltonian), ranks
         )
         assert least < measured == pytest.approx(forecast, rel=0.04)
+
+
+@pytest.mark.parametrize("storage", ["even", "sector"])
+def test_a_grown_plan_has_a_grid_and_chooses_as_one_without(storage):
+    (_, singles, doubles, _), problem = even_growth.pool(), even_growth.start()
+    chosen, layers = even_growth.chosen_in_rounds([*singles[::2], *doubles[::3]])
+    params = np.random.default_rng(0).normal(0, 0.2, len(chosen))
+    state = initial_state(even_growth.LBFGS, params)
+    grow = Grow(params, codec.encode(problem), chosen, even_growth.LBFGS, state, layers=layers)
+    found = []
+    with pytest.MonkeyPatch.context() as patch:
+        force_rotated_sectors(patch)
+        recent_results.cache_clear()
+        start = make_plan(problem, 2, storage=storage)
+        for choice in "grid", "none":
+            plan = grown_plan(as_chosen(start, problem, choice), problem, chosen, layers)
+            stepped, screened = run_ranks(plan, 2, [Evaluate(params, True), grow])
+            assert state_digest(stepped) == state_digest(screened)
+            grown = screened[0].outcome.grown
+            has_grid = bool(codec.decode(grown.plan, Plan).grid)
+            assert has_grid == bool(stepped[0].outcome.rounding_bound) == (choice == "grid")
+            found.append([grown.pool_gradient, *grown.generators])
+        recent_results.cache_clear()
+    assert found[0] == pytest.approx(found[1], abs=1e-11)
+
+
+def test_plan_forecasts_what_a_job_would_choose():
+    circuit, options = ladder(22, 6, ("ry",)).build(), {"hardware": {"network_bytes_per_s": 1e7}}
+    auto, demanded, none = (
+        qshard.plan(circuit, molecule(11), ranks=4, rounding=choice, **options).exchange_seconds
+        for choice in (None, "grid", "none")
+    )
+    assert auto == demanded < none / 1.25

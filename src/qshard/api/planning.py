@@ -21,6 +21,7 @@ from qshard.api.probing import read_probe
 from qshard.api.response_problem import planned_response
 from qshard.api.search_problem import Wanted, search_problem
 from qshard.api.starts import start_for
+from qshard.arithmetic.grid import RoundingChoice
 from qshard.chemistry import SpinOrder
 from qshard.cluster.client.submission import as_planned
 from qshard.cluster.protocol.options import (
@@ -68,6 +69,7 @@ def plan(
     layout: Sequence[int] | None = None,
     spin_order: SpinOrder | None = None,
     storage: Storage | None = None,
+    rounding: RoundingChoice | None = None,
     determinants: DeterminantsLike | None = None,
     exact: bool = False,
     states: int | None = None,
@@ -104,7 +106,7 @@ def plan(
         raise InputError("--step-seconds must be above 0, and takes the place of --ranks")
     steps, _ = check_schedule(steps, None)
     gradient, evolve = flag(gradient, "gradient"), flag(evolve, "evolve")
-    options = Options(layout=layout, storage=storage).applied_to(DEFAULTS)
+    options = Options(layout=layout, storage=storage, rounding=rounding).applied_to(DEFAULTS)
     site = None if cluster is None else read_probe(cluster)
     described = completed(Hardware, hardware, asdict(site.hardware) if site else {})
     if exact and (hamiltonian or determinants):
@@ -161,6 +163,7 @@ def plan(
             )
         return replace(found, **{name: getattr(needs, name) for name in _OF_MEMORY})
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
+    planner.rounding = options.rounding
     review_storage(planner, warn=True)
     return _forecast(planner, *sizes, step_seconds)
 

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from qshard.arithmetic.grid import Rounding
+from qshard.arithmetic.grid import PlannedGrid, Rounding
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats
 
@@ -61,6 +61,11 @@ def worst_of(several: Iterable[GridSteps]) -> GridSteps:
     return GridSteps(*map(max, zip(*map(astuple, several), strict=True)))
 
 
+def budget_of(grid: PlannedGrid) -> float:
+    """Return the most that a plan's grid may change the energy or a derivative."""
+    return BUDGET * min(1.0, grid.weight / _FULL_WEIGHT)
+
+
 class _Tally:
     """Adds up the worst errors of some roundings of one vector, for a step of 1."""
 
@@ -90,8 +95,10 @@ class StepRule:
         self._forward = _Tally([*forward, *early], 0, False)
         self._early = _Tally([*operator, *early], 1, False)
         self._undone, self._lam = _Tally(late, 0, True), _Tally(late, 1, False)
-        self._sizes = np.array([plan.grid.weight, math.sqrt(plan.shape.stored_doubles)])
-        """W, and the root of the number of values, in an array that a seal can cover."""
+        budget = budget_of(plan.grid) / (_HIGHER_ORDERS * _HIGHER_ORDERS)
+        self._sizes = np.array([plan.grid.weight, math.sqrt(plan.shape.stored_doubles), budget])
+        """W, the root of the number of values, and the budget for terms of first order. A seal can
+        cover them in an array."""
 
     def first(self, angles: Floats, slopes: Floats) -> GridSteps:
         """Choose the steps that hold until H psi is whole, given `PlannedGrid.slopes`."""
@@ -122,8 +129,7 @@ class StepRule:
 
     @property
     def _budget(self) -> float:
-        """It leaves room for the products of errors, and for the rounding of these very sums."""
-        return BUDGET * min(1.0, self._weight / _FULL_WEIGHT) / (_HIGHER_ORDERS * _HIGHER_ORDERS)
+        return float(self._sizes[2])
 
     def _step(
         self, tally: _Tally, angles: Floats, allowed: float, length: float

@@ -127,6 +127,8 @@ class Screening(Struct, frozen=True, omit_defaults=True):
     """If not 0, rounds prefer doubles that keep these qubits' parity, and put singles last."""
     takes_even: bool = field(name="takes_even", default=False)
     """Whether each round's plan has even storage, if its circuit allows that."""
+    rounds: bool = field(name="rounds", default=False)
+    """Whether each round's plan gets a grid."""
 
 
 class PlannedLoss(Struct, frozen=True):

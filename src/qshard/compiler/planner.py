@@ -10,6 +10,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from qshard.arithmetic.drift import Drift
+from qshard.arithmetic.grid import RoundingChoice
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.arithmetic.plan import (
     ARITHMETIC_VERSION,
@@ -38,6 +39,7 @@ from qshard.compiler.pool import (
     with_open_pool,
     with_pool,
 )
+from qshard.compiler.rounding import with_grid
 from qshard.compiler.screening import plan_pool, with_level
 from qshard.compiler.sector.molecular.even_tour import allows_even_tour
 from qshard.compiler.sector.planner import with_sector_phases
@@ -115,6 +117,8 @@ class Planner:
         self.vectors = 1 + (gradient and problem.hamiltonian is not None)
         self._layout, self._gradient = layout, gradient
         self._spare_doubles = 0
+        self.rounding: RoundingChoice = "none"
+        """What a job will choose for its finished plan. Forecasts follow that."""
         self._forget_plans()
         self._real = self.circuit.real and all(map(is_real, problem.operators))
 
@@ -396,10 +400,11 @@ def grown_plan(
     if longer is None:
         longer = plan_for(problem, circuit, shape, plan.start_layout, True, rules)
         longer = _with_screening(longer, screening, plan.phases["pool"])
-    if plan.spare_bytes is UNSET:
-        return longer
-    placed = PlacedPlan(longer, 1 << plan.shape.global_bits)
-    return with_marks(longer, placed.placement, plan.spare_bytes)
+    if plan.spare_bytes is not UNSET:
+        placed = PlacedPlan(longer, 1 << plan.shape.global_bits)
+        longer = with_marks(longer, placed.placement, plan.spare_bytes)
+    assert problem.hamiltonian
+    return with_grid(longer, problem.hamiltonian) if screening.rounds else longer
 
 
 def _grown_evenly(before: Plan, problem: Problem, circuit: LoweredCircuit, shape: Shape) -> Plan:
@@ -411,9 +416,10 @@ def _grown_evenly(before: Plan, problem: Problem, circuit: LoweredCircuit, shape
     _, even = halving.parity, replace(shape, is_even=True)
     plan = plan_for(problem, halving.body, even, layout, True, rules, halving=halving)
     home = next((stored.global_axes for stored in reversed(plan.phases["forward"].passes)), None)
+    whole = before.phases.get(WHOLE_HAMILTONIAN, before.phases["hamiltonian"])
     phases = plan.phases | {
         LAST_SINGLES: halving.singles_phase(shape, home),
-        WHOLE_HAMILTONIAN: before.phases.get(WHOLE_HAMILTONIAN, before.phases["hamiltonian"]),
+        WHOLE_HAMILTONIAN: replace(whole, roundings=UNSET),
     }
     plan = _with_screening(replace(plan, phases=phases), before.screening, before.phases["pool"])
     return _with_whole(plan, problem, circuit, shape, layout)

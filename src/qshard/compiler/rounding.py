@@ -43,14 +43,17 @@ _USUAL_ANGLE = 1.0
 def as_chosen(plan: Plan, problem: Problem, choice: RoundingChoice) -> Plan:
     """Return the plan with a grid, if that is demanded, or left open and forecast to pay."""
     is_large = 8 * plan.shape.stored_doubles >= FEWEST_ROUNDED_BYTES
-    if not problem.hamiltonian or choice == "none" or (choice == "auto" and not is_large):
+    is_wanted = choice == "grid" or (choice == "auto" and is_large)
+    if not (is_wanted and problem.hamiltonian) or problem.is_analysed:
         return plan
+    if plan.screening and plan.shape.global_bits:
+        plan = replace(plan, screening=replace(plan.screening, rounds=True))
     return with_grid(plan, problem.hamiltonian)
 
 
 def allows_grid(plan: Plan) -> bool:
     """Tell whether the proof covers the plan: an energy of one fixed Hamiltonian, and no more."""
-    is_more = plan.loss or plan.space or plan.evolution or plan.analysis or plan.screening
+    is_more = plan.loss or plan.space or plan.evolution or plan.analysis
     is_other = is_more or plan.relaxation or plan.rests or plan.has_marks
     return "hamiltonian" in plan.phases and bool(plan.phases["forward"].passes) and not is_other
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
+from qshard.compiler.rounding import as_chosen
 from qshard.errors import RefusedError
 from qshard.forecast.fitting import can_hold, place_on
 from qshard.forecast.forecast import AmpleMemory, Forecast, forecast
@@ -64,7 +65,8 @@ def forecast_within_memory(
     """
 
     def forecast_by(chosen: Planner, count: int) -> Forecast:
-        return fitting_forecast(chosen.plan(planned_ranks), count, hardware, steps)
+        plan = as_chosen(chosen.plan(planned_ranks), chosen.problem, chosen.rounding)
+        return fitting_forecast(plan, count, hardware, steps)
 
     def fits(chosen: Planner, room: int) -> bool:
         machines = -(-planned_ranks // hardware.ranks_per_machine)

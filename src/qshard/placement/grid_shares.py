@@ -6,7 +6,7 @@ from statistics import fmean
 from msgspec.structs import replace
 
 from qshard.arithmetic.grid import Rounding
-from qshard.arithmetic.plan import Phase, Plan
+from qshard.arithmetic.plan import STEP_PHASES, Phase, Plan
 from qshard.placement.costs import UNROUNDED_SHARE, packed_share
 from qshard.placement.moves import PassRange, Remap, RoundStage
 from qshard.placement.walk import PlacedPhase
@@ -16,7 +16,7 @@ _LENT_VECTORS = {"send": (0,), "return": (1,)}
 
 def with_shares(plan: Plan, name: str, placed: PlacedPhase) -> PlacedPhase:
     """Give each remap of a phase the share that follows from the roundings before it."""
-    if not plan.grid:
+    if not (plan.grid and name in STEP_PHASES):
         return placed
     phase, actions = plan.phases[name], []
     ends = {own.index + 1: own.bits for own in phase.roundings or () if not own.is_inside}

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard import codec
+from qshard.arithmetic.grid_steps import budget_of
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats, Ints
 from qshard.chemistry.relaxed_problem import in_orbitals
@@ -63,7 +64,8 @@ def grow(
     energy, is_estimated = mean_over_starts(energies), screenings[0].is_estimated
     present = replace(problem, hamiltonian=in_orbitals(problem, request.orbitals).hamiltonian)
     level = plan.screening.level if plan.screening else 0
-    answer = next_round(request, present, model, energy, slopes, is_estimated, level)
+    rounded = budget_of(plan.grid) if plan.grid else 0.0
+    answer = next_round(request, present, model, energy, slopes, is_estimated, level, rounded)
     custody.keep("results", answer)
     if answer.optimizer is None:
         return answer
@@ -79,17 +81,20 @@ def next_round(
     slopes: Floats,
     is_estimated: bool = False,
     level: int = 0,
+    rounded: float = 0.0,
 ) -> Grown:
     """Work out all of the answer but its plan, from the energy's derivative by each generator.
 
     With the `level` of a plan's screening, a circuit that suits even storage tries to stay so.
+    The plan's grid may have `rounded` each derivative by so much.
     """
     require_answer("the choice from a pool", _test_answer(), _TEST_ANSWER)
     adaptation, chosen = problem.adaptation, len(request.chosen)
     assert adaptation and problem.hamiltonian
     limits, weight = adaptation.limits_at(energy), math.fsum(abs(problem.hamiltonian.coefficients))
     if request.state.drops_noise:  # All that is dropped stays below the pool's limit together.
-        slopes = without_noise(slopes, weight, 1.0, limits.pool_gradient / max(len(slopes), 1))
+        most = limits.pool_gradient / max(len(slopes), 1)
+        slopes = without_noise(slopes, weight, 1.0, most, rounded)
     curvatures = model.curvatures(problem.hamiltonian, energy, slopes)
     choose = partial(select, model, curvatures=curvatures, limits=limits, chosen=chosen)
     selection, is_odd, insert = choose(slopes), model.odd_doubles(level), inserted

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from qshard.arithmetic.grid_steps import NO_GRID
 from qshard.arithmetic.plan import LAST_SINGLES, Plan
 from qshard.arrays import Floats
 from qshard.compiler.pool import rotation_sign
@@ -85,6 +86,7 @@ def screen(state: LocalState, prepared: Digest, neglected_share: float = 0.0) ->
     """Measure the pool on the circuit's complete state, and check both vectors for damage."""
     plan, work = state.program.plan, state.work
     assert plan.screening and work.lam is not None
+    work.steps = NO_GRID  # psi has the digest of a step, and nothing more is rounded.
     operator, phases = "hamiltonian", list(plan.screening.phases)
     if plan.shape.is_even:
         _, operator, *phases = phases

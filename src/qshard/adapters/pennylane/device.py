@@ -50,7 +50,10 @@ class QshardDevice(Device):  # type: ignore[misc]
         self, wires: Any = None, shots: Any = None, seed: Any = None, **resources: Unpack[Resources]
     ) -> None:
         super().__init__(wires=wires, shots=shots)
-        self._backend = AdapterBackend(resources)
+        # PennyLane's chain rule adds up derivatives, which a grid's bound does not cover.
+        self._backend = AdapterBackend(
+            {**resources, "rounding": resources.get("rounding") or "none"}
+        )
         self._rng = _generator(seed)
         self._debugger: Any = None  # PennyLane sets it during `qml.snapshots`.
 
