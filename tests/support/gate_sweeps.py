@@ -32,6 +32,8 @@ def random_operation(rng, kind, qubits, real, angle):
         return Unitary(tuple(order[:count]), matrix.astype(complex), conditions)
     width = rng.integers(qubits - 2, qubits + 1) if kind == "wide" else rng.integers(real, 4)
     x, z = mask_of(order[:width]), mask_of(q for q in order if rng.random() < 0.3)
+    if kind == "pauli":
+        x, z = rng.integers(1, 1 << qubits, 2).tolist()
     if real and not (x & z).bit_count() % 2:
         z ^= x & -x
     masks = [mask_of(rng.choice(qubits, 2).tolist()) for _ in range(rng.integers(1, 5))]

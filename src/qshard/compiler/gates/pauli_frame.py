@@ -29,6 +29,7 @@ class PauliFrame:
         self._x: list[stored.RealPauli] = [(0, 1 << axis, 0) for axis in range(axes)]
         self._z: list[stored.RealPauli] = [(0, 0, 1 << axis) for axis in range(axes)]
         self._absorbed: list[Flip | Sign] = []
+        self._is_identity = True
 
     def absorb(self, operation: Operation, global_mask: int) -> bool:
         """Prepend an X, CX, Z or CZ. False for any other gate, and for a CX onto a global qubit."""
@@ -52,19 +53,29 @@ class PauliFrame:
             case _:
                 return False
         self._absorbed.append(operation)
+        self._is_identity = False
         return True
 
+    def turn(self, generator: stored.RealPauli) -> None:
+        """Append the rotation (1 + generator) / sqrt(2)."""
+        _, x, z = generator
+        for images in self._x, self._z:
+            for axis, image in enumerate(images):
+                if dot(x, image[2]) != dot(z, image[1]):
+                    images[axis] = pauli_product(generator, image)
+        self._is_identity = False
+
     def conjugate(self, gate: _Gate) -> _Gate:
-        if not self._absorbed:
+        if self._is_identity:
             return gate
         if isinstance(gate, stored.DenseBlock):
-            strings = tuple(map(self._image, gate.strings))
+            strings = tuple(map(self.image, gate.strings))
             return replace(gate, strings=strings, zeros=self._conditions(gate.zeros))
-        negative, x, z = self._image((0, gate.x, gate.z))
+        negative, x, z = self.image((0, gate.x, gate.z))
         sin = -gate.sin if negative else gate.sin
         return replace(gate, x=x, z=z, conditions=self._conditions(gate.conditions), sin=sin)
 
-    def _image(self, string: stored.RealPauli) -> stored.RealPauli:
+    def image(self, string: stored.RealPauli) -> stored.RealPauli:
         negative, x, z = string
         signs = pauli_product((negative, 0, 0), pauli_image(self._z, z))
         return pauli_product(signs, pauli_image(self._x, x))

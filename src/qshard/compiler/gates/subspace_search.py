@@ -26,7 +26,7 @@ _MOST_BRANCHES = 40
 _UNIT = 1 << 20
 
 # Columns of a gate. Its Pauli strings follow as (x, z), those that flip first.
-_STRINGS, _FLIPS, FIRST_STRING = range(3)
+_STRINGS, FLIPS, FIRST_STRING = range(3)
 
 # Columns of a search state. It keeps its span modulo each of three subspaces.
 _SCORE, _SIGNATURE, _SUPPORT, _RANKS = range(4)
@@ -109,7 +109,7 @@ def _span(table: Ints, vectors: Ints, count: int) -> int:
     for place in range(count):
         rows[place] = _reduce(vectors[place], rows, 0, place)
     for gate in range(len(table)):
-        for flip in range(table[gate, _FLIPS]):
+        for flip in range(table[gate, FLIPS]):
             vectors[count] = table[gate, FIRST_STRING + 2 * flip]
             rows[count] = _reduce(vectors[count], rows, 0, count)
             count += rows[count] != 0
@@ -117,7 +117,7 @@ def _span(table: Ints, vectors: Ints, count: int) -> int:
 
 
 @inlined
-def _commute(table: Ints, one: int, other: int) -> bool:
+def commute(table: Ints, one: int, other: int) -> bool:
     for a in range(FIRST_STRING, FIRST_STRING + 2 * table[one, _STRINGS], 2):
         for b in range(FIRST_STRING, FIRST_STRING + 2 * table[other, _STRINGS], 2):
             one_x, one_z = table[one, a], table[one, a + 1]
@@ -132,7 +132,7 @@ def _find_followers(table: Ints, followers: Ints) -> None:
     for gate in range(len(table) - 1, -1, -1):
         for later in range(gate + 1, len(table)):
             known = (followers[gate, later >> 6] >> (later & 63)) & 1
-            if not known and not _commute(table, gate, later):
+            if not known and not commute(table, gate, later):
                 followers[gate, later >> 6] |= 1 << (later & 63)
                 for word in range(_WORDS):
                     followers[gate, word] |= followers[later, word]
@@ -152,7 +152,7 @@ def _run(table: Ints, allowed: Ints, followers: Ints, state: Ints, work: Ints) -
                 break
             work[word] |= 1 << bit
             outside = 1 - allowed[gate]
-            for flip in range(table[gate, _FLIPS]):
+            for flip in range(table[gate, FLIPS]):
                 outside |= _reduce(
                     table[gate, FIRST_STRING + 2 * flip], state, _ROWS, state[_RANKS]
                 )
@@ -216,7 +216,7 @@ def _search(
     _find_followers(table, followers)
     flips = np.zeros((len(table), MOST_BLOCK_BITS, 3), np.int64)
     for gate in range(len(table)):
-        for flip in range(table[gate, _FLIPS]):
+        for flip in range(table[gate, FLIPS]):
             table[gate, FIRST_STRING + 2 * flip] &= ~bounds[4]
             for quotient in range(3):
                 vector = table[gate, FIRST_STRING + 2 * flip]
@@ -237,7 +237,7 @@ def _search(
             for branch in range(branches if rank < bounds[0] else 0):
                 gate = work[0, _WORDS + branch]
                 _copy(state, child)
-                if _widen(child, flips[gate, : table[gate, _FLIPS]], bounds):
+                if _widen(child, flips[gate, : table[gate, FLIPS]], bounds):
                     _run(table, allowed, followers, child, work[1])
                     _offer(beams[child[_RANKS]], child)
     for found in range(len(runs)):
