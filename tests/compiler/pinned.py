@@ -114,6 +114,16 @@ def _wide_rotation():
     return Problem(builder.build(), chain(10))
 
 
+def _all_pairs():
+    builder = CircuitBuilder(20)
+    for _ in range(6):
+        for qubit, other in combinations(range(20), 2):
+            builder.cz(qubit, other)
+        for qubit in range(20):
+            builder.ry(builder.parameter(), qubit)
+    return Problem(builder.build(), chain(20))
+
+
 def _ising():
     builder = CircuitBuilder(14)
     for qubit in [*range(13)] * 2:
@@ -158,6 +168,7 @@ PROBLEMS = {
     "rotated tour": (lambda: Problem(ladder(30, 2).build(), molecule(15)), 8, "full"),
     "lent psi": (lambda: Problem(ladder(28, 2).build(), molecule(14)), 32, "full"),
     "large ladder": (lambda: Problem(ladder(32, 3).build(), chain(32)), 64, "full"),
+    "turned names": (_all_pairs, 8, "full"),
     "small sector": (lambda: excitations(7, 3, 60), 1, "sector"),
     "complex sector": (lambda: excitations(9, 4, 40, phases=True), 3, "sector"),
     "irrep": (lambda: excitations(10, 5, 80, irreps=4), 4, "irrep"),

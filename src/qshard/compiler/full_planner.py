@@ -6,12 +6,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import basis_state
-from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation, Unitary
+from qshard.arithmetic.operations import LoweredCircuit, Rotation, Unitary
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.gates.framing import FramedCircuit, followed_by, framed
 from qshard.compiler.gates.ordering import ordered_for_remaps
-from qshard.compiler.gates.parity_stages import quietest_circuit
+from qshard.compiler.gates.parity_stages import is_far_from_quietest, quietest_circuit
 from qshard.compiler.gates.spreading import spread
 from qshard.compiler.gates.stage_costs import SWEPT_VECTOR_NANOSECONDS, sweep_cost
 from qshard.compiler.gates.stages import (
@@ -35,6 +35,8 @@ from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, mask_of
 
 _HEADROOM_BITS = 2
+_FEWEST_LONG_SEARCH_QUBITS = 32
+"""From here the search for stages of qubits takes seconds, so greedy ones say if it can win."""
 
 
 class _Wishes(NamedTuple):
@@ -95,22 +97,40 @@ def _fills(circuit: LoweredCircuit) -> bool:
     return sum(flipped_qubits(operation) > 0 for operation in unconditional) >= circuit.qubits
 
 
-def _circuits_by_cost(plan: Plan, circuit: LoweredCircuit) -> list[FramedCircuit]:
-    """The cheapest first. The last has plain stages of qubits, whose tiles always fit a shard."""
+def _circuits_by_cost(
+    plan: Plan, circuit: LoweredCircuit, kept_local: Sequence[int] = (0,)
+) -> list[FramedCircuit]:
+    """List stages that end with one of the masks `kept_local` local, the cheapest first.
+
+    The last has plain stages of qubits, whose tiles always fit a shard.
+    """
     shape, initial = plan.shape, circuit.initial
-    forms = [framed(stages, shape, initial) for stages in _stagings(plan, circuit.operations)]
-    by_qubits = spread(forms, shape)
-    found = quietest_circuit(by_qubits, shape, initial), by_qubits, forms[0]
+    for greedy in (True, False) if shape.qubits >= _FEWEST_LONG_SEARCH_QUBITS else (False,):
+        stagings = (own for kept in kept_local for own in _stagings(plan, circuit, kept, greedy))
+        forms = [framed(stages, shape, initial) for stages in stagings]
+        by_qubits = spread(forms, shape)
+        if greedy and is_far_from_quietest(by_qubits, shape, initial, kept_local):
+            break
+    found = quietest_circuit(by_qubits, shape, initial, kept_local), by_qubits, forms[0]
     return list({id(each.stages): each for each in found}.values())
 
 
-def _stagings(plan: Plan, operations: Sequence[Operation]) -> list[tuple[Stage, ...]]:
-    """Cut the operations into plain stages, and into ones with an opening if there are any."""
-    shape, start = plan.shape, plan.start_layout
+def _stagings(
+    plan: Plan, circuit: LoweredCircuit, kept_local: int, greedy: bool
+) -> list[tuple[Stage, ...]]:
+    """Cut the circuit into plain stages, and into ones with an opening if there are any."""
+    shape, start, operations = plan.shape, plan.start_layout, list(circuit.operations)
+    if kept_local:
+        operations, last = split_off_last_stage(operations, shape, kept_local)
     mask = None if start is None else mask_of(start[shape.shard_bits :])
-    stages = plan_stages(operations, shape, start_global_mask=mask)
-    opened = stages_with_opening(operations, shape) if len(stages) > 1 else ()
-    return [stages, opened] if opened else [stages]
+    found = [plan_stages(operations, shape, start_global_mask=mask, greedy=greedy)]
+    if len(found[0]) > 1 and not greedy and (opened := stages_with_opening(operations, shape)):
+        found.append(opened)
+    if not kept_local:
+        return found
+    if unflipped := (1 << shape.qubits) - 1 & ~union(map(flipped_qubits, operations)):
+        found.append((Stage(tuple(operations), unflipped),))
+    return [(*stages, last) for stages in found]
 
 
 def _ending_at_a_stop(
@@ -120,20 +140,14 @@ def _ending_at_a_stop(
 
     An energy alone has a third of the sweeps' bytes, and about half of the tour's.
     """
-    shape, initial, operator = plan.shape, circuit.initial, problem.hamiltonian
+    shape, operator = plan.shape, problem.hamiltonian
     if operator is None or not wishes.is_filled:
         return []
     unit = noise_unit(operator) * operator_share(plan, wishes.gradient)
     gain = home_gain(operator, shape, usual.last.global_mask, unit, wishes.lender)
-    forms = []
-    for kept_local in gain.kept_local:
-        earlier, last = split_off_last_stage(circuit.operations, shape, kept_local)
-        unflipped = (1 << shape.qubits) - 1 & ~union(map(flipped_qubits, earlier))
-        starts = _stagings(plan, earlier) + [(Stage(tuple(earlier), unflipped),)] * bool(unflipped)
-        forms += [framed([*start, last], shape, initial) for start in starts]
-    if not forms:
+    if not gain.kept_local:
         return []
-    best = quietest_circuit(spread(forms, shape), shape, initial, gain.kept_local)
+    best = _circuits_by_cost(plan, circuit, gain.kept_local)[0]
     lost = (sweep_cost(best) - sweep_cost(usual)) * SWEPT_VECTOR_NANOSECONDS
     return [best] if lost * (1 if wishes.gradient else 2 / 3) < gain.nanoseconds else []
 

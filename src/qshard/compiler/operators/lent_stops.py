@@ -163,4 +163,5 @@ def plan_lent_pass(
         terms.insert(0, RotatedTerms(column_blocks=fitted.blocks[tour.row_spin]))
     filled = tuple(replace(stop, terms=own) for stop, own in zip(stops, terms, strict=True))
     run_axes = members_of(tour.column_spin & ~home)
-    return LentPass(tile=0, stops=filled, run_axes=run_axes), fitted.left.cleanup
+    lent = LentPass(tile=0, global_axes=home, stops=filled, run_axes=run_axes)
+    return lent, fitted.left.cleanup
