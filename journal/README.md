@@ -68,6 +68,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [irrep-gates.md](irrep-gates.md) | Gates on one irrep |
 | | [spin-swap.md](spin-swap.md) | Swapping which spin is global |
 | | [parity-stages.md](parity-stages.md) | Naming a full vector's shards by parities |
+| | [pauli-names.md](pauli-names.md) | Naming shards by any commuting Pauli strings |
 | | [reached-amplitudes.md](reached-amplitudes.md) | Sending only what the gates have reached |
 | | [sector-kernel.md](sector-kernel.md) | Circuits that conserve electrons |
 | | [strips.md](strips.md) | Rotating excitations in place, and why blocks stay |

@@ -55,7 +55,7 @@ One search now proposes stages of both kinds. Its window follows the length of t
 | The first gates weighted an eighth, so that the search leaves them for a cheap first stage | 15, 104 to 106 | 13 |
 | If the last stage could have parities too, (16, 128) and (128, 128) | 14 | 8, 72 |
 
-About 85 gates before the second remap would save one. So **minutes of planning buy nothing here**, nor on grids, heavy hex or random pairs, where (8, 32) found what (16, 128) did. The plain last stage runs 61 gates where parities would run 94, and costs that remap.
+Perhaps 85 gates before the second remap would save one. So **minutes of planning buy nothing here**, nor on grids, heavy hex or random pairs, where (8, 32) found what (16, 128) did. The plain last stage runs 61 gates where parities would run 94, and costs that remap.
 H would have to read its blocks through parities to do without it.
 
 With other names than parities, a beam that only counts gates was worse than one of parities: 15 remaps for 14 in the last row's setting. It spends axes early. Charging one and a half gates for an axis, and crediting half a gate for one that is free but must wait, made them equal.

@@ -10,7 +10,7 @@ from numpy.testing import assert_allclose
 from qshard.chemistry import jordan_wigner
 from qshard.compiler import full_planner
 from qshard.compiler.operators.planner import HomeGain
-from qshard.compiler.planner import make_plan
+from qshard.compiler.planner import Planner, make_plan
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
 from qshard.model import reference
@@ -77,3 +77,10 @@ def test_the_last_stage_is_shortened_only_if_h_gains_more(nanoseconds, is_taken,
     plan = make_plan(Problem(builder.build(), molecule(3)), 16)
     home = sum(1 << axis for axis in place(plan, 16).phases["forward"].layout_after[-4:])
     assert any(not home & spin for spin in spins) == is_taken
+
+
+def test_a_short_last_stage_ends_where_lent_psi_expects_it():
+    """Many qubits are idle in it. With others of them global, H sent 7.5 vectors."""
+    problem = Problem(ladder(28, 5, ("ry", "rz")).build(), molecule(14))
+    plan = Planner(problem).with_spare(1 << 40).plan(64)
+    assert plan.lends_psi and sent(plan, 64)["hamiltonian"] < 6
