@@ -29,6 +29,12 @@ def sent(plan, ranks):
     return forecast(plan, place(plan, ranks), Hardware()).exchanged_shards
 
 
+def toured(problem, ranks):
+    """Plan a tour in place, though lending psi may be quicker."""
+    planner = Planner(problem)
+    return planner.plan_like(planner.full_shape(ranks))
+
+
 def ends_with_a_visit(plan):
     passes = plan.phases["hamiltonian"].passes
     home = passes[-1].global_axes
@@ -42,7 +48,7 @@ def small(spin_order, rotations):
     with pytest.MonkeyPatch.context() as patch:
         force_rotated_bases(patch)
         patch.setattr(full_planner, "SWEPT_VECTOR_NANOSECONDS", 0)
-        return problem, make_plan(problem, RANKS)
+        return problem, toured(problem, RANKS)
 
 
 @pytest.mark.parametrize(
@@ -60,7 +66,7 @@ def test_values_are_right_and_keep_their_bits_on_other_ranks(spin_order, rotatio
 
 
 def test_a_shallow_circuit_saves_a_stop_at_full_size():
-    plan = make_plan(Problem(ladder(38, 2, ("ry", "rz")).build(), molecule(19)), 512)
+    plan = toured(Problem(ladder(38, 2, ("ry", "rz")).build(), molecule(19)), 512)
     assert ends_with_a_visit(plan)
     assert sent(plan, 512)["hamiltonian"] < 7 and sum(sent(plan, 512).values()) < 7.5
 
