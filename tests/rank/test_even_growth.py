@@ -11,6 +11,7 @@ from qshard import codec
 from qshard.api.pools import with_pool
 from qshard.chemistry import jordan_wigner, penalty_operator
 from qshard.chemistry.pools import build_pool
+from qshard.compiler import halving_costs
 from qshard.compiler.planner import grown_plan, make_plan
 from qshard.compiler.recent import recent_results
 from qshard.model.problem import Problem
@@ -29,10 +30,10 @@ LBFGS, LEVEL = OptimizerSettings("lbfgs"), 0b111111
 
 
 @cache
-def start(spin_penalty=0.0, orbitals=7):
-    molecule = random_molecule(np.random.default_rng(0), orbitals, (3, 3))
+def start(spin_penalty=0.0, orbitals=7, filled=3):
+    molecule = random_molecule(np.random.default_rng(0), orbitals, (filled, filled))
     builder = qshard.CircuitBuilder(2 * orbitals)
-    for qubit in range(6):
+    for qubit in range(2 * filled):
         builder.x(qubit)
     operator = 0.1 * jordan_wigner(molecule) + penalty_operator(molecule, spin_squared=spin_penalty)
     problem = Problem(builder.build(), operator)
@@ -127,19 +128,34 @@ def test_a_round_has_the_gradient_and_the_pool_of_the_whole_circuit(has_odd_doub
     np.testing.assert_allclose(*found, rtol=0, atol=1e-11)
 
 
-def test_a_first_round_may_have_only_singles(monkeypatch):
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_first_round_may_have_only_singles(ranks, monkeypatch):
     force_rotated_sectors(monkeypatch)
     chosen, layers = chosen_in_rounds(pool()[1][:12])
     params, found = np.linspace(0.1, 0.5, len(chosen)), []
     state = initial_state(LBFGS, params)
     request = Grow(params, codec.encode(start()), chosen, LBFGS, state, layers=layers)
     for storage in "even", "sector":
-        plan = grown_plan(make_plan(start(), 2, storage=storage), start(), chosen, layers)
+        plan = grown_plan(make_plan(start(), ranks, storage=storage), start(), chosen, layers)
         assert plan.shape.storage_option == storage
-        step, screened = run_ranks(plan, 2, [Evaluate(params, True), request])
+        step, screened = run_ranks(plan, ranks, [Evaluate(params, True), request])
         found.append([screened[0].outcome.grown.pool_gradient, *step[0].outcome.gradient])
     recent_results.cache_clear()
     np.testing.assert_allclose(*found, rtol=0, atol=1e-11)
+
+
+def test_on_one_rank_only_a_long_circuit_takes_even_storage(monkeypatch):
+    for threshold in "_FEWEST_EVEN_STATES", "_FEWEST_SENT_EVEN_STATES":
+        monkeypatch.setattr(halving_costs, threshold, 0)
+    problem, level = start(orbitals=12, filled=6), (1 << 12) - 1
+    model = PoolModel(problem.adaptation, States(np.array([level]), np.ones(1, complex)))
+    acting = np.flatnonzero(model.acting_shares(np.arange(len(model.flips))) > 0)
+    singles, doubles = acting[model.is_single[acting]], acting[~model.is_single[acting]]
+    first = make_plan(problem, 1, storage="auto")
+    for count, is_even in (1, False), (200, True):
+        chosen = np.append(doubles[::2][:count], singles[:count])
+        plan = grown_plan(first, problem, chosen, inserted_before_singles((), chosen, model))
+        assert plan.shape.is_even == is_even
 
 
 def test_a_batch_of_one_cannot_ask_for_even_storage(monkeypatch):

@@ -325,7 +325,7 @@ class Planner:
         plan = _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
         if not (self._must_be_even or (self.storage == "auto" and even_may_pay(shape))):
             return plan
-        pays = shape.global_bits > 0 and even_may_pay(shape, 1 << shape.global_bits)
+        pays = even_may_pay(shape, 1 << shape.global_bits)
         return with_level(plan, problem, circuit, self._must_be_even or pays)
 
     def _half_plan(self, shape: Shape) -> Plan:
@@ -393,13 +393,15 @@ def grown_plan(
             "this release does not compile the run's starting circuit as its plan has it, so the "
             "circuit cannot grow. Go on with qshard resume --replan"
         )
-    shape, longer = replace(plan.shape, is_even=False), None
+    shape, options = replace(plan.shape, is_even=False), []
     if screening.takes_even:
         with suppress(CannotHalveError):
-            longer = _grown_evenly(plan, problem, circuit, shape)
-    if longer is None:
-        longer = plan_for(problem, circuit, shape, plan.start_layout, True, rules)
-        longer = _with_screening(longer, screening, plan.phases["pool"])
+            options.append(_grown_evenly(plan, problem, circuit, shape))
+    # On one rank even storage saves only in the sweeps, and a short circuit's are too quick.
+    if not options or (not shape.global_bits and even_may_pay(shape, 1)):
+        whole = plan_for(problem, circuit, shape, plan.start_layout, True, rules)
+        options.append(_with_screening(whole, screening, plan.phases["pool"]))
+    longer = _best_of([PlacedPlan(option, 1) for option in options]).plan
     if plan.spare_bytes is not UNSET:
         placed = PlacedPlan(longer, 1 << plan.shape.global_bits)
         longer = with_marks(longer, placed.placement, plan.spare_bytes)
