@@ -2,7 +2,7 @@
 
     python -m benchmarks.remap_loopback [--bit 10 25] [--threads 16] [--flow-gbit 5]
 
-A gigabyte counts once for being both sent and received, and includes zeros that are not sent.
+A gigabyte counts once for being both sent and received, and includes what the packer saves.
 """
 
 import argparse
@@ -27,6 +27,7 @@ def main() -> None:
     parser.add_argument("--shard-bits", type=int, default=27)
     parser.add_argument("--bit", type=int, nargs="+", default=[10], help="the local bit to swap")
     parser.add_argument("--density", type=float, default=1.0, help="the share that is not zero")
+    parser.add_argument("--grid-bits", type=int, default=100, help="about 43 for a rounded state")
     parser.add_argument("--remaps", type=int, default=21, help="an odd number, for each bit")
     parser.add_argument("--no-encryption", action="store_true")
     parser.add_argument("--chunk-kib", type=int, default=CHUNK_ROWS // 16)
@@ -49,8 +50,11 @@ def main() -> None:
 def measure(mesh: Mesh, bit: int, options: argparse.Namespace) -> tuple[float, float]:
     """Medians of the gigabytes a second, and of this rank's core-seconds a gigabyte."""
     ownership, team = Ownership(options.shard_bits, (0, 1, 2)), Team(options.threads)
-    patterns = np.random.default_rng(bit).random((2, 2, 1 << 16))
-    patterns *= patterns < options.density
+    rng = np.random.default_rng(bit)
+    patterns = np.rint(np.ldexp(rng.normal(size=(2, 2, 1 << 16)), options.grid_bits))
+    patterns = np.ldexp(patterns, -options.grid_bits) * (
+        rng.random(patterns.shape) < options.density
+    )
     vector = allocate(1 << options.shard_bits)
     halves = vector.reshape(-1, 2, 1 << bit)
     shape = halves[:, 0].shape
@@ -61,6 +65,7 @@ def measure(mesh: Mesh, bit: int, options: argparse.Namespace) -> tuple[float, f
         if options.links:
             mesh.exchanger.windows[1] = Window()
             mesh.exchanger.windows[1].best = options.links
+            mesh.exchanger.tcp.adapt_to(1e9 * max(rates, default=0))
         for link in list(mesh.links._links.values()) if options.flow_gbit else ():
             cap_flow(link.socket, 1000 * options.flow_gbit)
         began, used = time.perf_counter(), time.process_time()

@@ -28,7 +28,7 @@ def test_every_pattern_of_zeros_is_packed_and_unpacked():
         address = int(addresses_of([body])[0])
         size = chunks.pack(spec, addresses_of([source]), 0, ROWS, address)
         assert body[:size].tobytes() == flags.tobytes() + source[source != 0].tobytes(), pattern
-        assert chunks.unpack(spec, addresses_of([target]), 0, ROWS, address, size)
+        assert chunks.unpack(spec, addresses_of([target]), 0, ROWS, address, size, False)
         assert target.tobytes() == source.tobytes(), pattern
 
 

@@ -1,6 +1,7 @@
 """Setting up and driving the compiled loop that serves one link."""
 
 import os
+from enum import Enum, auto
 from functools import cached_property
 
 import numpy as np
@@ -17,12 +18,32 @@ from qshard.kernels.team import allocate
 from qshard.wire.errors import WireError
 from qshard.wire.tcp_info import tcp_info
 
-_LEAST_LEAD_BYTES, _MOST_LEAD_BYTES = 400 << 10, 8 << 20
+_SHORT_LEAD_BYTES, _MOST_LEAD_BYTES = 400 << 10, 8 << 20
 _LEAD_BYTES_PER_US = 2000
 """Of the link's round trip."""
 _MOST_WORDS_PER_ROW = 9
 _FRAMING_WORDS = 32
 """Room for a header, a tag, the next header, and the rounding of flags."""
+
+
+class Lead(Enum):
+    """How far one end of a link may send ahead of what it has received."""
+
+    LONG = auto()
+    """It keeps the wire busy while the peer's thread waits for a core."""
+    SHORT = auto()
+    """It keeps chunks in the cache, on a quick network."""
+    LEAST = auto()
+    """One chunk, or what the bare path holds. It suits cores that each serve several links and do
+    nothing else, and rows that arrive then bypass the cache too (journal/slow-pairs.md)."""
+
+    def bytes_on(self, link: Link) -> int:
+        if self is Lead.LONG:
+            return _MOST_LEAD_BYTES
+        path = tcp_info(link.socket)
+        if self is Lead.SHORT:
+            return _SHORT_LEAD_BYTES + _LEAD_BYTES_PER_US * path.round_trip_us
+        return 1 + _LEAD_BYTES_PER_US * path.least_round_trip_us
 
 
 class LinkWorker:
@@ -36,9 +57,6 @@ class LinkWorker:
         self._state[loop.CHUNK_ROWS], self._state[loop.SEND_HOOK] = chunk_rows, hook.address or 0
         self._chunk_rows, self._cipher = chunk_rows, new_cipher()
         self.opening_bytes = loop.HEADER_BYTES
-        self.has_short_lead = False
-        """A short lead keeps chunks in the cache. A long one keeps the wire busy while the peer's
-        thread waits for a core."""
 
     @property
     def most_posted_rows(self) -> int:
@@ -69,27 +87,32 @@ class LinkWorker:
 
     def post(self, link: Link, exchange: Exchange, spec: Ints, rows: range) -> Bytes:
         """Send a small job without waiting. Returns what the socket did not take, for `serve`."""
-        outbox = self._begin(link, rows)
+        outbox = self._begin(link, rows, Lead.LONG)
         self._finish(link, exchange, spec, only_posts=True)
         return outbox[self._state[loop.SENT] : self._state[loop.FULL]].copy()
 
     def serve(
-        self, link: Link, exchange: Exchange, spec: Ints, rows: range, posted: Bytes | None
+        self,
+        link: Link,
+        exchange: Exchange,
+        spec: Ints,
+        rows: range,
+        posted: Bytes | None,
+        lead: Lead,
     ) -> None:
         """The kernel's socket buffers keep the wire busy while this thread packs and unpacks."""
-        outbox, state = self._begin(link, rows), self._state
+        outbox, state = self._begin(link, rows, lead), self._state
         if posted is not None:
             outbox[: len(posted)] = posted
             state[loop.PACKED], state[loop.FULL], state[loop.ENDS + 1] = 1, len(posted), len(posted)
         self._finish(link, exchange, spec, only_posts=False)
 
-    def _begin(self, link: Link, rows: range) -> Bytes:
+    def _begin(self, link: Link, rows: range, lead: Lead) -> Bytes:
         self._state[loop.DESCRIPTOR : loop.ENDS] = 0
         self._state[loop.DESCRIPTOR : loop.PACKED] = link.socket.fileno(), rows.start, rows.stop
-        lead = _MOST_LEAD_BYTES
-        if self.has_short_lead and len(rows) > self._chunk_rows:
-            lead = _LEAST_LEAD_BYTES + _LEAD_BYTES_PER_US * tcp_info(link.socket).round_trip_us
-        self._state[loop.LEAD_BYTES] = min(lead, _MOST_LEAD_BYTES)
+        lead = lead if len(rows) > self._chunk_rows else Lead.LONG
+        self._state[loop.LEAD_BYTES] = min(lead.bytes_on(link), _MOST_LEAD_BYTES)
+        self._state[loop.NON_TEMPORAL] = lead is Lead.LEAST
         self._state[loop.OPENING_BYTES] = self.opening_bytes
         return self._buffers[0]
 

@@ -53,10 +53,11 @@ class MadeUpPeers:
 
             for index, (row, count, is_first) in waiting:
                 hashes[index, 0] = send(exchange.sources, row, count)[1]
-                unpack(spec, exchange.targets, row, count, gappy if is_first else dense, DENSE)
+                given = gappy if is_first else dense
+                unpack(spec, exchange.targets, row, count, given, DENSE, False)
                 if is_first:  # Chunks with many zeros take other code, in both directions.
                     size, hashes[index, 1] = send(exchange.targets, row, count)
-                    unpack(spec, exchange.targets, row, count, address, size)
+                    unpack(spec, exchange.targets, row, count, address, size, False)
 
         team.run(serve, threads=len(chunks) or 1)
         self.heard[0] = hash_of([self.heard, hashes])

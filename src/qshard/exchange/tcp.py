@@ -16,7 +16,7 @@ import numpy as np
 from qshard.arrays import Bytes, Ints
 from qshard.errors import AttemptError
 from qshard.exchange.fault_hook import FaultHook
-from qshard.exchange.link_worker import LinkWorker
+from qshard.exchange.link_worker import Lead, LinkWorker
 from qshard.exchange.metered_links import MeteredLinks
 from qshard.exchange.monitor import WaitMonitor
 from qshard.exchange.primitive import Exchange
@@ -32,6 +32,8 @@ _FEWEST_SLOW_ROWS = 1 << 10
 _ROWS_PER_THREAD = 1 << 14
 _QUICK_BYTES_PER_S = 5e8
 """Of a rank. From here on, the cores' time for each byte matters more than a gap on the wire."""
+_CROWDED_LINKS = 2
+"""With so many on each core, another has work to do while one waits for its peer."""
 _UNASKED_BYTES = 32 << 20
 """What all peers together may send a late rank. More would exhaust its kernel's socket memory,
 which then drops the packets of every link."""
@@ -50,6 +52,7 @@ class _Job:
     is_slow: bool
     buffer_bytes: int | None = None
     """Its share of what the rank may have in flight."""
+    lead: Lead = Lead.LONG
     posted: Bytes | None = None
     """What is left to send, if the job was posted."""
 
@@ -110,12 +113,13 @@ class TcpTransport:
         hook: FaultHook,
         chunk_rows: int,
         ranks: int,
+        cores: float,
     ) -> None:
-        self._links, self._monitor, self._ranks = links, monitor, ranks
+        self._links, self._monitor, self._ranks, self._cores = links, monitor, ranks, cores
         self._new_worker = partial(LinkWorker, monitor, hook, chunk_rows)
         self._lanes: dict[tuple[bool, int], _Lane] = {}
         """By whether they serve slow pairs, and by number. Each is made when it is first needed."""
-        self._has_short_lead, self._traffic = False, np.zeros((ranks, 2), np.int64)
+        self._is_quick, self._traffic = False, np.zeros((ranks, 2), np.int64)
         self.limit_in_flight(None)
         self._lane(False, 0)  # so that a missing cipher is refused at once
         self._futures: list[Future[None]] = []
@@ -146,6 +150,10 @@ class TcpTransport:
             self.drain()
         jobs = list(_jobs_of(exchange, self._monitor.rank, slow_peers))
         slow, quick = ([job for job in jobs if job.is_slow == each] for each in (True, False))
+        threads = min(len(quick), exchange.links_in_flight)
+        is_crowded = may_block and threads >= _CROWDED_LINKS * self._cores
+        for job in jobs if self._is_quick else ():
+            job.lead = Lead.LEAST if is_crowded and not job.is_slow else Lead.SHORT
         shifts = [*self._shifts(quick, exchange.links_in_flight, exchange, spec)]
         own = shifts.pop(0)[1] if may_block and shifts else None
         shifts += self._shifts(slow, max(USUAL_LINKS, exchange.links_in_flight), exchange, spec)
@@ -164,7 +172,7 @@ class TcpTransport:
 
     def adapt_to(self, bytes_per_s: float) -> None:
         """Take note of the rate that a rank has reached in a remap."""
-        self._has_short_lead = bytes_per_s > _QUICK_BYTES_PER_S
+        self._is_quick = bytes_per_s > _QUICK_BYTES_PER_S
 
     def new_traffic(self) -> Ints:
         """Return the bytes sent to each rank since the last call, and the microseconds it took."""
@@ -208,7 +216,6 @@ class TcpTransport:
         if not (lane := self._lanes.get((is_slow, number))):
             lane = self._lanes[is_slow, number] = _Lane(self._new_worker(), ThreadPoolExecutor(1))
         lane.worker.opening_bytes = self._opening_bytes
-        lane.worker.has_short_lead = self._has_short_lead
         return lane
 
     def _task(self, job: _Job, *, only_posts: bool) -> _Task:
@@ -246,7 +253,7 @@ class TcpTransport:
             if task.only_posts:
                 job.posted = worker.post(link, exchange, spec, job.rows)
             else:
-                worker.serve(link, exchange, spec, job.rows, job.posted)
+                worker.serve(link, exchange, spec, job.rows, job.posted, job.lead)
         except OSError as error:
             if isinstance(error, ConnectionError):
                 self._monitor.defer_to(job.peer)

@@ -4,7 +4,7 @@ import socket
 import struct
 from typing import NamedTuple
 
-_FIELDS = struct.Struct("=52xII8xI28xI16xQQ20xI8xQQ32xI")
+_FIELDS = struct.Struct("=52xII8xI28xI16xQQ12xI4xI8xQQ32xI")
 
 
 class TcpInfo(NamedTuple):
@@ -15,6 +15,7 @@ class TcpInfo(NamedTuple):
     segments_resent: int
     bytes_acknowledged: int
     bytes_received: int
+    least_round_trip_us: int
     segments_sent: int
     busy_us: int
     """For how long there has been data to deliver, in all."""

@@ -189,13 +189,15 @@ def pack(spec: Ints, blocks: Ints, first: int, count: int, body: int) -> int:
     return pack_with_checksum(spec, blocks, first, count, body, False)[0]
 
 
-@entry("b1(i8[::1], i8[::1], i8, i8, i8, i8)")
-def unpack(spec: Ints, blocks: Ints, first: int, count: int, body: int, size: int) -> bool:
-    """The reverse of `pack`."""
+@entry("b1(i8[::1], i8[::1], i8, i8, i8, i8, b1)")
+def unpack(
+    spec: Ints, blocks: Ints, first: int, count: int, body: int, size: int, non_temporal: bool
+) -> bool:
+    """The reverse of `pack`. Submatrices are never written past the cache."""
     if spec[MASK] == SUBMATRICES:
         if size == DENSE:
             copy_words(blocks, 8 * first, 8 * (first + count), body, False)
             return True
         if is_padding(blocks, 8 * first, 8 * (first + count)):
             return size == 0
-    return unpack_with_checksum(spec, blocks, first, count, body, size, False)[0]
+    return unpack_with_checksum(spec, blocks, first, count, body, size, non_temporal)[0]

@@ -28,6 +28,7 @@ _PACKING_BIT = 32
     CHUNK_ROWS,
     OPENING_BYTES,  # sent before the peer has shown that it is ready
     LEAD_BYTES,  # how far this end may pack ahead of what the other has sent in return
+    NON_TEMPORAL,  # whether rows that arrive are written past the cache
     SEND_HOOK,  # the address of the fault hook's function, or 0
     BYTES_SENT,
     BYTES_SAVED,  # by the packer
@@ -44,7 +45,7 @@ _PACKING_BIT = 32
     SIZE,
     PACKING,
     ENDS,  # by chunk, in a ring: the bytes that were packed before it
-) = range(21)
+) = range(22)
 """A worker's `state`."""
 STATE_WORDS = ENDS + MOST_CHUNKS_AHEAD
 
@@ -99,7 +100,7 @@ def _take_in(state: Ints, cipher: Ints, incoming: Ints, spec: Ints, targets: Int
             write_word(inbox + word, read_word(inbox + state[LENGTH] // 8 + word))
         if not decode(body, words, state[PACKING]):
             return False
-        if not unpack(spec, targets, first, count, body, state[SIZE]):
+        if not unpack(spec, targets, first, count, body, state[SIZE], state[NON_TEMPORAL] != 0):
             return False
         state[FILLED], state[LENGTH] = state[FILLED] - state[LENGTH], 0
         state[UNPACKED] += 1
