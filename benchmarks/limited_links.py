@@ -114,7 +114,8 @@ class Cluster:
             if before:
                 link, processor = (new - old for new, old in zip(now, before, strict=True))
                 busiest = {"link_bytes": max(link.values()), "processor_s": max(processor.values())}
-                reports.append(json.loads(line) | busiest | {"ended": ended})
+                total = {"interface_bytes": sum(link.values()) // 2, "ended": ended}
+                reports.append(json.loads(line) | busiest | total)
             before = now
             if len(reports) == steps:  # After the last step the ranks are gone.
                 break
@@ -140,6 +141,8 @@ def summary(reports, mbit_s):
         "wire_s": round(8e-6 * link_bytes / mbit_s, 3) if mbit_s else None,
         "processor_s": round(median(each["processor_s"] for each in reports), 3),
         "bytes_sent": reports[-1]["bytes_sent"],
+        "wire_bytes": reports[-1].get("wire_bytes"),
+        "interface_bytes": median(each["interface_bytes"] for each in reports),
         "ranks": reports[-1]["active_ranks"],
         "retries": sum(each["retries"] for each in reports),
         "energy": reports[-1]["energy"],
@@ -149,21 +152,24 @@ def summary(reports, mbit_s):
 def compare(network, clusters, arguments):
     options = ["--threads", arguments.cores]
     options += [] if arguments.ranks == "auto" else ["--ranks", arguments.ranks]
+    contenders = list(product(range(len(clusters)), arguments.rounding or [None]))
     for mbit_s in arguments.mbit:
         network.limit(mbit_s)
         gains = []
         for workload in arguments.workloads:
-            reports = {cluster: [] for cluster in clusters}
-            for repeat, cluster in product(range(arguments.repeats), clusters):
-                run = f"{workload.name}-{mbit_s}-{repeat}"
-                reports[cluster] += cluster.train(workload, run, arguments.steps, options)
-            rows = [summary(reports[cluster], mbit_s) for cluster in clusters]
-            for number, row in enumerate(rows):
+            reports = {each: [] for each in contenders}
+            for repeat, (number, rounding) in product(range(arguments.repeats), contenders):
+                run = f"{workload.name}-{mbit_s}-{repeat}-{rounding}"
+                own = [*options, "--rounding", rounding] if rounding else options
+                found = clusters[number].train(workload, run, arguments.steps, own)
+                reports[number, rounding] += found
+            rows = [summary(reports[each], mbit_s) for each in contenders]
+            for (number, rounding), row in zip(contenders, rows, strict=True):
                 head = {"workload": workload.name, "mbit_s": mbit_s, "python": number}
-                print(json.dumps(head | row), flush=True)
+                print(json.dumps(head | {"rounding": rounding} | row), flush=True)
             assert all(abs(row["energy"] - rows[0]["energy"]) < 1e-9 for row in rows)
             gains.append(rows[0]["step_s"] / rows[-1]["step_s"])
-        if len(clusters) > 1:
+        if len(contenders) > 1:
             print(json.dumps({"mbit_s": mbit_s, "first_over_last": geometric_mean(gains)}))
 
 
@@ -175,6 +181,7 @@ def main():
     parser.add_argument("--ranks", default="all", help="a number, all, or auto")
     parser.add_argument("--mbit", type=int, nargs="+", default=[1000], help="0 for no limit")
     parser.add_argument("--python", action="append", help="one with qshard installed; repeatable")
+    parser.add_argument("--rounding", nargs="+", help="values of that option to compare")
     parser.add_argument("--steps", type=int, default=2, help="timed in each run")
     parser.add_argument("--repeats", type=int, default=1, help="runs with each interpreter")
     parser.add_argument("--slow-pairs", type=float, default=0, help="their share of all pairs")

@@ -84,6 +84,22 @@ def test_the_estimate_follows_the_bytes_on_a_slow_network(clock):
             assert found.left_s == pytest.approx(clock.now - moment, abs=0.05 * clock.now)
 
 
+def test_the_estimate_weighs_each_phase_by_the_bits_that_it_last_took(clock):
+    plan, counts = make_plan(small_problem()[0], 1), np.zeros(2)
+    timeline = estimates.Timeline(0, lambda: (clock.now, *counts))
+    estimator = estimates.ProgressEstimator(Program(plan, place(plan, 1)), timeline, 1)
+    for _ in range(2):
+        estimator.begin(Evaluate(np.zeros(0), gradient=True))
+        left_s = []
+        for phase, carried in ("forward", 60), ("basis", 0), ("hamiltonian", 90), ("backward", 30):
+            timeline.enter(phase)
+            counts += (100, 100 - carried) if carried else 0
+            clock.now += carried
+            left_s.append(estimator.estimate(0).left_s)
+        estimator.end()
+    assert left_s == pytest.approx([120, 120, 30, 0], abs=1e-6)
+
+
 def test_a_long_step_shows_in_the_status_of_its_run(standing, arm):
     cluster = standing()
     cluster.start(0, slots=2)

@@ -59,6 +59,7 @@ SINCE_THE_LAST_RELEASE = """
     CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes
     SectorShearPass
     Phase.roundings Plan.grid PlannedGrid Rounding StepRecord.rounding_bound
+    StepRecord.wire_bytes
     RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even
     Plan.doubles_own_terms Plan.product ProductStart SpinFactor
     Screening.level Screening.takes_even

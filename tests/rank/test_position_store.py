@@ -28,7 +28,7 @@ def test_other_threads_go_on_from_the_files(name, counts, tmp_path, monkeypatch)
     machines = np.repeat(range(len(counts)), counts)
 
     def bits_of(worker):
-        return codec.encode(replace(worker.handle(request), seconds={}, bytes_sent=0))
+        return codec.encode(replace(worker.handle(request), seconds={}, bytes_sent=0, wire_bytes=0))
 
     def save(mesh):
         def at_pause_point():

@@ -183,7 +183,10 @@ def test_a_request_that_moves_at_every_pause_point_has_the_same_bits(
 
     def reports_of(worker):
         reports = map(worker.handle, asked)
-        return [codec.encode(replace(report, seconds={}, bytes_sent=0)) for report in reports]
+        return [
+            codec.encode(replace(report, seconds={}, bytes_sent=0, wire_bytes=0))
+            for report in reports
+        ]
 
     def compare(mesh):
         wanted = reports_of(

@@ -175,8 +175,9 @@ class Trial:
                         raise _Detected(number) from error
                 assert report.is_intact
                 self._gather(None)  # A leader commits nothing if another rank fails.
-                sent = 0 if self._mesh.ranks > 1 else report.bytes_sent  # It varies over TCP.
-                reports.append(msgspec.structs.replace(report, seconds={}, bytes_sent=sent))
+                varying = ("bytes_sent", "wire_bytes") if self._mesh.ranks > 1 else ()  # over TCP
+                costs = {"seconds": {}} | dict.fromkeys(varying, 0)
+                reports.append(msgspec.structs.replace(report, **costs))
                 if wanted and codec.encode(reports[-1]) != wanted[number][self._mesh.rank]:
                     raise _Missed
         return [*map(codec.encode, reports)]

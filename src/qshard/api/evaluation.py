@@ -40,6 +40,8 @@ class Cost(Struct, frozen=True, eq=False, kw_only=True):
     active_ranks: int
     bytes_sent: int
     bytes_sent_by_rank: tuple[int, ...]
+    wire_bytes: int
+    """What TCP carried of `bytes_sent`, after packing. Shared memory carried the rest of them."""
     retries: int
     phase_seconds: dict[str, float]
 

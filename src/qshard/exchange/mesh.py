@@ -96,8 +96,19 @@ class Mesh:
 
     @property
     def bytes_sent(self) -> int:
-        """Headers included, and zeros left out. Any thread may read this and the next two."""
+        """Headers included, and zeros left out. Any thread may read this and the next four."""
         return sum(each.bytes_sent for each in self._transports)
+
+    @property
+    def wire_bytes(self) -> int:
+        """What TCP has carried of `bytes_sent`, after the packer."""
+        return sum(each.wire_bytes for each in self._transports if isinstance(each, TcpTransport))
+
+    @property
+    def saved_bytes(self) -> int:
+        """What the packer has saved of `bytes_sent`."""
+        far = (each for each in self._transports if isinstance(each, TcpTransport))
+        return sum(each.bytes_sent - each.wire_bytes for each in far)
 
     @property
     def progress(self) -> int:

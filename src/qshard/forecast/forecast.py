@@ -100,6 +100,8 @@ class Forecast(Struct, frozen=True):
     """How many the run would save inside each step, against losses with too little notice."""
     bytes_between_zones: int = 0
     """The part of `bytes_sent` that leaves a zone."""
+    wire_bytes: int = 0
+    """What TCP carries between machines after packing, if the state is dense and random."""
     spare_memory_per_machine_bytes: int = 0
     """What a job takes beyond its need, to send less, if the machines' memory is given."""
     ample_memory: AmpleMemory | None = None
@@ -118,6 +120,8 @@ def forecast(
     rank_bytes = 8 * ownership.most_doubles
     between_ranks, per_zone = Traffic(ownership), hardware.ranks_per_zone(ownership.ranks)
     between_zones, far = Traffic(ownership, per_zone) if per_zone < ownership.ranks else None, 0.0
+    together, packed = min(hardware.ranks_per_machine, ownership.ranks), 0.0
+    between_machines = Traffic(ownership, together) if together > 1 else between_ranks
     labels = "forward", "hamiltonian", "backward"
     passes, remaps = dict.fromkeys(labels, 0), dict.fromkeys(labels, 0)
     exchanged = dict.fromkeys(labels, 0.0)
@@ -139,11 +143,12 @@ def forecast(
             own = phase_of(action, plan, phase)
             volumes = between_ranks.sent(action, own) * share
             far += float((between_zones.sent(action, own) * share).sum()) if between_zones else 0
+            for each in between_machines.transmissions(action, own):
+                packed += float((each.volumes * share).sum()) * each.share
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())
             exchanged[label] += float(volumes.mean()) * unevenness
             sent += volumes
 
-    together = min(hardware.ranks_per_machine, ownership.ranks)
     needs = Memory(plan, ownership, hardware.cores_per_rank)
     memory = max(needs.fullest_machine(together), COMPILING_BYTES)
     seconds = step_time(plan, placement, hardware)
@@ -187,6 +192,7 @@ def forecast(
         spare_machines=churn.spares,
         notice_needed_seconds=churn.notice_needed_s,
         positions_per_step=churn.positions,
+        wire_bytes=round(packed * rank_bytes),
         bytes_between_zones=round(far * rank_bytes),
         steps_per_unit_time=plan.evolution.half_width if plan.evolution else None,
     )

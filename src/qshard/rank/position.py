@@ -42,7 +42,8 @@ class RankPosition(Struct, frozen=True):
     """How many of them hold anything that is needed."""
     choices: JointChoices
     seconds: dict[str, float]
-    bytes_sent: int
+    sent: tuple[int, int]
+    """The request's `bytes_sent` and `wire_bytes` so far."""
     phase_ages: list[tuple[str, Usage]]
     """What has been spent since each phase began, for the estimate of the time left."""
     checksum: int = 0

@@ -47,18 +47,24 @@ class Usage(NamedTuple):
     compute_s: float
     exchange_s: float
     bytes_sent: float
+    saved_bytes: float = 0
+    """The part of those that the packer kept off the wire."""
 
     def since(self, earlier: "Usage") -> "Usage":
         return Usage(*(now - then for now, then in zip(self, earlier, strict=True)))
+
+    def carried(self, bytes_sent: float) -> float:
+        """Return what the packer would leave of so many bytes, if they were like these."""
+        return bytes_sent * (1 - self.saved_bytes / max(self.bytes_sent, 1))
 
 
 class Timeline:
     """The usage at which each phase of the current request began. Any thread may read it.
 
-    `exchanged` gives the seconds that the rank has spent in exchange, and the bytes it has sent.
+    `exchanged` gives the seconds that the rank has spent in exchange, and its counts of bytes.
     """
 
-    def __init__(self, rank: int, exchanged: Callable[[], tuple[float, int]]) -> None:
+    def __init__(self, rank: int, exchanged: Callable[[], tuple[float, ...]]) -> None:
         self.rank, self._exchanged = rank, exchanged
         self.entered: tuple[tuple[str, Usage], ...] = ()
         self.phase_s: float | None = None
@@ -68,8 +74,8 @@ class Timeline:
         """Over all requests: how often each range of a phase has run, and its computing time."""
 
     def now(self) -> Usage:
-        exchange_s, bytes_sent = self._exchanged()
-        return Usage(time.monotonic() - exchange_s, exchange_s, bytes_sent)
+        exchange_s, *counts = self._exchanged()
+        return Usage(time.monotonic() - exchange_s, exchange_s, *counts)
 
     def enter(self, phase: str) -> None:
         self.entered, self.phase_s = (*self.entered, (phase, self.now())), None
@@ -212,28 +218,34 @@ class ProgressEstimator:
             nanoseconds = sum(workload.nanoseconds(each, phase) for each in local)
             if phase.kind == "density" and not plan.shape.sector:
                 nanoseconds += _DENSITY_NANOSECONDS * (plan.qubits // 2) ** 4
-            sent = (
-                8
-                * doubles
-                * sum(
-                    float(traffic.sent(e, phase_of(e, plan, phase))[rank])
-                    for e in placed.counted_actions
-                )
-            )
+            sent = saved = 0.0
+            for action in placed.counted_actions:
+                for each in traffic.transmissions(action, phase_of(action, plan, phase)):
+                    own = 8 * doubles * float(each.volumes[rank])
+                    sent, saved = sent + own, saved + own * (1 - each.share)
             compute_s = 1e-9 * nanoseconds * doubles / self._threads
-            usages[name] = Usage(compute_s, sent / _GUESSED_BYTES_PER_S, sent)
+            usages[name] = Usage(compute_s, sent / _GUESSED_BYTES_PER_S, sent, saved)
         return usages
 
 
 def _exchange_left_s(
     expected: list[Usage], index: int, whole: Usage, inside: Usage, trust: float
 ) -> float:
-    """The bytes still to send, at the rate so far. `trust` weighs the expected rate."""
-    _, all_s, all_bytes = map(sum, zip(*expected, strict=True))
-    left = max(0, expected[index].bytes_sent - inside.bytes_sent)
-    left += sum(each.bytes_sent for each in expected[index + 1 :])
-    seconds, sent = whole.exchange_s + trust * all_s, whole.bytes_sent + trust * all_bytes
-    return float(left and left * seconds / sent)
+    """The bytes still to send, at the rate so far. `trust` weighs the expected rate.
+
+    Each phase's bytes count by what the packer is expected to leave of them.
+    """
+    before, own, after, total = map(
+        _sum_of, (expected[:index], [expected[index]], expected[index + 1 :], expected)
+    )
+    left = own.carried(max(0, own.bytes_sent - inside.bytes_sent)) + after.carried(after.bytes_sent)
+    sent = before.carried(whole.bytes_sent - inside.bytes_sent) + own.carried(inside.bytes_sent)
+    seconds = whole.exchange_s + trust * total.exchange_s
+    return float(left and left * seconds / (sent + trust * total.carried(total.bytes_sent)))
+
+
+def _sum_of(usages: list[Usage]) -> Usage:
+    return Usage(*map(sum, zip(Usage(0, 0, 0), *usages, strict=True)))
 
 
 def _takes_products(request: Request) -> bool:

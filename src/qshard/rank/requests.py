@@ -229,6 +229,7 @@ class Report(Struct, frozen=True):
     """In place of `shards`, those of each vector that an `Operate` named. See also `WHOLE`."""
     writer: str = ""
     """The node that wrote the files. The rank may have moved since."""
+    wire_bytes: int = 0
     checksum: int = 0
     """Of all but the costs, taken before the rank's last checks. The leader compares it."""
 
@@ -241,7 +242,7 @@ class Report(Struct, frozen=True):
 
     @property
     def _results(self) -> "Report":
-        return replace(self, bytes_sent=0, seconds={}, checksum=0)
+        return replace(self, bytes_sent=0, wire_bytes=0, seconds={}, checksum=0)
 
 
 class PositionReply(Struct, frozen=True):

@@ -90,7 +90,7 @@ class LocalState:
         self.file_progress = 0
         self.stopwatch = Stopwatch()
         self.timeline = Timeline(
-            mesh.rank, lambda: (self.stopwatch.total("exchange"), mesh.bytes_sent)
+            mesh.rank, lambda: (self.stopwatch.total("exchange"), mesh.bytes_sent, mesh.saved_bytes)
         )
         self.team = threads if isinstance(threads, Team) else Team(threads)
         self.replay = mesh.replay = Replay(lambda: self.team.progress)

@@ -152,7 +152,7 @@ class Worker:
         state, self._request = self._state, request
         state.custody.add(ValueSeal("request's values", request, checksum))
         state.stopwatch.lap()
-        self._sent_before = self._mesh.bytes_sent
+        self._count_sent_from(0, 0)
         try:
             self._begin_request(request, is_recorded)
             with state.watch.naming() if state.watch else nullcontext():
@@ -205,7 +205,7 @@ class Worker:
             vectors=len(self.vectors) if needs_lam or isinstance(self._request, Operate) else 1,
             choices=self._mesh.exchanger.choices,
             seconds=state.stopwatch.lap_so_far(),
-            bytes_sent=self._mesh.bytes_sent - self._sent_before,
+            sent=self._sent,
             phase_ages=[(phase, now.since(began)) for phase, began in self.timeline.entered],
         )
         return replace(position, checksum=hash_on_arrival(position))
@@ -258,7 +258,7 @@ class Worker:
             for vector in self.vectors[position.vectors :]:
                 state.scan(clear, vector)
             self._mesh.exchanger.choices, state.keeper.is_lost = position.choices, True
-            self._sent_before -= position.bytes_sent
+            self._count_sent_from(*position.sent)
             state.stopwatch.continue_lap(position.seconds)
             now = self.timeline.now()
             self.timeline.entered = tuple(
@@ -267,6 +267,15 @@ class Worker:
             on_arrival()
 
         self._replay.play(position.effects, arrive)
+
+    @property
+    def _sent(self) -> tuple[int, int]:
+        """The request's `bytes_sent` and `wire_bytes`."""
+        mesh, (sent, on_the_wire) = self._mesh, self._sent_before
+        return mesh.bytes_sent - sent, mesh.wire_bytes - on_the_wire
+
+    def _count_sent_from(self, bytes_sent: int, wire_bytes: int) -> None:
+        self._sent_before = self._mesh.bytes_sent - bytes_sent, self._mesh.wire_bytes - wire_bytes
 
     def _carried_over(self) -> CarriedOver:
         state = self._state
@@ -307,7 +316,8 @@ class Worker:
         own = self._optimizer if isinstance(request, Step) else None
         report = Report(
             rank=self._mesh.rank,
-            bytes_sent=self._mesh.bytes_sent - self._sent_before,
+            bytes_sent=self._sent[0],
+            wire_bytes=self._sent[1],
             seconds=self._state.stopwatch.lap(),
             shards=() if isinstance(request, RequestSeries) else self._shards,
             optimizer=as_reported(own, self._mesh.rank) if own else None,

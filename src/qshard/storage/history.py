@@ -38,6 +38,7 @@ class StepRecord(Struct, frozen=True, array_like=True):
     """How long the commit before this one took. `Run.commit` fills it in."""
     unix_time: float = field(default_factory=time.time)
     rounding_bound: float = 0.0
+    wire_bytes: int | None = None
 
 
 class StoredEvent(Struct, frozen=True):

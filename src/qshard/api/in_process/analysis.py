@@ -57,6 +57,7 @@ def analysed(
         active_ranks=0,
         bytes_sent=0,
         bytes_sent_by_rank=(),
+        wire_bytes=0,
         retries=0,
         phase_seconds={},
     )

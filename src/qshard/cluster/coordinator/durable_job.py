@@ -339,6 +339,7 @@ class DurableJob(RunJob):
                 retries=len(self.causes),
                 active_ranks=group.ranks,
                 bytes_sent=reports.bytes_sent,
+                wire_bytes=reports.wire_bytes,
                 phase_seconds=reports.phase_seconds,
                 accepted=outcome.accepted,
                 rounding_bound=outcome.rounding_bound,

@@ -290,6 +290,7 @@ class Job:
             active_ranks=len(reports.by_rank),
             bytes_sent=sum(sent),
             bytes_sent_by_rank=tuple(sent),
+            wire_bytes=reports.wire_bytes + (self.result.wire_bytes if self.result else 0),
             retries=self.retries,
             phase_seconds=reports.phase_seconds,
         )

@@ -62,6 +62,10 @@ class Reports:
     def bytes_sent(self) -> int:
         return sum(report.bytes_sent for report in self.by_rank)
 
+    @property
+    def wire_bytes(self) -> int:
+        return sum(report.wire_bytes for report in self.by_rank)
+
     @cached_property
     def phase_seconds(self) -> dict[str, float]:
         """The mean over ranks, so that the phases add up to the whole."""

@@ -66,6 +66,8 @@ class Committed(Struct, frozen=True, tag=True):
     phase_seconds: dict[str, float]
     rounding_bound: float = 0.0
     """The most that the plan's grid has changed an amplitude, the energy or a derivative."""
+    wire_bytes: int | None = None
+    """What TCP carried of `bytes_sent`, after packing. Releases before 0.5.0 did not count it."""
 
 
 class Notice(Struct, frozen=True, tag=True):
@@ -153,5 +155,6 @@ class Result(Struct, frozen=True, eq=False, tag=True):
     active_ranks: int
     bytes_sent: int
     bytes_sent_by_rank: tuple[int, ...]
+    wire_bytes: int
     retries: int
     phase_seconds: dict[str, float]

@@ -224,6 +224,7 @@ def committed_of(record: history.StepRecord) -> Committed:
         time=record.unix_time,
         phase_seconds=record.phase_seconds,
         rounding_bound=record.rounding_bound,
+        wire_bytes=record.wire_bytes,
     )
 
 
