@@ -1,0 +1,36 @@
+"""Steps report the bytes that TCP carried, and the forecast gives them for a random state."""
+
+import numpy as np
+import pytest
+
+import qshard
+from qshard.compiler.planner import make_plan
+from qshard.forecast.forecast import forecast
+from qshard.forecast.hardware import Hardware
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.placement.costs import UNROUNDED_SHARE
+from qshard.placement.placement import place
+from qshard.rank.requests import Evaluate
+from tests.support.marks import layers
+from tests.support.ranks import run_ranks
+
+CIRCUIT, OPERATOR = layers(17), PauliSum.from_terms([(1.0, "X0 X1"), (0.5, "Z2")])
+PARAMS = np.random.default_rng(0).uniform(0, 6, CIRCUIT.parameter_count)
+
+
+@pytest.mark.parametrize("together", [1, 2, 4])
+def test_the_forecast_counts_what_leaves_the_machines(together):
+    plan, machines = make_plan(Problem(CIRCUIT, OPERATOR), 4), [together] * (4 // together)
+    (reports,) = run_ranks(plan, 4, [Evaluate(PARAMS, True)], machines=machines)
+    found = forecast(plan, place(plan, 4), Hardware(ranks_per_machine=together))
+    assert found.wire_bytes == pytest.approx(sum(each.wire_bytes for each in reports), rel=0.03)
+    assert (found.wire_bytes == 0) == (together == 4)
+
+
+def test_results_and_stored_steps_have_the_bytes(tmp_path):
+    where = {"ranks": 2, "transport": "tcp", "rounding": "none"}
+    qshard.train(CIRCUIT, OPERATOR, params=PARAMS, run=tmp_path / "run", steps=1, **where)
+    (step,) = (each for each in qshard.history(tmp_path / "run") if hasattr(each, "wire_bytes"))
+    for found in step, qshard.evaluate(CIRCUIT, OPERATOR, PARAMS, gradient=True, **where):
+        assert found.wire_bytes == pytest.approx(UNROUNDED_SHARE * found.bytes_sent, rel=0.02)
