@@ -60,6 +60,7 @@ SINCE_THE_LAST_RELEASE = """
     SectorShearPass
     Phase.roundings Plan.grid PlannedGrid Rounding StepRecord.rounding_bound
     StepRecord.wire_bytes
+    Screening.rounds
     RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even
     Plan.doubles_own_terms Plan.product ProductStart SpinFactor
     Screening.level Screening.takes_even

@@ -16,7 +16,7 @@ from tests.support.marks import layers
 from tests.support.ranks import run_ranks
 
 CIRCUIT, OPERATOR = layers(17), PauliSum.from_terms([(1.0, "X0 X1"), (0.5, "Z2")])
-PARAMS = np.random.default_rng(0).uniform(0, 6, CIRCUIT.parameter_count)
+PARAMS = np.random.default_rng(0).uniform(0, 6, len(CIRCUIT.parameters))
 
 
 @pytest.mark.parametrize("together", [1, 2, 4])
