@@ -20,7 +20,7 @@ from qshard.exchange.shared import SharedTransport
 from qshard.exchange.survey import LinkSurvey
 from qshard.exchange.table_cache import TableCache
 from qshard.exchange.tcp import TcpTransport
-from qshard.exchange.window import Window
+from qshard.exchange.window import IN_STEP, Window
 from qshard.kernels.movement import chunks
 from qshard.kernels.team import Team
 
@@ -123,18 +123,23 @@ class Exchanger:
                 return lambda: None
             if may_time:
                 window.skip()
-            exchange = exchange._replace(links_in_flight=window.best)
+            exchange = self._with_window(exchange, window.best)
         return self._start(exchange, team, may_block=may_block)
+
+    def _with_window(self, exchange: Exchange, size: int) -> Exchange:
+        links = size or self.survey.most_links
+        return exchange._replace(links_in_flight=links, is_in_step=size == IN_STEP)
 
     def _run_timed(self, exchange: Exchange, team: Team, tcp: TcpTransport, window: Window) -> None:
         self._take_survey(team, tcp)  # Ranks meet in it, so a late one is not timed.
         self.survey.has_news = True
         before = self._counters(tcp)
-        self.run(exchange._replace(links_in_flight=window.size), team)
+        self.run(self._with_window(exchange, window.size), team)
         sent, nanoseconds, busy = self.cube.all_reduce(self._counters(tcp) - before).tolist()
         if sent:  # A remap inside the machines says nothing about the network.
-            window.record(sent / nanoseconds, busy / nanoseconds, self.survey.most_links)
             tcp.adapt_to(1e9 * sent / nanoseconds)
+            most = self.survey.most_links
+            window.record(sent / nanoseconds, busy / nanoseconds, most, tcp.is_quick)
             self.core_share = window.core_share
 
     def _take_survey(self, team: Team, tcp: TcpTransport) -> None:

@@ -35,7 +35,7 @@ class Lead(Enum):
     """It keeps chunks in the cache, on a quick network."""
     LEAST = auto()
     """One chunk, or what the bare path holds. It suits cores that each serve several links and do
-    nothing else, and rows that arrive then bypass the cache too (journal/slow-pairs.md)."""
+    nothing else. Rows that arrive then bypass the cache too (journal/slow-pairs.md)."""
 
     def bytes_on(self, link: Link) -> int:
         if self is Lead.LONG:

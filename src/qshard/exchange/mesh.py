@@ -73,7 +73,7 @@ class Mesh:
         if min(slots) < 0:
             credentials = Credentials(secret, f"mesh {run!r} epoch {epoch}", encrypt)
             self.links = links = MeteredLinks(listener, addresses, credentials, monitor)
-            tcp = TcpTransport(links, monitor, hook, chunk_rows, self.ranks, fabric.cores_per_rank)
+            tcp = TcpTransport(links, monitor, hook, chunk_rows, self.ranks)
         else:
             listener.close()
         shared = SharedTransport(fabric, slots, monitor, hook, chunk_rows)

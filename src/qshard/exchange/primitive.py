@@ -37,6 +37,8 @@ class Exchange(NamedTuple):
     """A word with none of these bits may be sent as zero. By default that includes -0.0."""
     links_in_flight: int = USUAL_LINKS
     """Over TCP. The same on every rank."""
+    is_in_step: bool = False
+    """Whether its links take the least lead, if the rank does nothing else meanwhile."""
     partners: Ints | None = None
     """If the vectors are in the arena: the blocks that peers on this machine give in return."""
 

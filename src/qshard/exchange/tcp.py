@@ -32,8 +32,6 @@ _FEWEST_SLOW_ROWS = 1 << 10
 _ROWS_PER_THREAD = 1 << 14
 _QUICK_BYTES_PER_S = 5e8
 """Of a rank. From here on, the cores' time for each byte matters more than a gap on the wire."""
-_CROWDED_LINKS = 2
-"""With so many on each core, another has work to do while one waits for its peer."""
 _UNASKED_BYTES = 32 << 20
 """What all peers together may send a late rank. More would exhaust its kernel's socket memory,
 which then drops the packets of every link."""
@@ -113,13 +111,12 @@ class TcpTransport:
         hook: FaultHook,
         chunk_rows: int,
         ranks: int,
-        cores: float,
     ) -> None:
-        self._links, self._monitor, self._ranks, self._cores = links, monitor, ranks, cores
+        self._links, self._monitor, self._ranks = links, monitor, ranks
         self._new_worker = partial(LinkWorker, monitor, hook, chunk_rows)
         self._lanes: dict[tuple[bool, int], _Lane] = {}
         """By whether they serve slow pairs, and by number. Each is made when it is first needed."""
-        self._is_quick, self._traffic = False, np.zeros((ranks, 2), np.int64)
+        self.is_quick, self._traffic = False, np.zeros((ranks, 2), np.int64)
         self.limit_in_flight(None)
         self._lane(False, 0)  # so that a missing cipher is refused at once
         self._futures: list[Future[None]] = []
@@ -150,10 +147,10 @@ class TcpTransport:
             self.drain()
         jobs = list(_jobs_of(exchange, self._monitor.rank, slow_peers))
         slow, quick = ([job for job in jobs if job.is_slow == each] for each in (True, False))
-        threads = min(len(quick), exchange.links_in_flight)
-        is_crowded = may_block and threads >= _CROWDED_LINKS * self._cores
-        for job in jobs if self._is_quick else ():
-            job.lead = Lead.LEAST if is_crowded and not job.is_slow else Lead.SHORT
+        for job in jobs:
+            job.lead = Lead.SHORT if self.is_quick else Lead.LONG
+        for job in quick if exchange.is_in_step and may_block else ():
+            job.lead = Lead.LEAST
         shifts = [*self._shifts(quick, exchange.links_in_flight, exchange, spec)]
         own = shifts.pop(0)[1] if may_block and shifts else None
         shifts += self._shifts(slow, max(USUAL_LINKS, exchange.links_in_flight), exchange, spec)
@@ -172,7 +169,7 @@ class TcpTransport:
 
     def adapt_to(self, bytes_per_s: float) -> None:
         """Take note of the rate that a rank has reached in a remap."""
-        self._is_quick = bytes_per_s > _QUICK_BYTES_PER_S
+        self.is_quick = bytes_per_s > _QUICK_BYTES_PER_S
 
     def new_traffic(self) -> Ints:
         """Return the bytes sent to each rank since the last call, and the microseconds it took."""

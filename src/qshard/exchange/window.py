@@ -6,6 +6,10 @@ the network and on what all other ranks do, so ranks measure together and choose
 
 from qshard.placement.costs import USUAL_LINKS
 
+IN_STEP = 0
+"""The size that stands for the most links, each with the least lead. That saves the cores' time,
+and leaves gaps on the wire."""
+_LEAST_CORE_SHARE_IN_STEP = 0.5
 _FIRST_GUESS = 8
 _REMAPS_BETWEEN_TRIALS = 50
 _WORTHWHILE_GAIN = 1.05
@@ -35,7 +39,9 @@ class Window:
         """Note a remap that was not timed."""
         self._until_trial -= 1
 
-    def record(self, rate: float, core_share: float = 0.0, most: int = USUAL_LINKS) -> None:
+    def record(
+        self, rate: float, core_share: float = 0.0, most: int = USUAL_LINKS, is_quick: bool = False
+    ) -> None:
         """Note the rate of a remap that used `size`, and choose the next."""
         self.core_share = max(core_share, self.core_share if self._rates else 0.0)
         self._rates.setdefault(self.size, []).append(rate)
@@ -47,7 +53,9 @@ class Window:
                 self.size = self.best
                 return
             self.best = leader
-        neighbours = min(2 * self.best, most), max(self.best // 2, 1)
+        links = self.best or most
+        neighbours = [min(2 * links, most), max(links // 2, 1)]
+        neighbours += [IN_STEP] * (is_quick and self.core_share > _LEAST_CORE_SHARE_IN_STEP)
         self.size = next((size for size in neighbours if size not in self._rates), self.best)
         if self.size == self.best:
             self._rates, self._until_trial = {}, _REMAPS_BETWEEN_TRIALS
