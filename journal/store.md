@@ -84,7 +84,8 @@ Machines were network namespaces on four shared cores, with the default timeouts
 | Those three are cut off from five others, and reach the store | 14.2 | 14.4 |
 
 Through a proxy that mistreated 3% of MinIO's requests, a run met 16 losses of machines, and its record passed the checker.
-On the virtual clock, 3,500 seeds with a bucket broke no promise. There 1,000 nodes made 3.95 requests a second at rest. When all were replaced, 90% followed a new leader after 11 s and 2,020 requests.
+On the virtual clock, 3,500 seeds with a bucket broke no promise. Nor did 3,600 more after the alarm was added (2,000 from 2,011,540 and 1,600 from 2,017,540), at about 1.2 processor seconds each. The aim was 10,000.
+There 1,000 nodes made 3.95 requests a second at rest. When all were replaced, 90% followed a new leader after 11 s and 2,020 requests.
 
 ## Many small runs
 
