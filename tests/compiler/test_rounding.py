@@ -26,6 +26,7 @@ from qshard.rank.requests import Evaluate, Grow
 from qshard.rank.worker import Worker
 from qshard.sweeps import rounding
 from qshard.sweeps.sector.gates.direct import DirectSweep
+from qshard.sweeps.sector.molecular.rotated_rows import _RotatedProduct
 from tests.compiler.pinned import ladder, molecule
 from tests.rank import test_even_growth as even_growth
 from tests.rank import test_relaxation
@@ -69,10 +70,15 @@ def test_no_rounding_meets_more_values_than_the_bound_counts(kind, monkeypatch):
         stated[sweep] = max((each.doubles for each in own if each.angle == sweep._angle), default=0)
         return sweep
 
+    def panels(_):
+        (own,) = (each for each in plan.phases["hamiltonian"].roundings if each.is_inside)
+        stated["panels"] = own.doubles * 40 / 35  # The lanes beyond 35 columns never reach lam.
+        return "panels"
+
     def counted(work, values, starts, runs, step, *others, run=rounding._round_rows):
         before = values.copy()
         gains = run(work, values, starts, runs, step, *others)
-        are_both = now[0]._binding.is_adjoint and work.steps.undone == work.steps.lam
+        are_both = work.steps.undone == work.steps.lam and work.steps.undone != work.steps.psi
         met[now[0], step] += np.count_nonzero(before != values) / (1 + are_both)
         return gains
 
@@ -80,6 +86,7 @@ def test_no_rounding_meets_more_values_than_the_bound_counts(kind, monkeypatch):
     for owner, name, name_of in (
         (rounding.RoundedSweep, "_round", after),
         (DirectSweep, "run", inside),
+        (_RotatedProduct, "_multiply_round", panels),
     ):
         monkeypatch.setattr(owner, name, entering(getattr(owner, name), name_of))
 

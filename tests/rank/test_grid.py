@@ -85,7 +85,7 @@ def test_the_cases_round_at_every_kind_of_place():
         *[("backward", is_inside, True, (0, 1)) for is_inside in (False, True)],
         *[("hamiltonian", False, False, vectors) for vectors in ((1,), (0, 1))],
         ("hamiltonian", True, False, (1,)),
-        *("DropPass", "BandPass", "RotatedPass", "TilePass"),
+        *("DropPass", "BandPass", "RotatedPass", "RotatedRowsPass", "LentPass", "TilePass"),
     }
 
 

@@ -27,8 +27,8 @@ class Rounding(Struct, frozen=True, kw_only=True, omit_defaults=True):
     reached: Parities = field(name="reached", default=())
     """The vectors are zero wherever one of these fails."""
     is_inside: bool = field(name="inside", default=False)
-    """If so, the pass rounds only what it sends: a direct pass its partners, and one that lends psi
-    its results."""
+    """If so, the pass rounds only what it sends: a direct pass its partners, and one that lends
+    psi or borrows panels its results."""
     angle: int = field(name="angle", default=-1)
     """Unless negative, a direct pass multiplies its partners by the sine of half this angle."""
     bits: tuple[float, float] = field(name="bits", default=(0.0, 0.0))

@@ -134,6 +134,8 @@ def _inside(plan: Plan, phase: Phase, index: int) -> Rounding:
     if own.lent_stops and phase.vectors > 1:
         # The errors of n stops add up to n times that of one, which is as for n^2 times its values.
         return replace(found, vectors=(1,), doubles=len(own.lent_stops) ** 2 * found.doubles)
+    if own.is_rotated and not own.turns_psi and phase.vectors > 1:  # It borrows panels.
+        return replace(found, vectors=(1,), doubles=most_reached(shape, own.reached))
     return found
 
 

@@ -122,7 +122,8 @@ class Program:
 
     def _bind_parts(self, phase: Phase, run: PassRange, ownership: Ownership) -> Iterator[Sweep]:
         """Yield the run's sweeps. Each rounding ends one, and one inside a pass also begins it."""
-        own = [each for each in phase.roundings or () if run.start <= each.index < run.stop]
+        every = (each for each in phase.roundings or () if each.vectors)
+        own = [each for each in every if run.start <= each.index < run.stop]
         inside = {each.index for each in own if each.is_inside}
         after = {each.index + 1: each for each in own if not each.is_inside}
         layouts = dict(enumerate([run.layout, *_layouts_after(phase, run)], run.start))

@@ -31,21 +31,26 @@ def _nearest_whole(builder: Any, value: Any) -> Any:
 
 @inlined
 def _round_run(values: Floats, step: float, keeps_checksum: bool) -> tuple[float, float, int]:
-    """Return what the values' sum, their squares and their checksum gain. No zero is negative."""
+    """Return what the values' sum, their squares and their checksum gain.
+
+    A zero keeps its sign, which may be such that a later pass sends it as a plain zero.
+    """
     zero, whole = splat(0.0), len(values) & -LANES
     plain = squares = written = read = zero
     for index in range(0, whole, LANES):
         old = load(values, index)
-        new = fma(_nearest_whole(old * splat(1 / step)), splat(step), zero)
+        lost = fma(_nearest_whole(old * splat(1 / step)), splat(-step), old) + zero
+        new = old - lost
         store(values, index, new)
-        plain, squares = plain + (new - old), fma(new - old, new + old, squares)
+        plain, squares = plain + lost, fma(lost, new + old, squares)
         if keeps_checksum:
             written, read = add_words(written, new), add_words(read, old)
-    total, square = lane_sum(plain), lane_sum(squares)
+    total, square = -lane_sum(plain), -lane_sum(squares)
     change: int = sum_of_words(written) - sum_of_words(read)
     for index in range(whole, len(values)):
         before = values[index]
-        values[index] = after = np.rint(before * (1 / step)) * step + 0.0
+        after = before - (before - np.rint(before * (1 / step)) * step + 0.0)
+        values[index] = after
         total, square = total + (after - before), square + (after - before) * (after + before)
         change += word_of(after) - word_of(before)
     return total, square, change

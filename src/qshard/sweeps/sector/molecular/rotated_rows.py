@@ -23,6 +23,7 @@ from qshard.sweeps.rotated.even import EvenHalf, keep_steps, lane_masks, transit
 from qshard.sweeps.rotated.orders import padded, sort_for_panel
 from qshard.sweeps.rotated.program import Trip, TripProgram
 from qshard.sweeps.rotated.steps import PanelStep
+from qshard.sweeps.rounding import round_buffer
 from qshard.sweeps.sector.borrowing import RoundMemory
 from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule
 from qshard.sweeps.sector.molecular.same_spin import PanelProduct, SameSpinSweep, side_tables
@@ -68,6 +69,7 @@ class _RotatedProduct(PanelProduct):
             header, tables, *no_cores, PanelDealer(binding, True, electrons), electrons
         )
         self._planes, self._is_halved = binding.format.planes, borrows_half(stored)
+        self._rounds_results = binding.rounds_inside
         self._schedule = partial(_schedule_of, binding, electrons)
         for_blocks = borrower_doubles(stored, orbitals, electrons)
         self.scratch_doubles = max(self.scratch_doubles, for_blocks)
@@ -111,6 +113,9 @@ class _RotatedProduct(PanelProduct):
             items = np.array(vectors).T.copy()
             items[at.PIECE_STARTS] = [own[1:].ctypes.data for own in starts]
             program.run(work, memory.scratches, no_matrix, items, memory.results)
+        if self._rounds_results and work.lam is not None:  # lam's sum takes them as they return.
+            for part in schedule.transfers[memory.number].borrowed.values():
+                round_buffer(work, memory.buffer[memory.results :][part], work.steps.lam)
 
     def _odd_lanes(self, columns: Ints) -> int:
         """Return the mask of the odd ones among these columns, in an even tour."""
