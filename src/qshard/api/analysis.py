@@ -153,7 +153,7 @@ def analyze(
             raise InputError("the density matrices of an exact state need orbitals, not spinors")
         spread = None
         if variance and source.stored:
-            from qshard.api.search_results import measured_root  # It needs Numba.
+            from qshard.api.residuals import measured_root  # It needs Numba.
 
             spread, variance = measured_root(connection, options, source).residual ** 2, False
 

@@ -1,6 +1,5 @@
 """Measures on a search's saved states what its solver could not see."""
 
-import math
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
@@ -10,16 +9,15 @@ from msgspec.structs import asdict, replace
 from qshard.api.analysis import analyze
 from qshard.api.connection import Connection
 from qshard.api.notes import ChemistryNotes
-from qshard.api.run_states import StateSource, state_of
+from qshard.api.residuals import measured_root
+from qshard.api.run_states import state_of
 from qshard.api.wanted import Question
 from qshard.chemistry import Molecule
 from qshard.chemistry.axial import momentum_meter
 from qshard.cluster.client.client import RunSnapshot
 from qshard.cluster.protocol.options import Options
-from qshard.compiler.search_space import space_holding, span_of, unseen_weight, within_counts
+from qshard.compiler.search_space import unseen_weight
 from qshard.errors import RefusedError
-from qshard.model.problem import Problem
-from qshard.model.search import LANCZOS_VECTORS
 from qshard.procedures.exact import ExactSearch, SearchRecord, stored_states
 from qshard.rank.eigen.progress import Eigenvalue
 
@@ -50,29 +48,6 @@ def measured_roots(connection: Connection, options: Options, run: RunSnapshot) -
         with suppress(RefusedError):  # All symmetries that H joins may not fit.
             return [*map(measured, range(len(roots)))]
     return [replace(root, residual=root.residual + leaving) for root in roots]
-
-
-def measured_root(connection: Connection, options: Options, source: StateSource) -> Eigenvalue:
-    """Measure a saved state's energy and residual, in a span that holds all of H times it."""
-    problem, span = source.problem, span_of(source.problem)
-    space = problem.space
-    assert problem.search and space
-    if unseen_weight(problem):
-        whole = within_counts(span.qubits, span.reference, span.conserved)
-        space = replace(space_holding(problem, whole, "auto"), real=space.real)
-    search = replace(
-        problem.search, count=1, known=(), penalty=None, penalty_weight=0.0, spin_squared=None
-    )
-    problem = Problem(
-        problem.circuit,
-        problem.hamiltonian,
-        space=replace(space, vectors=LANCZOS_VECTORS),
-        search=search,
-    )
-    session = connection.session(problem, replace(options, storage=None, layout=None), source.shape)
-    found = session.request(replace(source.request(), applies_h=True)).outcome
-    assert found.energy is not None and found.variance is not None
-    return Eigenvalue(found.energy, math.sqrt(found.variance))
 
 
 def wanted_states(
