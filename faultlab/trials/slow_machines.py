@@ -162,14 +162,7 @@ def turn_slower(lab: Lab, part: Part, is_even: bool) -> None:
     compile_kernels(lab)
     cluster = Cluster(lab, WITH_A_SPARE)
     workload, mbit_s = ("crowd", 0) if part == "cores" else ("wide", 50)
-    job = Job(
-        "run",
-        workload,
-        ranks=RANKS,
-        save_state="final",
-        cluster=cluster.file,
-        spare_memory_gib=1 if workload == "crowd" else "auto",
-    )
+    job = Job("run", workload, ranks=RANKS, save_state="final", cluster=cluster.file)
     found = slow_down(cluster, job, part, is_even, mbit_s)
     judge(found, lambda claim, holds: lab.observe(10, claim, holds))
     job.finish(lab)

@@ -17,7 +17,7 @@ from tests.support.clusters import ADAM, fingerprint, said, steps_in, until_step
 from tests.support.commands import SmallProblem, qshard_json
 from tests.support.etcd import eventually
 from tests.support.grids import case
-from tests.support.marks import scrambled
+from tests.support.kept_states import scrambled
 from tests.support.random_problems import random_pauli_sum
 
 

@@ -56,7 +56,7 @@ SINCE_THE_LAST_RELEASE = """
     EigenSearch.weights PastMoves SearchRound SearchProgress.round Start.kept
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
-    CountedModes LentPass LentStop Mark Phase.marks Plan.spare_bytes SavedPosition.spare_bytes
+    CountedModes LentPass LentStop Plan.is_mirrored SavedPosition.spare_bytes
     SectorShearPass
     Phase.roundings Plan.grid PlannedGrid Rounding StepRecord.rounding_bound
     StepRecord.wire_bytes

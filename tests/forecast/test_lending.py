@@ -18,7 +18,7 @@ from qshard.placement.placement import place
 from qshard.placement.spare import with_spare
 from qshard.placement.traffic import Traffic
 from tests.compiler.pinned import ladder, molecule
-from tests.support.marks import scrambled
+from tests.support.kept_states import scrambled
 
 GIB = 1 << 30
 CLOUD = Hardware(cores_per_rank=16, network_bytes_per_s=7.5e9 / 8, core_speed=0.67)
@@ -29,7 +29,7 @@ def planner_of(qubits):
     return Planner(Problem(ladder(qubits, 2, ("ry", "rz")).build(), molecule(qubits // 2)))
 
 
-def plan_on(sizes, planner=None, spare_bytes=None):
+def plan_on(sizes, planner=None, spare_bytes=0):
     ranks = sum(size.slots for size in sizes)
     machines = Machines(ranks, ranks, sizes=lambda: sizes, spare_bytes=spare_bytes)
     return plan_for_job(planner or planner_of(30), machines, None, advise=False)
@@ -50,7 +50,7 @@ def test_the_plan_is_the_same_on_any_machines():
 def test_a_dear_forward_sweep_is_risked_only_for_stated_spare_memory():
     planner = Planner(Problem(scrambled(26, 30), molecule(13)))
     sizes = [MachineSize(1, 4, 64 * GIB)] * 8
-    lends = [plan_on(sizes, planner, stated).lends_psi for stated in (None, 1 << 20, GIB)]
+    lends = [plan_on(sizes, planner, stated).lends_psi for stated in (0, 1 << 20, GIB)]
     assert lends == [False, False, True]
 
 

@@ -8,15 +8,16 @@ import pytest
 
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.gates import parity_stages
+from qshard.compiler.gates.mirroring import with_mirrored_sweeps
 from qshard.compiler.planner import make_plan
 from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
 from qshard.rank.queries import AllAmplitudes
 from qshard.rank.requests import Evaluate, Prepare
-from tests.rank.test_marks import evaluated
+from tests.rank.test_kept_states import evaluated
 from tests.rank.test_parities import remaps
-from tests.support.marks import with_all_marks
+from tests.support.kept_states import count_widenings, keep_small_states, placed
 from tests.support.operators import random_molecule
 from tests.support.ranks import run_ranks, state_digest
 
@@ -58,10 +59,11 @@ def test_answers_are_right_and_keep_their_bits_on_other_ranks(real):
     assert len(fingerprints) == 1
 
 
-def test_psi_can_be_kept_in_a_turned_frame():
+def test_psi_can_be_kept_in_a_turned_frame(monkeypatch):
+    widenings = count_widenings(monkeypatch)
+    keep_small_states(monkeypatch)
     plan, params, _, numbers = solved(False)
-    marked = with_all_marks(plan, RANKS)
-    found, sent = evaluated(marked, params, RANKS, 1)
+    found = evaluated(mirrored := with_mirrored_sweeps(plan), params, RANKS, 1)
     np.testing.assert_allclose(found, numbers, atol=1e-11, rtol=0)
-    assert sent < evaluated(plan, params, RANKS, 1)[1]
-    assert evaluated(marked, params, 3, 0)[0].tobytes() == found.tobytes()
+    assert placed(mirrored, RANKS, 1).kept and not widenings.value
+    assert evaluated(mirrored, params, 3, 0).tobytes() == found.tobytes()

@@ -12,7 +12,7 @@ from qshard.model.problem import Problem
 from qshard.placement.costs import UNROUNDED_SHARE
 from qshard.placement.placement import place
 from qshard.rank.requests import Evaluate
-from tests.support.marks import layers
+from tests.support.kept_states import layers
 from tests.support.ranks import run_ranks
 
 CIRCUIT, OPERATOR = layers(17), PauliSum.from_terms([(1.0, "X0 X1"), (0.5, "Z2")])

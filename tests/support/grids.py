@@ -20,8 +20,8 @@ from tests.rank import test_late_terms as late_terms
 from tests.rank import test_product_start as product_start
 from tests.rank import test_sector_sweeps as sector_sweeps
 from tests.support import random_problems as random
+from tests.support.kept_states import layers
 from tests.support.lending import lent_plan
-from tests.support.marks import layers
 from tests.support.operators import force_rotated_bases
 
 RANKS = 4

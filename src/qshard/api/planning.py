@@ -27,6 +27,7 @@ from qshard.cluster.client.submission import as_planned
 from qshard.cluster.protocol.options import (
     DEFAULTS,
     MAX_RANKS,
+    Auto,
     Options,
     check_schedule,
     whole_number,
@@ -70,6 +71,7 @@ def plan(
     spin_order: SpinOrder | None = None,
     storage: Storage | None = None,
     rounding: RoundingChoice | None = None,
+    spare_memory_gib: float | Auto | None = None,
     determinants: DeterminantsLike | None = None,
     exact: bool = False,
     states: int | None = None,
@@ -106,7 +108,9 @@ def plan(
         raise InputError("--step-seconds must be above 0, and takes the place of --ranks")
     steps, _ = check_schedule(steps, None)
     gradient, evolve = flag(gradient, "gradient"), flag(evolve, "evolve")
-    options = Options(layout=layout, storage=storage, rounding=rounding).applied_to(DEFAULTS)
+    options = Options(
+        layout=layout, storage=storage, rounding=rounding, spare_memory_gib=spare_memory_gib
+    ).applied_to(DEFAULTS)
     site = None if cluster is None else read_probe(cluster)
     described = completed(Hardware, hardware, asdict(site.hardware) if site else {})
     if exact and (hamiltonian or determinants):
@@ -165,6 +169,7 @@ def plan(
     planner = planner_for(problem, options.layout, gradient=gradient, storage=options.storage)
     planner.rounding = options.rounding
     review_storage(planner, warn=True)
+    planner = planner.with_spare(options.spare_bytes // 8)
     return _forecast(planner, *sizes, step_seconds)
 
 

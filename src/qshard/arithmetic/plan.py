@@ -14,7 +14,6 @@ from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.arithmetic.grid import PlannedGrid, Rounding
 from qshard.arithmetic.integrals import LastSingles
 from qshard.arithmetic.lent import LentPass, LentStop
-from qshard.arithmetic.marks import Mark
 from qshard.arithmetic.operations import Superposition
 from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
 from qshard.arithmetic.product_start import ProductStart
@@ -78,8 +77,6 @@ class Phase(Struct, frozen=True):
     """Passes with the same results, for a placement with more global rows than the plan has."""
     repeats: bool | UnsetType = field(name="repeats", default=UNSET)
     """Whether an operator adds to what lam holds, and ends in the layout that it starts from."""
-    marks: tuple[Mark, ...] | UnsetType = field(name="marks", default=UNSET)
-    """Where an adjoint sweep takes psi as the forward sweep had it, in the order of its passes."""
     roundings: tuple[Rounding, ...] | UnsetType = field(name="roundings", default=UNSET)
     """With a grid, in the order of its passes."""
 
@@ -96,11 +93,6 @@ class Phase(Struct, frozen=True):
     def lent_stops(self) -> tuple[LentStop, ...]:
         """Return the stops to which an operator lends psi, in what is then its only pass."""
         return self.passes[0].lent_stops if self.passes else ()
-
-    @property
-    def direct_marks(self) -> dict[int, int]:
-        """Map each direct pass that undoes lam alone to its place in the forward sweep."""
-        return {mark.index: mark.position for mark in self.marks or () if mark.is_direct}
 
     @property
     def streamed_vectors(self) -> int:
@@ -261,8 +253,8 @@ class Plan(Struct, frozen=True):
         plans = {"forward": self} | {target_phase(number): own for number, own in circuits}
         return {phase: own.product for phase, own in plans.items() if own.product}
 
-    spare_bytes: int | UnsetType = field(name="spare_bytes", default=UNSET)
-    """The spare memory of a rank for which its marks were chosen, and those of later rounds are."""
+    is_mirrored: bool | UnsetType = field(name="mirrored", default=UNSET)
+    """Whether a full vector's forward sweep is the adjoint's passes in reverse."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:
@@ -284,10 +276,6 @@ class Plan(Struct, frozen=True):
     @property
     def lends_psi(self) -> bool:
         return any(phase.lent_stops for phase in self.phases.values())
-
-    @property
-    def has_marks(self) -> bool:
-        return "backward" in self.phases and bool(self.phases["backward"].marks)
 
     @property
     def branch_points(self) -> tuple[str | None, ...]:

@@ -80,6 +80,14 @@ StorageOption: TypeAlias = Annotated[
         show_default="auto",
     ),
 ]
+SpareMemoryOption: TypeAlias = Annotated[
+    str | None,
+    _resource(
+        "Plan for so much spare memory on each rank. Steps are slower without it.",
+        metavar="GIB|auto",
+        show_default="auto",
+    ),
+]
 RoundingOption: TypeAlias = Annotated[
     Literal["auto", "grid", "none"] | None,
     _resource(
@@ -116,14 +124,7 @@ class ResourceOptions:
     layout: LayoutOption = None
     storage: StorageOption = None
     rounding: RoundingOption = None
-    spare_memory_gib: Annotated[
-        str | None,
-        _resource(
-            "Plan as if each rank had a machine with so much to spare, whatever the real ones are.",
-            metavar="GIB|auto",
-            show_default="auto",
-        ),
-    ] = None
+    spare_memory_gib: SpareMemoryOption = None
     priority: Annotated[
         int | None, _resource("On a full cluster, runs of a lower one give way.", show_default="0")
     ] = None
@@ -135,7 +136,7 @@ class ResourceOptions:
             "ranks": _count_or_word(self.ranks, "--ranks", "auto", "all"),
             "threads": _count_or_word(self.threads, "--threads", "auto"),
             "layout": "auto" if self.layout == "auto" else integers(self.layout, "--layout"),
-            "spare_memory_gib": _number_or_word(self.spare_memory_gib),
+            "spare_memory_gib": number_or_word(self.spare_memory_gib),
         }
         return cast("Resources", asdict(self) | parsed)
 
@@ -223,7 +224,7 @@ OptimizerOption: TypeAlias = Annotated[
 ]
 
 
-def _number_or_word(text: str | None) -> float | str | None:
+def number_or_word(text: str | None) -> float | str | None:
     """Leave a word as it is, for `Options` to accept or refuse."""
     try:
         return None if text is None else float(text)

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, cast
 
 from typer import Option
 
@@ -15,8 +15,10 @@ from qshard.cli.options import (
     Json,
     LayoutOption,
     RunSpinOrder,
+    SpareMemoryOption,
     StorageOption,
     integers,
+    number_or_word,
 )
 from qshard.cli.output import print_json, print_table
 from qshard.errors import RefusedError
@@ -138,6 +140,7 @@ def plan(
     ] = None,
     layout: LayoutOption = None,
     storage: StorageOption = None,
+    spare_memory_gib: SpareMemoryOption = None,
     determinants: DeterminantsFile = None,
     spin_order: RunSpinOrder = None,
     json: Json = False,
@@ -159,6 +162,7 @@ def plan(
         determinants=determinants,
         spin_order=spin_order,
         storage=storage,
+        spare_memory_gib=cast("float | None", number_or_word(spare_memory_gib)),
         exact=exact,
         states=states,
         vectors=vectors,
@@ -268,8 +272,13 @@ def _print_forecast(
     if (zones := found.hardware.zones) > 1:
         rows.append((f"between {zones} zones", f"about {size(found.bytes_between_zones)} a step"))
     if ample := found.ample_memory:
-        step = f"about {duration(ample.step_seconds)} a step, and {size(ample.bytes_sent)} sent"
-        rows.append(("with more memory", f"{step}, on machines of {size(ample.memory_bytes)}"))
+        stated = f" with --spare-memory-gib {gib}" if (gib := ample.spare_memory_gib) else ""
+        step = (
+            f"about {duration(ample.step_seconds)} a step, and {size(ample.wire_bytes)} on the wire"
+        )
+        rows.append(
+            ("with more memory", f"{step}, on machines of {size(ample.memory_bytes)}{stated}")
+        )
     if rate := found.steps_per_unit_time:
         rows.append(("steps per unit of time", f"about {figures(rate)}, and some for each row"))
     if found.spare_machines:

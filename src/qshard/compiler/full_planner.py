@@ -6,10 +6,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import basis_state
+from qshard.arithmetic.mirror import is_worth_keeping
 from qshard.arithmetic.operations import LoweredCircuit, Rotation, Unitary
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.gates.framing import FramedCircuit, followed_by, framed
+from qshard.compiler.gates.mirroring import with_mirrored_sweeps
 from qshard.compiler.gates.ordering import ordered_for_remaps
 from qshard.compiler.gates.parity_stages import is_far_from_quietest, quietest_circuit
 from qshard.compiler.gates.spreading import spread
@@ -37,6 +39,8 @@ from qshard.state.layout import Shape, mask_of
 _HEADROOM_BITS = 2
 _FEWEST_LONG_SEARCH_QUBITS = 32
 """From here the search for stages of qubits takes seconds, so greedy ones say if it can win."""
+_LEAST_MIRRORED_COST = 0.5
+"""Sweeps that send fewer vectors gain less from kept states than mirroring them costs."""
 
 
 class _Wishes(NamedTuple):
@@ -65,7 +69,11 @@ def with_full_phases(
         options.append(_with_phases(plan, problem, gates, wishes))
         if _headroom(options[-1]) >= _HEADROOM_BITS:
             break
-    return ordered_for_remaps(max(options, key=_headroom))
+    best = max(options, key=_headroom)
+    sends_much = sweep_cost(usual[0]) >= _LEAST_MIRRORED_COST
+    if "backward" in best.phases and is_worth_keeping(plan.shape) and sends_much:
+        best = with_mirrored_sweeps(best)
+    return ordered_for_remaps(best)
 
 
 def with_largest_tiles(

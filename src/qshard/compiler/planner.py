@@ -29,7 +29,6 @@ from qshard.compiler.halving_costs import even_may_pay, half_may_pay, half_pays
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
-from qshard.compiler.marking import with_marks
 from qshard.compiler.operators.lent_stops import Lender, lender_for
 from qshard.compiler.placed_plan import PlacedPlan
 from qshard.compiler.pool import (
@@ -402,9 +401,6 @@ def grown_plan(
         whole = plan_for(problem, circuit, shape, plan.start_layout, True, rules)
         options.append(_with_screening(whole, screening, plan.phases["pool"]))
     longer = _best_of([PlacedPlan(option, 1) for option in options]).plan
-    if plan.spare_bytes is not UNSET:
-        placed = PlacedPlan(longer, 1 << plan.shape.global_bits)
-        longer = with_marks(longer, placed.placement, plan.spare_bytes)
     assert problem.hamiltonian
     return with_grid(longer, problem.hamiltonian) if screening.rounds else longer
 

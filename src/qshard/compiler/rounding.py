@@ -54,7 +54,7 @@ def as_chosen(plan: Plan, problem: Problem, choice: RoundingChoice) -> Plan:
 def allows_grid(plan: Plan) -> bool:
     """Tell whether the proof covers the plan: an energy of one fixed Hamiltonian, and no more."""
     is_more = plan.loss or plan.space or plan.evolution or plan.analysis
-    is_other = is_more or plan.relaxation or plan.rests or plan.has_marks
+    is_other = is_more or plan.relaxation or plan.rests
     return "hamiltonian" in plan.phases and bool(plan.phases["forward"].passes) and not is_other
 
 

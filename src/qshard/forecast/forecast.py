@@ -12,7 +12,7 @@ from qshard.forecast.early_zeros import early_shares
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import Memory
 from qshard.forecast.step_time import step_time
-from qshard.placement.moves import PassRange, Remap, phase_of
+from qshard.placement.moves import PassRange, Remap
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.traffic import Traffic
 from qshard.placement.walk import runs_in_a_step
@@ -32,8 +32,10 @@ class AmpleMemory(Struct, frozen=True):
 
     memory_bytes: int
     """Of one machine."""
-    bytes_sent: int
+    wire_bytes: int
     step_seconds: float
+    spare_memory_gib: float | None = None
+    """If the run must be started with this `--spare-memory-gib` for that."""
 
 
 class Forecast(Struct, frozen=True):
@@ -132,7 +134,7 @@ def forecast(
         phase, runs = plan.phases[name], runs_in_a_step(plan, placement.phases, name)
         label = "forward" if name == "forward" else "hamiltonian"
         for action in placement.in_a_step(plan)[name].counted_actions:
-            if isinstance(action, PassRange) and not action.is_forward:
+            if isinstance(action, PassRange):
                 # Until the adjoint's first pass, moves only leave the Hamiltonian's last layout.
                 label = "backward" if name == "backward" else label
                 passes[label] += action.stop - action.start
@@ -140,10 +142,9 @@ def forecast(
                     layouts.add(frozenset(action.layout[ownership.shard_bits :]))
             is_early = name == "forward" and passes[label] < len(early)
             share = runs * (early[passes[label]] if is_early else 1.0)
-            own = phase_of(action, plan, phase)
-            volumes = between_ranks.sent(action, own) * share
-            far += float((between_zones.sent(action, own) * share).sum()) if between_zones else 0
-            for each in between_machines.transmissions(action, own):
+            volumes = between_ranks.sent(action, phase) * share
+            far += float((between_zones.sent(action, phase) * share).sum()) if between_zones else 0
+            for each in between_machines.transmissions(action, phase):
                 packed += float((each.volumes * share).sum()) * each.share
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())
             exchanged[label] += float(volumes.mean()) * unevenness

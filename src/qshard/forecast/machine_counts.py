@@ -6,7 +6,9 @@ from functools import cache
 
 from msgspec.structs import replace
 
+from qshard.arithmetic.mirror import FEWEST_KEPT_BYTES
 from qshard.arithmetic.plan import Plan
+from qshard.compiler.operators.lent_stops import stated_doubles_for
 from qshard.compiler.planner import Planner
 from qshard.compiler.rounding import as_chosen
 from qshard.errors import RefusedError
@@ -15,7 +17,7 @@ from qshard.forecast.forecast import AmpleMemory, Forecast, forecast
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machines import AMPLE_BYTES, Host, granted_spare_bytes, share_for_jobs
 from qshard.forecast.memory import MACHINE_BYTES, Memory
-from qshard.forecast.spare_memory import FEWEST_MARKED_BYTES, bytes_left, marked_for, size_for
+from qshard.forecast.spare_memory import bytes_left, size_for
 from qshard.placement.placement import most_ranks, place
 from qshard.placement.spare import with_spare
 from qshard.units import COMPILING_BYTES, size
@@ -24,7 +26,7 @@ _MOST_RANKS = 1 << 13
 _LEAST_SPEED_UP = 1.05
 """If doubling the machines gains less, the search for a step time ends."""
 _REFINEMENTS = 3
-_AMPLE_TIMES = 64
+_AMPLE_TIMES, _GIB = 64, 1 << 30
 
 
 def fitting_forecast(plan: Plan, ranks: int, hardware: Hardware, steps: int | None) -> Forecast:
@@ -57,11 +59,10 @@ def forecast_within_memory(
     ranks: int,
     hardware: Hardware,
     steps: int | None,
-    with_marks: bool = True,
 ) -> tuple[Planner, Forecast]:
     """Forecast the quickest plan, or half storage where a job would take it for lack of memory.
 
-    Also return the planner of the one that was chosen. Marks change no need of memory.
+    Also return the planner of the one that was chosen.
     """
 
     def forecast_by(chosen: Planner, count: int) -> Forecast:
@@ -77,26 +78,27 @@ def forecast_within_memory(
     known, memory = cache(forecast_by), hardware.memory_bytes
     if memory and planner.may_choose_half and not fits(planner, share_for_jobs(memory)):
         planner = planner.halved if planner.halved and fits(planner.halved, memory) else planner
-    if memory:
-        hosts = _job_hosts(planned_ranks, hardware)
-        if with_marks and (plan := marked_for(planner.plan(planned_ranks), hosts)).has_marks:
-            return planner, fitting_forecast(plan, ranks, hardware, steps)
     return planner, known(planner, ranks)
 
 
 def with_ample_memory(planner: Planner, found: Forecast, ranks: int) -> Forecast:
     """Add to the forecast what all the memory that is of use would give, if that is quicker."""
-    if found.machines < 2 or found.vectors != 2 or found.disk_per_save_bytes < FEWEST_MARKED_BYTES:
+    if found.machines < 2 or found.vectors != 2 or found.disk_per_save_bytes < FEWEST_KEPT_BYTES:
         return found
     hardware = replace(found.hardware, memory_bytes=_AMPLE_TIMES * found.memory_per_machine_bytes)
-    ample = forecast_within_memory(planner, ranks, ranks, hardware, None)[1]
+    (chosen, ample), stated = forecast_within_memory(planner, ranks, ranks, hardware, None), None
+    if found.storage == "full" and chosen.plan(ranks).phases["hamiltonian"].turns_psi:
+        counting = planner.with_spare(AMPLE_BYTES)
+        lent = forecast_within_memory(counting, ranks, ranks, hardware, None)[1]
+        if lent.step_seconds * _LEAST_SPEED_UP <= ample.step_seconds:
+            doubles = stated_doubles_for(counting.plan(ranks).phases["hamiltonian"].lent_stops)
+            ample, stated = lent, math.ceil(8 * doubles / _GIB * 10) / 10
     memory_bytes = size_for(ample.memory_per_machine_bytes, ample.spare_memory_per_machine_bytes)
-    is_more = memory_bytes > (found.hardware.memory_bytes or 0)
-    if not is_more or ample.step_seconds * _LEAST_SPEED_UP > found.step_seconds:
+    is_other = stated or memory_bytes > (found.hardware.memory_bytes or 0)
+    if not is_other or ample.step_seconds * _LEAST_SPEED_UP > found.step_seconds:
         return found
-    return replace(
-        found, ample_memory=AmpleMemory(memory_bytes, ample.bytes_sent, ample.step_seconds)
-    )
+    offer = AmpleMemory(memory_bytes, ample.wire_bytes, ample.step_seconds, stated)
+    return replace(found, ample_memory=offer)
 
 
 class MachineSearch:
@@ -168,10 +170,8 @@ class MachineSearch:
         return can_hold(plan, hosts, self._hardware.cores_per_rank)
 
     def _fits(self, count: int) -> bool:
-        return bool(self.forecast(count, with_marks=False).fits)
+        return bool(self.forecast(count).fits)
 
-    def _forecast(self, count: int, with_marks: bool = True) -> Forecast:
+    def _forecast(self, count: int) -> Forecast:
         ranks, hardware = count * self._together, self._hardware
-        return forecast_within_memory(
-            self._planner, ranks, ranks, hardware, self._steps, with_marks
-        )[1]
+        return forecast_within_memory(self._planner, ranks, ranks, hardware, self._steps)[1]

@@ -113,8 +113,8 @@ class Machines(NamedTuple):
     """Lists the machines that have slots."""
     fineness: float = 1.0
     """A job that takes all of these machines is planned for so many times its ranks."""
-    spare_bytes: int | None = None
-    """If the user has stated it: what each rank has to spare, as on a machine of its own."""
+    spare_bytes: int = 0
+    """What the user has stated that each rank has to spare."""
 
     def hardware(self, ranks: int, threads: int | None) -> Hardware:
         """With the ranks spread evenly."""

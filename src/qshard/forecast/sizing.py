@@ -11,14 +11,12 @@ from msgspec.structs import replace
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
 from qshard.errors import InputError, RefusedError
-from qshard.forecast import spare_memory
 from qshard.forecast.advice import review_storage
 from qshard.forecast.machines import (
     LARGE_STATE_BYTES,
     Machines,
     fewest_as_quick,
     halvings,
-    roomiest_hosts,
 )
 from qshard.forecast.measured import speeds_at
 from qshard.forecast.memory import Memory
@@ -39,7 +37,7 @@ def plan_for_job(
 ) -> Plan:
     """Plan for the ranks that the job will get. `advise` names a gate that breaks conservation."""
     review_storage(planner, warn=advise)
-    planner = planner.with_spare((machines.spare_bytes or 0) // 8)
+    planner = planner.with_spare(machines.spare_bytes // 8)
 
     def plan_by(chosen: Planner) -> Plan:
         if refusal := _far_too_large(chosen, machines):
@@ -49,15 +47,7 @@ def plan_for_job(
             return _plan_for_any_network(chosen, machines, threads)
         return _plan_for(chosen, machines, threads, machines.most_ranks)
 
-    plan = plan_within_memory(planner, machines, threads, plan_by)
-    ranks = min(machines.most_ranks, 1 << plan.shape.global_bits)
-    if machines.spare_bytes is not None:
-        return spare_memory.marked_as_stated(plan, ranks, machines.spare_bytes)
-    if not machines.sizes or 8 * plan.shape.stored_doubles < spare_memory.FEWEST_MARKED_BYTES:
-        return plan
-    sizes = machines.sizes()
-    ranks = min(ranks, sum(own.slots for own in sizes))
-    return spare_memory.marked_for(plan, [*roomiest_hosts(sizes, ranks, threads).values()])
+    return plan_within_memory(planner, machines, threads, plan_by)
 
 
 def with_storage_of(shape: Shape, planner_for: Callable[[Storage], Planner]) -> Planner | None:

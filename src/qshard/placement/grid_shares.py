@@ -11,6 +11,8 @@ from qshard.placement.costs import UNROUNDED_SHARE, packed_share
 from qshard.placement.moves import PassRange, Remap, RoundStage
 from qshard.placement.walk import PlacedPhase
 
+_RESIDUE_BITS, _UNROUNDED_RESIDUE_BITS = 5.5, 17.0
+"""What is left of a dense psi that is reduced, in bits above its grid's step or its last digits."""
 _LENT_VECTORS = {"send": (0,), "return": (1,)}
 
 
@@ -25,7 +27,7 @@ def with_shares(plan: Plan, name: str, placed: PlacedPhase) -> PlacedPhase:
         psi = (plan.phases["forward"].roundings or ())[-1].bits[0]
     for action in placed.actions:
         if isinstance(action, Remap):
-            action = replace(action, share=_share((psi, lam)[action.first :][: action.vectors]))
+            action = replace(action, share=_share((psi, lam)[: action.vectors]))
         for index in range(action.start, action.stop) if isinstance(action, PassRange) else ():
             keeps_psi = phase.kind == "operator" and not phase.passes[index].turns_psi
             psi, lam = ends.get(index + 1, (psi * keeps_psi, 0.0))
@@ -39,6 +41,12 @@ def share_in_pass(phase: Phase, index: int, stage: RoundStage | None = None) -> 
     roundings: Iterable[Rounding] = phase.roundings or ()
     bits = next((own.bits for own in roundings if own.is_inside and own.index == index), (0.0, 0.0))
     return _share([bits[vector] for vector in vectors] or [0.0])
+
+
+def with_psi_reduced(share: float, vectors: int) -> float:
+    """Return what is left of a share if only psi's low bits travel. See `with_kept_states`."""
+    bits = _RESIDUE_BITS if share < UNROUNDED_SHARE else _UNROUNDED_RESIDUE_BITS
+    return share - max(0.0, share - packed_share(bits)) / vectors
 
 
 def _share(bits: Iterable[float]) -> float:

@@ -4,17 +4,12 @@ from collections.abc import Iterator
 from typing import ClassVar, Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
-from msgspec.structs import replace
 
-from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.costs import UNROUNDED_SHARE
 from qshard.state.layout import Layout, Parities
 
 Scope: TypeAlias = Literal["all", "home", "overflow"]
 """The shards that an action is made in. Only phases with excursions tell the last two apart."""
-Role: TypeAlias = Literal["own", "redone", "replayed", "journalled", "lam"]
-"""How passes run in an adjoint sweep with marks. The forward sweep's are *redone* on psi, or
-*replayed* with no exchange. Its own may leave psi alone: direct ones with journals, and others."""
 
 
 class Remap(Struct, frozen=True, tag=True):
@@ -26,8 +21,6 @@ class Remap(Struct, frozen=True, tag=True):
     reached: Parities = ()
     """On the bits before the remap. The vectors are zero elsewhere."""
     scope: Scope = "all"
-    first: int = 0
-    """The vectors begin with this one: 0 is psi, and 1 is lam."""
     share: float = UNROUNDED_SHARE
     """What TCP is forecast to carry of their bytes."""
 
@@ -54,7 +47,6 @@ class Shuffle(Struct, frozen=True, tag=True):
     is_spread_after: bool = False
     """Labelled rows are spread for a remap of columns. See `SectorFormat`."""
     scope: Scope = "all"
-    first: int = 0
 
 
 class Loan(NamedTuple):
@@ -73,6 +65,14 @@ class Loan(NamedTuple):
         return 0 if self.displaces_psi else 16 * self.doubles * self.pairs
 
 
+class KeptName(NamedTuple):
+    """A copy or a journal, by the pass before which or in which psi is restored from it."""
+
+    phase: str
+    before: int
+    is_journal: bool = False
+
+
 class PassRange(Struct, frozen=True, tag=True):
     """The phase's passes from `start` up to `stop`, beginning in `layout`."""
 
@@ -82,75 +82,32 @@ class PassRange(Struct, frozen=True, tag=True):
     scope: Scope = "all"
     loan: Loan | None = None
     """For a pass that lends psi."""
-    role: Role = "own"
-
-    @property
-    def is_forward(self) -> bool:
-        """Whether its passes are the forward sweep's, though it stands in the adjoint."""
-        return self.role in ("redone", "replayed")
-
-
-class KeptItems(Struct, frozen=True):
-    """What a rank keeps of the forward sweep at one time, by positions in that sweep."""
-
-    copies: tuple[int, ...] = ()
-    journals: tuple[int, ...] = ()
-    doubles: int = 0
-    """About so many on the fullest rank."""
+    journals: tuple[tuple[int, KeptName], ...] = ()
+    """The phase's direct passes that write or read one, each with its name."""
 
 
 class Upkeep(Struct, frozen=True, tag=True):
-    """What a rank does to psi by itself, for the marks of an adjoint sweep."""
+    """A trip through psi for one of the copies that a rank keeps."""
 
+    name: KeptName
+    layout: Layout
+    reached: Parities
+    """On the axes. psi is zero elsewhere."""
+    order: Layout
+    """The layout in which the copy is made."""
     scope: ClassVar[Scope] = "all"
 
 
-class Lay(Upkeep, frozen=True):
-    """Begin to keep these items in place of any others. A journey also `restarts` psi."""
-
-    items: KeptItems
-    restarts: bool = False
-
-
 class Keep(Upkeep, frozen=True):
-    """Copy psi, which is zero outside `reached`."""
-
-    position: int
-    layout: Layout
-    reached: Parities = ()
+    """Make the copy."""
 
 
-class Recall(Upkeep, frozen=True):
-    """Make psi what it was at this position. In `expansions`, that has a copy."""
-
-    position: int
-    layout: Layout
-    reached: Parities = ()
+class Reduce(Upkeep, frozen=True):
+    """Leave only the low bits of psi, for the moves that follow."""
 
 
-class Project(Upkeep, frozen=True):
-    """Add psi's projections to the position's sums: forwards, and negated where it is discarded."""
-
-    position: int
-    layout: Layout
-    sign: int
-
-
-class Regain(Upkeep, frozen=True):
-    """If a rank has moved since the items were kept, make a journey that keeps them again."""
-
-    items: KeptItems
-
-
-class CheckRedone(Upkeep, frozen=True):
-    """Compare the checksum of a psi that was computed again, and will not be undone."""
-
-
-class RowShuffle(Upkeep, frozen=True):
-    """Permute the local rows of a sector's psi."""
-
-    before: Layout
-    after: Layout
+class Restore(Upkeep, frozen=True):
+    """Give psi its high bits again, from the copy."""
 
 
 RoundStage: TypeAlias = Literal["open", "lend", "send", "compute", "return", "take back"]
@@ -173,15 +130,7 @@ class LentRound(Struct, frozen=True, tag=True):
     scope: Scope = "all"
 
 
-AnyUpkeep: TypeAlias = Lay | Keep | Recall | Project | Regain | CheckRedone | RowShuffle
-Action: TypeAlias = Remap | SpinSwap | Shuffle | PassRange | LentRound | AnyUpkeep
-
-
-def phase_of(action: Action, plan: Plan, phase: Phase) -> Phase:
-    """Return the phase as an action of it sees it: whose passes it runs, on how many vectors."""
-    if not isinstance(action, PassRange) or action.role == "own":
-        return phase
-    return plan.phases["forward"] if action.is_forward else replace(phase, vectors=1)
+Action: TypeAlias = Remap | SpinSwap | Shuffle | PassRange | LentRound | Keep | Reduce | Restore
 
 
 def moves_between(layout: Layout, target: Layout, shard_bits: int) -> Iterator[Remap | Shuffle]:

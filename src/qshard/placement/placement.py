@@ -4,13 +4,13 @@ A placement only moves bytes. It is made again whenever the rank count changes.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import accumulate
+from itertools import accumulate, takewhile
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from qshard.arithmetic.marks import counterparts
+from qshard.arithmetic.mirror import counterparts, may_keep_states
 from qshard.arithmetic.plan import Plan
 from qshard.placement.costs import PLANNED, Costs, Rates
 from qshard.placement.dealing import (
@@ -26,7 +26,7 @@ from qshard.placement.excursions import allows_excursions, with_excursions
 from qshard.placement.grid_shares import with_shares
 from qshard.placement.lending.rounds import least_loan
 from qshard.placement.loads import in_turns
-from qshard.placement.moves import PassRange, Remap, Scope, Shuffle, phase_of
+from qshard.placement.moves import KeptName, PassRange, Remap, Scope, Shuffle
 from qshard.placement.passes.row import single_passes
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
@@ -66,6 +66,9 @@ class Placement(Struct, frozen=True):
     """It was chosen by these, and all ranks split and order their exchanges by them."""
     spare_bytes: int = 0
     """The most that a rank holds beyond its need. See `with_spare`."""
+    ranks_per_machine: int = 1
+    kept: tuple[KeptName, ...] = ()
+    """The copies and journals that ranks keep. See `with_kept_states`."""
 
     def in_a_step(self, plan: Plan) -> dict[str, PlacedPhase]:
         """Return the `phases`, without the Hamiltonian's passes that a step leaves out."""
@@ -115,7 +118,11 @@ def placements(
     them all, they are placed as they were planned, and send what `plan` says by default.
     """
     return [
-        replace(placement, costs=costs if ranks_per_machine < ownership.ranks else PLANNED)
+        replace(
+            placement,
+            costs=costs if ranks_per_machine < ownership.ranks else PLANNED,
+            ranks_per_machine=ranks_per_machine,
+        )
         for ownership in owned
         for placement in _placements(plan, ownership, ranks_per_machine)
     ]
@@ -272,7 +279,7 @@ def _estimate(
     on_excursions = 0.0
     for name, placed in phases.items():
         for action in placed.counted_actions:
-            volumes = traffic.sent(action, phase_of(action, plan, plan.phases[name]))
+            volumes = traffic.sent(action, plan.phases[name])
             busiest, mean = busiest + float(volumes.max()), mean + float(volumes.mean())
             if isinstance(action, Remap) and action.scope == "overflow":
                 on_excursions += float(volumes.max() + volumes.mean()) / 2
@@ -285,14 +292,20 @@ def _estimate(
     return float(f"{total:.6g}"), float(f"{mean * doubles:.6g}")
 
 
-def _allows_excursions(plan: Plan, name: str) -> bool:
-    """Sweeps with marks have none, since psi is kept and recalled in one layout for all shards."""
-    is_marked = plan.has_marks and name in ("forward", "backward")
-    return not is_marked and allows_excursions(plan.phases[name])
+def _guides(
+    plan: Plan, phases: dict[str, PlacedPhase], name: str, start: Layout
+) -> list[Layout | None]:
+    """List for each pass of a phase a layout in which ranks have held the same state before.
 
-
-def _guides(plan: Plan, phases: dict[str, PlacedPhase]) -> list[Layout | None]:
-    """List for each pass of the adjoint the layout in which the forward sweep applied its gates."""
+    That is the forward sweep's for the adjoint, and the `start` for the end of a sector's tour.
+    """
+    if name == "hamiltonian" and plan.shape.sector:
+        home, passes = plan.phases["forward"].passes[-1], plan.phases[name].passes
+        last_stop = takewhile(lambda own: not home.global_axes & ~own.global_axes, passes[::-1])
+        count = sum(1 for own in last_stop if own.transposed == home.transposed)
+        return [None] * (len(passes) - count) + [start] * count
+    if name != "backward":
+        return []
     forward, adjoint = plan.phases["forward"], plan.phases["backward"]
     runs = (action for action in phases["forward"].actions if isinstance(action, PassRange))
     layouts = [one.layout for run in runs for one in single_passes(run, forward)]
@@ -323,7 +336,7 @@ def _place(
         layout = phases[branch_point].layout_after if branch_point else start_layout
         passes = [each for name in chain for each in plan.phases[name].passes]
         walked = ownership
-        if leader == "home" and all(_allows_excursions(plan, name) for name in chain):
+        if leader == "home" and all(allows_excursions(plan.phases[name]) for name in chain):
             walked = ownership.of_home_groups
         walked_bits = inner_bits - (walked.shard_bits - ownership.shard_bits)
         walk = (
@@ -337,7 +350,8 @@ def _place(
             start_layout = walk.layout
         for name in chain:
             phase, before = plan.phases[name], walk.layout
-            placed = walk.through(phase, _guides(plan, phases) if phase.marks else ())
+            is_guided = leader == "all" and may_keep_states(plan)
+            placed = walk.through(phase, _guides(plan, phases, name, before) if is_guided else ())
             phases[name] = with_shares(plan, name, placed)
             if phase.lent_stops:  # Its pass takes the shards wherever they are.
                 *before_it, run = phases[name].actions
@@ -346,7 +360,7 @@ def _place(
                 continue
             if walked is not ownership:
                 phases[name] = with_excursions(phase, phases[name], plan.shape, ownership)
-            elif leader == "overflow" and _allows_excursions(plan, name):
+            elif leader == "overflow" and allows_excursions(phase):
                 phases[name] = with_detours(phase, phases[name], before, ownership)
     assert start_layout is not None
     moves = (each for placed in phases.values() for each in placed.actions)

@@ -3,28 +3,24 @@
 A placement runs without any, and gives the same bits with any amount.
 """
 
-import math
 from collections.abc import Callable
 from typing import TypeAlias
 
 from qshard.arithmetic.plan import Plan
+from qshard.placement.keeping import with_kept_states
 from qshard.placement.lending.buffers import with_larger_loan
 from qshard.placement.placement import Placement
-from qshard.placement.recalls import ForwardSweep, with_recalls
 
 Use: TypeAlias = Callable[[Plan, Placement, int], Placement]
 """Spends up to so many bytes of each rank, and adds them to the placement's `spare_bytes`."""
 
-_USES: tuple[Use, ...] = (with_larger_loan, with_recalls)
+_USES: tuple[Use, ...] = (with_larger_loan, with_kept_states)
 """Each is offered what the earlier ones have left."""
 _AMPLE_BYTES = 1 << 62
 
 
 def with_spare(plan: Plan, placement: Placement, spare_bytes: int) -> Placement:
-    """Return the placement that takes up to `spare_bytes` more on each rank. It had none.
-
-    A plan with marks needs this call even if there is no spare memory.
-    """
+    """Return the placement that takes up to `spare_bytes` more on each rank. It had none."""
     assert not placement.spare_bytes
     for use in _USES:
         placement = use(plan, placement, max(0, spare_bytes - placement.spare_bytes))
@@ -34,12 +30,3 @@ def with_spare(plan: Plan, placement: Placement, spare_bytes: int) -> Placement:
 def useful_spare_bytes(plan: Plan, placement: Placement) -> int:
     """Return the most spare memory that a rank of this placement would take."""
     return with_spare(plan, placement, _AMPLE_BYTES).spare_bytes
-
-
-def least_spare_bytes(plan: Plan, placement: Placement) -> int:
-    """Return what a rank keeps for the plan's marks with the memory that they were chosen for."""
-    if not plan.has_marks:
-        return 0
-    groups = ForwardSweep(plan, placement).groups(math.inf)
-    taken = with_spare(plan, placement, plan.spare_bytes or _AMPLE_BYTES).spare_bytes
-    return min(taken, 8 * sum(group.doubles for group in groups))

@@ -13,25 +13,23 @@ from qshard.arrays import Floats
 from qshard.placement.costs import Rates, WorkCounts
 from qshard.placement.moves import (
     Action,
-    Keep,
-    Lay,
     LentRound,
     PassRange,
-    Regain,
     Remap,
     Scope,
     SpinSwap,
     Upkeep,
-    phase_of,
 )
 from qshard.placement.passes.lent import stage_work
-from qshard.placement.passes.row import Holdings, sites_of
+from qshard.placement.passes.row import Holdings, single_passes, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.walk import PlacedPhase, runs_in_a_step
-from qshard.state.layout import Parities
+from qshard.state.layout import Parities, conditions_at
 from qshard.state.ownership import Ownership
 
+MOVES_TO_KEEP = 4.0
+"""For a double of psi: to keep it, to reduce it and to restore it."""
 _PLAIN_TRIPS = {1: 4, 2: 5}
 """To clear, digest and check one or two vectors."""
 _SEARCH_TRIPS = 5
@@ -52,9 +50,7 @@ class Workload:
     def nanoseconds_of(self, phases: Mapping[str, PlacedPhase]) -> float:
         """For these phases, on one core for each rank."""
         return math.fsum(
-            self._longest(
-                self.of_action(action, phase_of(action, self.plan, self.plan.phases[name]))
-            )
+            self._longest(self.of_action(action, self.plan.phases[name]))
             for name, placed in phases.items()
             for action in placed.counted_actions
         )
@@ -76,7 +72,7 @@ class Workload:
             part = "hamiltonian" if name in ("basis", "singles") else name
             runs = runs_in_a_step(self.plan, phases, name)
             for action in phases[name].counted_actions:
-                once = self.of_action(action, phase_of(action, self.plan, self.plan.phases[name]))
+                once = self.of_action(action, self.plan.phases[name])
                 work = [(kind, runs * counts) for kind, counts in once]
                 yield "exchange" if isinstance(action, Remap) else part, work
 
@@ -88,13 +84,9 @@ class Workload:
     def of_action(self, action: Action, phase: Phase) -> WorkCounts:
         if isinstance(action, LentRound):
             return list(stage_work(action, phase, self.holdings))
-        if isinstance(action, Keep):
-            return [("moves", self.doubles_in("all", action.reached))]
         if isinstance(action, Upkeep):
-            is_idle = isinstance(action, Regain) or (
-                isinstance(action, Lay) and not action.restarts
-            )
-            return [("moves", self._doubles * (not is_idle))]
+            reached = conditions_at(action.reached, action.layout)
+            return [("moves", MOVES_TO_KEEP / 3 * self.doubles_in("all", reached))]
         if isinstance(action, SpinSwap):
             doubles = action.vectors * self._doubles
             return [("sector shuffles", doubles), ("sector remaps", doubles)]
@@ -104,7 +96,7 @@ class Workload:
             return [(sector_kind if self._sector else "moves", doubles)]
         sites = sites_of(action, phase, self.holdings)
         work = [counts for each, site in sites for counts in row_of(each).work(each, site)]
-        work += self._of_roundings(action, phase)
+        work += *self._of_roundings(action, phase), *self._of_journals(action, phase)
         if action.scope == "all":
             return work
         shares = self._doubles_in[action.scope] / self._doubles
@@ -115,6 +107,12 @@ class Workload:
             if run.start <= own.index < run.stop:
                 share = min(own.doubles / self.plan.shape.stored_doubles, 1.0)
                 yield "moves", len(own.vectors) * share * self._doubles
+
+    def _of_journals(self, run: PassRange, phase: Phase) -> WorkCounts:
+        for one in single_passes(run, phase) if run.journals else ():
+            for half in phase.passes[one.start].halves * (one.start in dict(run.journals)):
+                doubles = self.holdings.reached(conditions_at(half, one.layout))
+                yield "moves", MOVES_TO_KEEP / 2 * doubles
 
     def doubles_in(self, scope: Scope, reached: Parities) -> Floats:
         """Count each rank's doubles of one vector that are in the scope and may not be zero."""

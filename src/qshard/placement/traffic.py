@@ -6,7 +6,7 @@ import numpy as np
 
 from qshard.arithmetic.plan import Phase
 from qshard.arrays import Floats
-from qshard.placement.grid_shares import share_in_pass
+from qshard.placement.grid_shares import share_in_pass, with_psi_reduced
 from qshard.placement.moves import Action, LentRound, PassRange, Remap, SpinSwap
 from qshard.placement.passes.lent import stage_sent
 from qshard.placement.passes.row import Holdings, sites_of
@@ -39,13 +39,14 @@ class Traffic:
         elif isinstance(action, LentRound) and action.stage in ("send", "compute", "return"):
             sent = stage_sent(action, phase, self._holdings, self._routes)
             yield sent._replace(share=share_in_pass(phase, action.run.start, action.stage))
-        elif isinstance(action, PassRange) and action.role != "replayed":
+        elif isinstance(action, PassRange):
             sites = sites_of(action, phase, self._holdings)
             for index, (each, site) in enumerate(sites, action.start):
                 for sent in row_of(each).sent(each, site, self._routes):
                     # A gate's row knows which half it sends, and so counts the zeros itself.
                     reached = each.reached if phase.kind == "operator" else ()
                     shares = self._holdings.sent_shares(conditions_at(reached, site.layout))
-                    yield sent._replace(
-                        volumes=sent.volumes * shares, share=share_in_pass(phase, index)
-                    )
+                    share = share_in_pass(phase, index)
+                    if phase.kind == "adjoint" and index in dict(action.journals):
+                        share = with_psi_reduced(share, phase.vectors)
+                    yield sent._replace(volumes=sent.volumes * shares, share=share)

@@ -6,16 +6,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from qshard.arithmetic.marks import Mark
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.global_sets import Top, choose_global_sets
 from qshard.placement.moves import (
     Action,
     PassRange,
-    Project,
-    Recall,
     Remap,
-    Role,
     Shuffle,
     moves_between,
     remaps_to,
@@ -42,7 +38,7 @@ class PlacedPhase(Struct, frozen=True):
     """If there are any, home groups take the `actions` as whole shards. Overflow shards take only
     the remaps, and for the other actions from each of these indices on they have their own."""
     expansions: dict[int, tuple[Action, ...]] = {}
-    """With marks, what runs in place of the actions at these indices. See `with_recalls`."""
+    """What runs in place of the actions at these indices. See `with_kept_states`."""
 
     @property
     def counted_actions(self) -> tuple[Action, ...]:
@@ -92,49 +88,27 @@ class LayoutWalk:
         self._guide: Layout | None = None
         """The layout in which the forward sweep applied the gates that are undone next."""
         self._is_following = False
-        """Whether it takes the guide's global axes, as it must from the first mark on."""
+        """Whether it takes the guide's global axes, so that ranks get back what they have kept."""
 
     def through(self, phase: Phase, guides: Sequence[Layout | None] = ()) -> PlacedPhase:
-        """Place a phase. An adjoint sweep with marks needs `guides`, one for each pass."""
+        """Place a phase. It follows any `guides`, one for each pass, from where that is free."""
         actions: list[Action] = []
         stops, first_layout = set(phase.stops), self.layout
-        marks = {mark.index: mark for mark in phase.marks or ()}
-        role: Role = "own"
         for index, each in enumerate(phase.passes):
             self._guide = guides[index] if guides else None
-            if mark := marks.get(index):
-                actions += self._moves_to_mark(mark, each, has_psi=role == "own")
-                role = "journalled" if mark.is_direct else "own"
-            elif role == "own":
-                actions += self._early_shuffle(phase, index)
-                actions += self._moves_before(each, phase.vectors_before(index))
-            else:
-                role = "lam"
+            actions += self._early_shuffle(phase, index)
+            actions += self._moves_before(each, phase.vectors_before(index))
             last = actions[-1] if actions and index not in stops else None
-            if isinstance(last, PassRange) and last.role == role:
+            if isinstance(last, PassRange):
                 actions[-1] = replace(last, stop=index + 1)
             else:
-                actions.append(PassRange(index, index + 1, self.layout, role=role))
+                actions.append(PassRange(index, index + 1, self.layout))
             self.layout = each.layout_after(self.layout)
             self._passes_done += 1
         if phase.repeats:
             actions += self._moves_back(first_layout, phase.vectors)
             self.layout = first_layout
         return PlacedPhase(tuple(actions), self.layout)
-
-    def _moves_to_mark(self, mark: Mark, each: Pass, has_psi: bool) -> Iterator[Action]:
-        """Take lam alone to the forward sweep's global axes, where psi joins it."""
-        assert self._guide
-        if has_psi:
-            yield Project(mark.position + mark.is_direct, self.layout, -1)
-        self._is_following, fits = True, not each.tile & mask_of(self._guide[self._shard_bits :])
-        anywhere = Pass(tile=0, transposed=each.transposed, reached=each.reached)
-        for move in self._moves_before(each if fits else anywhere, 1):
-            yield replace(move, first=1)
-        if not mark.is_direct:
-            yield Recall(mark.position, self.layout)
-        if not fits:
-            yield from self._moves_before(each, 2)
 
     def _tops_before(self, each: Pass) -> list[Top]:
         """List the global axes to go through. Begin to follow the guide where that is free."""

@@ -189,7 +189,6 @@ def gradient_from_lam(
     length = math.sqrt(abs(square))  # If late terms cancel the rest, it is noise of either sign.
     expect(plan, "its distance from the initial state after the adjoint", math.sqrt(psi_error), 0.0)
     discrepancies = (
-        *state.keeper.check_discarded(),
         *checks.square("the adjoint", square_after, square, early_square),
         *checks.overlap(returned, expectation, length, work.steps.error),
         *checks.sum(held, added, length),

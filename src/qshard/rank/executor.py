@@ -12,7 +12,6 @@ from qshard.exchange.shuffle import shuffle
 from qshard.faults import fault_context, memory_fault_point
 from qshard.placement.moves import Action, LentRound, PassRange, Remap, Scope, Shuffle, Upkeep
 from qshard.placement.schedule.tasks import ComputeSlice, Instruction, SendPiece, Wait, WorkSchedule
-from qshard.placement.walk import PlacedPhase
 from qshard.rank.background import BackgroundPasses
 from qshard.state.slices import EVERYTHING, WHOLE, Piece, Slice
 from qshard.sweeps.chain import Chain
@@ -37,9 +36,8 @@ class Executor:
     def run(self, schedule: WorkSchedule[Action], phase: str) -> None:
         """Run a schedule of the phase's actions. All ranks must do so alike."""
         state, actions, finished = self.state, schedule.actions, list[Action]()
-        for number, stretch in enumerate(schedule.stretches):
-            if number or schedule.may_pause_first:
-                state.replay.pause_point(phase)
+        for stretch in schedule.stretches:
+            state.replay.pause_point(phase)
             state.replay.result_of(None, self._carry_out, stretch, actions, phase, finished)
         for action in (action for action in actions if action.scope != "overflow"):
             match action:
@@ -47,13 +45,8 @@ class Executor:
                     state.layout = action.layout_after(state.layout)
                 case Shuffle():
                     state.layout = action.after
-                case PassRange(role="own"):
+                case PassRange():
                     state.layout = state.program.layouts_after[phase][action.stop - 1]
-
-    def interject(self, actions: Sequence[Action], phase: str) -> None:
-        """Run further actions between two instructions, once all sends have arrived."""
-        self.settle()
-        self.run(self.state.scheduler.schedule(phase, PlacedPhase(tuple(actions), ())), phase)
 
     def settle(self, last: int | None = None) -> None:
         """Wait until all sends have arrived, or those up to the number `last`.
@@ -104,9 +97,8 @@ class Executor:
         if isinstance(action, LentRound):
             return self._start_round(action, phase)
         if isinstance(action, PassRange):
-            work_for = partial(state.keeper.workspace, action, phase)
-            sweep = state.sweeps["forward" if action.is_forward else phase]
-            return self._background.start(sweep, work_for, action, piece)
+            work_for = partial(state.keeper.workspace, action)
+            return self._background.start(state.sweeps[phase], work_for, action, piece)
         assert isinstance(action, Remap)
         return self._start_remap(action, phase, piece, is_middle, may_block=False)
 
@@ -159,12 +151,11 @@ class Executor:
                     state.timeline.mark(last / count)
             case PassRange(start, stop, scope=scope):
                 with state.timeline.computing(phase, action, part):
-                    own = "forward" if action.is_forward else phase
-                    for first, end, work in state.keeper.stretches(action, phase):
-                        self._run_passes(own, first, end, part, scope, work)
+                    for first, end, work in state.keeper.stretches(action):
+                        self._run_passes(phase, first, end, part, scope, work)
 
     def _moved(self, move: Remap | Shuffle) -> list[Floats]:
-        return self._vectors(move.scope)[move.first :][: move.vectors]
+        return self._vectors(move.scope)[: move.vectors]
 
     def _run_passes(
         self,
@@ -208,7 +199,7 @@ class Executor:
 
     def _offer_to_faults(self, action: Action, phase: str) -> None:
         """Let a test damage the vectors, once passes are done and nothing is on the wire."""
-        if isinstance(action, PassRange) and action.scope != "overflow" and action.role == "own":
+        if isinstance(action, PassRange) and action.scope != "overflow":
             with_data = self.state.program.plan.phases[phase].vectors_before(action.stop)
             padding = self.state.ownership.format.padded(0)
             for name, vector in zip(("psi", "lam")[:with_data], self._vectors("all"), strict=False):

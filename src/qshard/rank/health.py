@@ -9,6 +9,7 @@ Rounding then gives the same bits again, and damage does not.
 
 import math
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
@@ -44,6 +45,14 @@ class Discrepancy(NamedTuple):
         )
 
 
+class MissedError(CorruptionError):
+    """A value was restored wrongly from a kept state: by damage, or by too small a modulus."""
+
+    def __init__(self, hashes: int, widen: Callable[[], None]) -> None:
+        super().__init__("the state is damaged: it is too far from the state that was kept")
+        self.hashes, self.widen = hashes, widen
+
+
 class _Checked(Protocol):
     @property
     def discrepancies(self) -> tuple[Discrepancy, ...]: ...
@@ -77,12 +86,32 @@ def expect(
 
 def confirmed(measure: Callable[[], Checked], prepare_again: Callable[[], None]) -> Checked:
     """What `measure` gives, if it has no discrepancies or gives the same ones a second time."""
+    measure = partial(_despite_misses, measure, prepare_again)
     result = measure()
     if result.discrepancies:
         prepare_again()
         if measure().discrepancies != result.discrepancies:
             result.discrepancies[0].report_damage()
     return result
+
+
+def _despite_misses(measure: Callable[[], Checked], prepare_again: Callable[[], None]) -> Checked:
+    """Measure with wider moduli after a miss that comes twice alike. Any other was damage."""
+    unexplained = None
+    while True:
+        try:
+            result = measure()
+        except MissedError as miss:
+            if unexplained and miss.hashes != unexplained.hashes:
+                raise CorruptionError(str(miss)) from None
+            if unexplained:
+                miss.widen()
+            unexplained = None if unexplained else miss
+            prepare_again()
+            continue
+        if unexplained:
+            raise CorruptionError(str(unexplained))
+        return result
 
 
 class HamiltonianChecks:

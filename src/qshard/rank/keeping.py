@@ -1,182 +1,174 @@
-"""Keeps states of the forward sweep for the adjoint's marks, and carries out their `Upkeep`."""
+"""Keeps states of the forward sweep, by which later exchanges send only the low bits of psi.
 
+See docs/internals/kept-states.md.
+"""
+
+import math
 from collections.abc import Iterator
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
 import numpy as np
 
-from qshard.arrays import Ints
-from qshard.faults import fault_point, memory_fault_point
-from qshard.kernels.sector.direct.halves import add_atomically
-from qshard.kernels.state.projection import PROJECTION_UNIT, PROJECTIONS, project_grid
-from qshard.kernels.state.sums import clear
+from qshard.arrays import Floats
+from qshard.faults import memory_fault_point
+from qshard.kernels.state.residues import KEEP, REDUCE, RESTORE
 from qshard.numerics.seals import sealed_cache
-from qshard.placement.moves import (
-    CheckRedone,
-    Keep,
-    KeptItems,
-    Lay,
-    PassRange,
-    Project,
-    Recall,
-    Regain,
-    RowShuffle,
-    Upkeep,
-)
-from qshard.placement.recalls import ForwardSweep
-from qshard.rank.health import Discrepancy, expect, tolerance_of
-from qshard.rank.row_order import reorder_rows
+from qshard.placement.keeping import least_modulus
+from qshard.placement.moves import Keep, KeptName, PassRange, Reduce, Upkeep
+from qshard.rank.health import MissedError
 from qshard.state.layout import Layout, Parities
 from qshard.state.ownership import Ownership
+from qshard.state.shard_format import Grid
 from qshard.state.slices import Slice
-from qshard.sweeps.kept import JournalMode, JournalUse, KeptValues, RowTable
-from qshard.sweeps.regions import condition_keys
+from qshard.sweeps.kept import Journal, KeptRows, KeptValues, Places
+from qshard.sweeps.regions import slice_of
 from qshard.sweeps.workspace import Workspace
 
 if TYPE_CHECKING:
     from qshard.rank.state import LocalState
 
-_STRICTNESS = 0.05
+_FIRST_EXPONENT, _LAST_EXPONENT, _LEAST_EXPONENT = -46, -32, -100
+"""Of a modulus: until distances have been measured, and beyond which it saves too little."""
+_MARGIN_BITS = 3
+"""A modulus is so far above the largest distance of the last evaluation."""
+_FALLING_BITS, _WIDENING_BITS = 1, 5
+_LARGEST_VALUES = 256
+"""Times the root mean square. At most one value in its square is larger."""
 
 
 class Keeper:
     """A rank's copies and journals. None of them goes with a handover or into a saved position."""
 
     def __init__(self, state: "LocalState") -> None:
-        self.is_lost = False
-        """Whether some rank lacks its own. All ranks agree on that after each pause."""
-        self._state, self._items = state, KeptItems()
-        self._kept: dict[tuple[str, int], KeptValues] = {}
-        """By kind and position. Those of earlier items stay, for their pages, while they fit."""
+        self._state, (plan, placement) = state, (state.program.plan, state.program.placement)
+        largest = _LARGEST_VALUES / math.sqrt(plan.shape.stored_doubles)
+        self._kept = {
+            name: KeptValues(np.zeros(1, np.int64), largest, 2.0**_FIRST_EXPONENT)
+            for name in placement.kept
+        }
+        self._exponents = np.full(len(self._kept), _FIRST_EXPONENT, np.int8)
+        """Of the least moduli that this rank has seen to be enough."""
+        self._measured = set[KeptName]()
+        self._angles: Floats | None = None
+        """Those at which the values were kept, unless some rank lacks its own."""
+
+    def lose(self) -> None:
+        """Note that this rank goes on with another's request."""
+        self._angles = None
+
+    def begin(self, phase: str, is_whole: bool) -> None:
+        """Prepare for a phase, or a part of it. All ranks must call this."""
+        work = self._state.work
+        if phase == "forward":
+            has_use = is_whole and work.lam is not None
+            self._angles = work.angles if has_use else None
+        elif names := [name for name in self._kept if name.phase == phase]:
+            self.agree()
+            for name, exponent in zip(self._kept, self._exponents.tolist(), strict=True):
+                if name in names:
+                    least = least_modulus(self._state.program.plan, name, work.steps)
+                    self._kept[name].modulus = max(least, math.ldexp(1.0, exponent))
+
+    def agree(self) -> None:
+        """Take the largest moduli of all ranks, and use nothing if one lacks what it kept."""
+        if not self._kept:
+            return
+        own = np.append(self._exponents, not self._is_in_use).astype(np.int8).tobytes()
+        every = np.frombuffer(b"".join(self._state.mesh.all_gather(own)), np.int8)
+        agreed = every.reshape(-1, len(own)).max(axis=0)
+        self._exponents = agreed[:-1].copy()
+        if agreed[-1] or self._exponents.max() > _LAST_EXPONENT:
+            self.lose()
+
+    def end(self, phase: str) -> None:
+        """Raise `MissedError` if a value was restored wrongly. All ranks must call this."""
+        if not any(name.phase == phase for name in self._kept):
+            return
+        state = self._state
+        missed = int(state.mesh.all_reduce(state.work.restored)[0])
+        for number, (name, kept) in enumerate(self._kept.items()):
+            if kept.farthest and not missed:
+                self._exponents[number] = self._next_exponent(number, name)
+            kept.farthest = 0.0
+        if missed:
+            state.forget_copies()
+            raise MissedError(missed, self._widen)
 
     def carry_out(self, upkeep: Upkeep, part: Slice) -> None:
-        """Do a slice of one action. All ranks must do so alike."""
-        state, work, layout = self._state, self._state.work, self._state.layout
-        match upkeep:
-            case _ if work.lam is None:  # No adjoint sweep will follow.
-                self._items = KeptItems()
-            case Lay(items, restarts):
-                self._lay(items)
-                if restarts:
-                    state.reset()
-                else:
-                    work.partings[:] = 0
-            case Keep() if not self.is_lost:
-                copy = self._kept["copy", upkeep.position]
-                self._move(upkeep, part, True, copy.checksum)
-            case Recall():
-                self._recall(upkeep, part)
-            case Project():
-                self._project(upkeep, part)
-            case RowShuffle(before, after):
-                reorder_rows(state, [work.psi], before, after)
-            case CheckRedone():
-                work.note_copy(work.psi, 1)
-                add_atomically(work.copies, -work.checksum)
-            case Regain(items) if self.is_lost:
-                fault_point("keeper.regain")
-                journey = ForwardSweep(state.program.plan, state.program.placement).journey(items)
-                state.executor.interject([*journey, CheckRedone()], "backward")
-        state.layout = layout  # It is that of the phase's start, as a successor will have it.
-
-    def workspace(self, run: PassRange, phase: str, index: int) -> Workspace:
-        """Return the workspace for one of the run's passes, which says what it may use."""
-        work, plan = self._state.work, self._state.program.plan
-        if phase == "forward" or run.is_forward:
-            if self.is_lost or index not in self._items.journals:
-                return replace(work, lam=None) if run.is_forward else work
-            mode: JournalMode = "replay" if run.role == "replayed" else "record"
-            position = index
-        elif (position := plan.phases[phase].direct_marks.get(index, -1)) >= 0:
-            mode = "undo"
-        else:
-            return replace(work, has_psi=False) if run.role == "lam" else work
-        has_journal = mode != "undo" or run.role == "journalled"
-        journal = self._kept["journal", position] if has_journal else None
-        reached = plan.phases["forward"].passes[position].reached
-        return replace(work, journal=JournalUse(mode, journal, reached))
-
-    def stretches(self, run: PassRange, phase: str) -> Iterator[tuple[int, int, Workspace]]:
-        """Yield the run in parts whose passes share a workspace, each with its bounds."""
-        plan, start = self._state.program.plan, run.start
-        passes = plan.phases["forward" if run.is_forward else phase].passes
-        for stop in range(start + 1, run.stop + 1) if plan.has_marks else [run.stop]:
-            if stop == run.stop or passes[stop].exchanged_axes or passes[stop - 1].exchanged_axes:
-                yield start, stop, self.workspace(run, phase, start)
-                start = stop
-
-    def check_discarded(self) -> tuple[Discrepancy, ...]:
-        """Compare each psi that the adjoint has discarded with the forward sweep's, by projections.
-
-        Undone gates spread damage, and a projection then sees only a random part of it. So what
-        exceeds a twentieth of the usual tolerance must come again in a second evaluation.
-        """
-        state, plan = self._state, self._state.program.plan
-        if not plan.has_marks:
-            return ()
-        change = PROJECTION_UNIT * np.abs(state.mesh.all_reduce(state.work.partings) * 1.0).max()
-        what = "the projection of psi, less that of the forward sweep,"
-        return expect(plan, what, float(change), 0.0, _STRICTNESS, tolerance_of(plan))
-
-    def _lay(self, items: KeptItems) -> None:
-        self._items, self.is_lost = items, False
-        wanted = [("copy", at) for at in items.copies] + [("journal", at) for at in items.journals]
-        room = self._state.program.placement.spare_bytes - 8 * items.doubles
-        for key in [key for key in self._kept if key not in wanted]:
-            size = sum(array.nbytes for array in self._kept[key].arrays.values())
-            if size > room:
-                del self._kept[key]
-            else:
-                room -= size
-        for key in wanted:
-            self._kept.setdefault(key, KeptValues()).checksum[:] = 0
-
-    def _recall(self, recall: Recall, part: Slice) -> None:
-        work, copy = self._state.work, self._kept["copy", recall.position]
-        for values in filter(len, copy.arrays.values()):
+        """Do a slice of one action."""
+        if not self._is_in_use:
+            return
+        state, kept = self._state, self._values(upkeep.name)
+        mode = (
+            KEEP if isinstance(upkeep, Keep) else REDUCE if isinstance(upkeep, Reduce) else RESTORE
+        )
+        for values in filter(len, kept.arrays.values()) if mode == RESTORE else ():
             memory_fault_point("memory.kept", values)
-        if recall.reached or self._state.ownership.sector:
-            self._state.scan(clear, work.psi)
-        copy.note_reading(work.copies)
-        self._move(recall, part, False, work.copies)
-        work.checksum[:] = copy.checksum
+        arguments = state.ownership, state.mesh.rank, upkeep.layout, upkeep.reached, upkeep.order
+        for grid, whole in _visits(*arguments):
+            kept.visit(state.team, state.work.psi, _sliced(grid, whole, part), mode)
 
-    def _move(self, action: Keep | Recall, part: Slice, keeps: bool, checksum: Ints) -> None:
-        state, copy = self._state, self._kept["copy", action.position]
-        tables = _copy_tables(state.ownership, state.mesh.rank, action.layout, action.reached)
-        for number, (table, indices, doubles) in enumerate(tables):
-            own = table._replace(rows=table.rows[indices & part.fixed == part.value])
-            packed = copy.array(number, doubles)
-            own.move(state.team, state.work.psi, packed, keeps, 1 if keeps else -1, checksum)
+    def workspace(self, run: PassRange, index: int) -> Workspace:
+        """Return the workspace for one of the run's passes, with its journal if it has one."""
+        work, name = self._state.work, dict(run.journals).get(index)
+        if not (name and self._is_in_use):
+            return work
+        reached = self._state.program.plan.phases[name.phase].passes[name.before].reached
+        return replace(work, journal=Journal(self._values(name), reached))
 
-    def _project(self, project: Project, part: Slice) -> None:
-        state, total = self._state, np.zeros(PROJECTIONS, np.int64)
-        keyed = state.digest_keys(project.layout)
-        for (_, keys), rows in zip(keyed, _row_indices(state, project.layout), strict=True):
-            own = rows & part.fixed == part.value
-            state.scan(
-                project_grid, state.work.psi, keys.starts[own], keys.rows[own], keys[2], total
-            )
-        state.work.partings[project.position] += project.sign * total
+    def stretches(self, run: PassRange) -> Iterator[tuple[int, int, Workspace]]:
+        """Yield the run in parts whose passes share a workspace, each with its bounds."""
+        ends = {end for index, _ in run.journals for end in (index, index + 1)}
+        start = run.start
+        for stop in sorted({end for end in ends if start < end < run.stop} | {run.stop}):
+            yield start, stop, self.workspace(run, start)
+            start = stop
+
+    @property
+    def _is_in_use(self) -> bool:
+        return self._angles is self._state.work.angles
+
+    def _values(self, name: KeptName) -> KeptValues:
+        self._kept[name].hashes = self._state.work.restored
+        return self._kept[name]
+
+    def _next_exponent(self, number: int, name: KeptName) -> int:
+        """Follow the distances at once if they rise, and slowly if they fall."""
+        state, farthest = self._state, self._kept[name].farthest
+        is_usual = 2.5 * farthest < least_modulus(state.program.plan, name, state.work.steps)
+        wanted = _LEAST_EXPONENT if is_usual else math.frexp(farthest)[1] + _MARGIN_BITS
+        slowly = self._exponents[number] - _FALLING_BITS if name in self._measured else wanted
+        self._measured.add(name)
+        return max(wanted, int(slowly), _LEAST_EXPONENT)
+
+    def _widen(self) -> None:
+        used = np.array([math.frexp(kept.modulus)[1] - 1 for kept in self._kept.values()])
+        self._exponents = (np.maximum(used, _FIRST_EXPONENT) + _WIDENING_BITS).astype(np.int8)
 
 
-def _row_indices(state: "LocalState", layout: Layout) -> Iterator[Ints]:
-    return (grid.rows for _, grid in state.ownership.grids_of(state.mesh.rank, layout))
+@sealed_cache(3)
+def _visits(
+    ownership: Ownership, rank: int, layout: Layout, reached: Parities, order: Layout
+) -> list[tuple[Grid, KeptRows]]:
+    """List each grid of a rank with its tables. Rows that must be zero are left out."""
+    found = []
+    for shard, grid in ownership.grids_of(rank, layout):
+        logical, width = grid.relabelled(layout), len(grid.columns)
+        if ownership.sector:
+            places = Places.in_sector(grid, layout, reached, np.zeros(width, np.int64))
+        else:
+            places = Places.in_shard(grid, layout, reached, order)
+        bounds = np.broadcast_to([0, width], places.rows.shape)
+        rows = np.column_stack([grid.starts, bounds, places.rows, logical.rows])
+        used = np.isin(places.rows[:, 1], places.columns[1])
+        key = shard, int(logical.rows.min() + logical.columns.min())
+        columns = np.vstack([places.columns, logical.columns])
+        whole = KeptRows(rows[used], np.array([[0, width]]), columns, key, places.doubles)
+        found.append((Grid(grid.starts[used], grid.rows[used], grid.columns), whole))
+    return found
 
 
-@sealed_cache(4)
-def _copy_tables(
-    ownership: Ownership, rank: int, layout: Layout, reached: Parities
-) -> list[tuple[RowTable, Ints, int]]:
-    """List for each grid the doubles that may not be zero, its rows' indices, and their number."""
-    tables = []
-    for _, grid in ownership.grids_of(rank, layout):
-        row_keys, column_keys = condition_keys(grid, reached)
-        columns = np.argsort(column_keys, kind="stable")
-        first, end = (column_keys[columns].searchsorted(row_keys, at) for at in ("left", "right"))
-        widths = end - first
-        rows = np.column_stack([grid.starts, first, end, widths.cumsum() - widths])[widths > 0]
-        table = RowTable(rows, columns.astype(np.uint32))
-        tables.append((table, grid.rows[widths > 0], int(widths.sum())))
-    return tables
+def _sliced(grid: Grid, whole: KeptRows, part: Slice) -> KeptRows:
+    is_row, runs = slice_of(grid, part)
+    return whole._replace(rows=whole.rows[is_row], runs=runs)

@@ -13,7 +13,7 @@ import numpy as np
 
 from qshard.errors import CorruptionError
 from qshard.numerics.exact import to_float
-from qshard.placement.moves import Action, PassRange, phase_of
+from qshard.placement.moves import Action, PassRange
 from qshard.placement.traffic import Traffic
 from qshard.rank.damage import LocatedDamageError
 
@@ -70,9 +70,9 @@ class NormWatch:
         after = self._measure()
         if is_alone and isinstance(action, PassRange) and lost == self._lost:
             plan = state.program.plan
-            sent = Traffic(state.ownership).sent(action, phase_of(action, plan, plan.phases[phase]))
+            sent = Traffic(state.ownership).sent(action, plan.phases[phase])
             is_kept = np.allclose(after, before, rtol=_TOLERANCE, atol=0)
-            self._has_changed |= not (is_kept or sent.any() or action.role == "replayed")
+            self._has_changed |= not (is_kept or sent.any())
 
     def _begin(self) -> None:
         self._measure()

@@ -39,7 +39,6 @@ class Program:
     def __init__(self, plan: Plan, placement: Placement, earlier: "Program | None" = None) -> None:
         self.plan = plan = plan.on(placement.ownership)
         self.placement = placement
-        assert not plan.has_marks or placement.phases["forward"].expansions, "see `with_spare`"
         finished = Custody()  # Each part rests while the later ones are built.
         finished.keep(_WHAT, plan)
         self.tape, self.combinations, self.global_phase, self.drift = finished.build_twice(

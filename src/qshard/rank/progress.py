@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec import UNSET
 
 from qshard.optimizers.settings import needs_gradient, needs_metric
-from qshard.placement.moves import Action, Remap, phase_of
+from qshard.placement.moves import Action, Remap
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
 from qshard.progress import Progress
@@ -220,7 +220,7 @@ class ProgressEstimator:
                 nanoseconds += _DENSITY_NANOSECONDS * (plan.qubits // 2) ** 4
             sent = saved = 0.0
             for action in placed.counted_actions:
-                for each in traffic.transmissions(action, phase_of(action, plan, phase)):
+                for each in traffic.transmissions(action, phase):
                     own = 8 * doubles * float(each.volumes[rank])
                     sent, saved = sent + own, saved + own * (1 - each.share)
             compute_s = 1e-9 * nanoseconds * doubles / self._threads

@@ -26,7 +26,7 @@ from qshard.kernels.state.digest import (
     checksum_of,
     digest_grid,
 )
-from qshard.kernels.state.projection import PROJECTION_UNIT, PROJECTIONS
+from qshard.kernels.state.projection import PROJECTION_UNIT
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
@@ -118,7 +118,6 @@ class LocalState:
         self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
         home, *overflow = self.ownership.ranges_of(mesh.rank)
         shard_bits = self.ownership.shard_bits
-        positions = program.plan.has_marks * (len(program.plan.phases["forward"].passes) + 1)
         self.work = Workspace(
             team=self.team,
             psi=self._vectors[0],
@@ -129,7 +128,6 @@ class LocalState:
             angle_sums=zero_sums(program.combinations.angle_count),
             energy_sum=zero_sums(),
             density_sums=zero_sums(TourTables.of(plan).sum_count if plan.shape.is_even else 0),
-            partings=np.zeros((positions, PROJECTIONS), np.int64),
             loans=Loans(self._vectors[-1]),
             stream=self._stream,
             exchange_buffers=self._exchange_buffers,
@@ -260,7 +258,7 @@ class LocalState:
         """They need not be those of any point."""
         self.point = self.program.combinations.after(angles), phase, with_lam
         work = self.work
-        squares = work.dropped_squares, work.late_square, work.rounded_squares, work.partings
+        squares = work.dropped_squares, work.late_square, work.rounded_squares, work.restored
         for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.density_sums, *squares:
             sums[...] = 0
 
@@ -312,12 +310,14 @@ class LocalState:
         if self.mesh.exchanger.tcp:
             self.replay.result_of(None, self._compare_pieces_once)
             in_pieces = not self.replay.result_of(bool, self._is_busy) and not self.watch
+        self.keeper.begin(phase, is_whole=part == slice(None))
         with (
             self.stopwatch.timing(label or phase),
             self.custody.resting(),
             self.watch.watching(phase) if self.watch else nullcontext(),
         ):
             self.executor.run(self.schedule(phase, part, in_pieces), phase)
+        self.keeper.end(phase)
         if self.work.lam is not None and self.program.placement.phases[phase].displaces_psi:
             self._compute_psi_again(phase)
 
@@ -376,10 +376,7 @@ class LocalState:
         """Compare the pieces again after a pause, in which some ranks may have moved."""
         self._compare_pieces_once.cache_clear()
         self._compare_pieces_once()
-        if self.program.plan.has_marks:
-            self.keeper.is_lost = bool(
-                self.mesh.all_reduce(np.array([int(self.keeper.is_lost)]))[0]
-            )
+        self.keeper.agree()
 
     def _compare_pieces(self) -> None:
         """Pieces follow from fitted rates, and a chunk's label does not say which piece it is in.

@@ -257,7 +257,8 @@ class Worker:
                 own[...] = given.reshape(own.shape)
             for vector in self.vectors[position.vectors :]:
                 state.scan(clear, vector)
-            self._mesh.exchanger.choices, state.keeper.is_lost = position.choices, True
+            self._mesh.exchanger.choices = position.choices
+            state.keeper.lose()
             self._count_sent_from(*position.sent)
             state.stopwatch.continue_lap(position.seconds)
             now = self.timeline.now()

@@ -34,8 +34,6 @@ class DropSweep:
                 ("psi", "lam"), (work.psi, work.lam), totals, strict=True
             ):
                 assert vector is not None
-                if name == "psi" and not work.has_psi:
-                    continue
                 if faults.is_enabled():
                     for row in np.flatnonzero(row_keys != column_keys[runs[0, 0]])[:1]:
                         dropped = vector[grid.starts[row] + runs[0, 0] :]

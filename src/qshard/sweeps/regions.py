@@ -1,6 +1,7 @@
 """The rows and columns of a rank's vectors that a plain trip through a slice must visit."""
 
 from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,23 +15,29 @@ from qshard.state.layout import Parities
 from qshard.state.shard_format import Grid
 from qshard.state.slices import Slice
 from qshard.sweeps.binding import Binding
-from qshard.sweeps.workspace import Workspace
+
+if TYPE_CHECKING:  # A workspace names the kept states, which are laid out by these.
+    from qshard.sweeps.workspace import Workspace
 
 
 def regions_of(
-    work: Workspace, binding: Binding, part: Slice, reached: Parities
+    work: "Workspace", binding: Binding, part: Slice, reached: Parities
 ) -> Iterator[tuple[Grid, Ints]]:
     """Yield each grid with only the slice's rows that are `reached`, and its runs of columns."""
-    sliced = [(bit, int(bool(bit & part.value))) for bit in units(part.fixed)]
     for grid in _grids(work, binding):
-        is_row, is_column = _meeting(grid, sliced)
-        rows = np.flatnonzero(is_row & _meeting(grid, reached)[0])
-        if len(rows):
-            runs = np.flatnonzero(np.diff(is_column, prepend=False, append=False)).reshape(-1, 2)
+        is_row, runs = slice_of(grid, part)
+        if len(rows := np.flatnonzero(is_row & _meeting(grid, reached)[0])):
             yield Grid(grid.starts[rows], grid.rows[rows], grid.columns), runs
 
 
-def _grids(work: Workspace, binding: Binding) -> Iterator[Grid]:
+def slice_of(grid: Grid, part: Slice) -> tuple[NDArray[np.bool_], Ints]:
+    """Return flags for the grid's rows that are in a slice, and the runs of its columns."""
+    sliced = [(bit, int(bool(bit & part.value))) for bit in units(part.fixed)]
+    is_row, is_column = _meeting(grid, sliced)
+    return is_row, np.flatnonzero(np.diff(is_column, prepend=False, append=False)).reshape(-1, 2)
+
+
+def _grids(work: "Workspace", binding: Binding) -> Iterator[Grid]:
     """A full vector's workspace may be one of a rank's two ranges of shards."""
     ownership, bits = binding.ownership, binding.ownership.shard_bits
     if ownership.sector:

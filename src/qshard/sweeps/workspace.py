@@ -17,7 +17,7 @@ from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import zero_sums
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.density_totals import DensityTotals
-from qshard.sweeps.kept import JournalUse
+from qshard.sweeps.kept import Journal
 
 ALL_PASSES = slice(None)
 
@@ -125,8 +125,8 @@ class Workspace:
     a check compares with what `lam` then holds. Late terms subtract what it has gained."""
     dropped_squares: Ints = field(default_factory=lambda: zero_sums(2))
     """Exact sums of the squares that drop passes have taken out of psi, and out of lam."""
-    partings: Ints = field(default_factory=lambda: np.zeros((0, PROJECTIONS), np.int64))
-    """By position: the forward sweep's projections of psi, less those of a discarded psi."""
+    restored: Ints = field(default_factory=lambda: np.zeros(1, np.int64))
+    """The hashes of psi's values that were reduced, less those of the values that were restored."""
     late_square: Ints = field(default_factory=zero_sums)
     """An exact sum: what late terms have added to the squared length of lam."""
     steps: GridSteps = NO_GRID
@@ -148,10 +148,8 @@ class Workspace:
     """If given, a direct pass calls this in place of `borrow`. Its last round then ends later."""
     afterwards: Callable[[Callable[[], None]], None] = call
     """Makes a call once the slice's last pass has ended, which with `defer_rounds` is later."""
-    journal: JournalUse | None = None
-    """For a direct pass whose adjoint leaves psi alone."""
-    has_psi: bool = True
-    """False for a drop pass between two marks, where psi has no value."""
+    journal: Journal | None = None
+    """For a direct pass that has one."""
     overlaps: bool = False
     """Whether some ranks are reached by TCP, so that exchanges can run beside the arithmetic."""
     is_rehearsal: bool = False

@@ -143,8 +143,7 @@ class PlanMaker:
         machines, key = self._backend.machines_for(options), None
         assert machines.sizes
         machines = machines._replace(sizes=(sizes := cache(machines.sizes)))
-        if options.spare_memory_gib is not None:
-            machines = machines._replace(spare_bytes=int(options.spare_memory_gib * (1 << 30)))
+        machines = machines._replace(spare_bytes=options.spare_bytes)
         if is_for_run:  # Free memory changes no plan, and the leader checks it too.
             known = machines._replace(free_bytes=None, sizes=None)
             inputs = problem, options, gradient, strict, known

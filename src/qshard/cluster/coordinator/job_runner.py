@@ -35,7 +35,6 @@ from qshard.faults import fault_point
 from qshard.forecast.machines import LARGE_STATE_BYTES
 from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import UnavailableError, is_of_one_file
-from qshard.units import size
 from qshard.wire import clock
 from qshard.wire.many_connections import note_large_garbage
 
@@ -495,11 +494,6 @@ class JobRunner:
             least, most = min(group.parts), max(group.parts)
             shares = f". Machines hold {100 * least:.3g}% to {100 * most:.3g}% of the state"
         job.launched(f"{ranks} started on {machines}{storage}{shares}")
-        if group.placed.spare_bytes < group.placed.planned_spare_bytes:
-            has, wants = map(size, (group.placed.spare_bytes, group.placed.planned_spare_bytes))
-            shortage = f"each rank has {has} of spare memory, and the plan counts on {wants}"
-            advice = "If that lasts, resume --replan plans for these machines"
-            job.announce("degraded", f"{shortage}, so steps take longer. {advice}")
 
     def _recover(self, job: Job, error: AttemptError, began_at: float) -> float:
         """End the ranks after a failure. Returns the pause, or raises if no retry can help."""

@@ -42,7 +42,7 @@ from qshard.memory_file import open_memory_file
 from qshard.numerics.jit import load_entries
 from qshard.numerics.seals import used_tables_are_intact
 from qshard.placement.placement import Placement, cost, place, place_again
-from qshard.placement.spare import least_spare_bytes, useful_spare_bytes, with_spare
+from qshard.placement.spare import useful_spare_bytes, with_spare
 from qshard.rank.program import Program
 from qshard.state.ownership import Ownership
 
@@ -179,10 +179,9 @@ class JobServer:
             placement.ownership,
             (*forward.stops, len(forward.passes)),
             cost(plan, placement, ranks_per_machine=together),
-            _step_seconds(plan, placement, hardware) if order.forecast else 0.0,
+            sum(step_time(plan, placement, hardware)) if order.forecast else 0.0,
             shares_of(memory, order.hosts),
             useful_spare_bytes(plan, placement),
-            planned_spare_bytes=least_spare_bytes(plan, placement),
         )
 
     def _open(self, order: orders.Open) -> orders.Opened:
@@ -193,7 +192,7 @@ class JobServer:
         fault_point("job_server.open")
         plan, placement = _decode_plan(self._plan), _decode_placement(order.placement)
         ownership = placement.ownership
-        if order.spare_bytes or plan.has_marks:
+        if order.spare_bytes:
             placement = with_spare(plan, placement, order.spare_bytes)
             order = replace(order, placement=codec.encode(placement), spare_bytes=0)
         self._is_reusable = order.count == ownership.ranks and self._is_small(ownership)
@@ -331,11 +330,6 @@ def _build_program(plan: bytes, placement: bytes) -> Program:
         _decode_plan.cache_clear()  # No seal has covered it.
         _programs[plan, placement] = Program(_decode_plan(plan), _decode_placement(placement))
     return _programs[plan, placement]
-
-
-def _step_seconds(plan: Plan, placement: Placement, hardware: Hardware) -> float:
-    """Forecast a step with the spare memory that the plan counts on."""
-    return sum(step_time(plan, with_spare(plan, placement, plan.spare_bytes or 0), hardware))
 
 
 def _placement_for(plan: Plan, order: orders.Place, hardware: Hardware) -> Placement:

@@ -26,6 +26,6 @@ def unused_kernels(plan: Plan, ranks: int) -> list[object]:
     passes = (each for phase in (*phases, *factors) for each in phase.passes)
     used = {name for each in passes for name in row_of(each).kernels}
     unused = [kernel for name, kernel in _OF_PASSES.items() if name not in used]
-    unused += () if plan.space else _OF_EIGENSTATES[: 1 if plan.has_marks else None]
+    unused += () if plan.space else _OF_EIGENSTATES
     unused += () if plan.relaxation else (multiply_matrices,)
     return unused if ranks > 1 else [*unused, *_BETWEEN_RANKS]

@@ -64,10 +64,18 @@ class JobOptions(Struct, frozen=True):
     priority: int = field(name="priority", default=0)
     """A job displaces runs of a lower one."""
     spare_memory_gib: float | None = field(name="spare_memory_gib", default=None)
-    """Of each rank, as on separate machines. Used when a plan is made. None asks the machines."""
+    """Of each rank. A plan counts on it, and so lends psi also where that is slow without it.
+
+    That gains up to a sixth where a molecule's full vector has a dear forward sweep. It is off
+    because small machines would lose a quarter. State it on roomy ones (journal/lent-psi.md).
+    """
     rounding: RoundingChoice = field(name="rounding", default="none")
     """Used when a plan is made. "grid" rounds amplitudes before every exchange that it can, and
     "auto" where that is forecast to shorten a step (journal/grid.md)."""
+
+    @property
+    def spare_bytes(self) -> int:
+        return int((self.spare_memory_gib or 0) * (1 << 30))
 
     @property
     def chooses_ranks(self) -> bool:

@@ -542,8 +542,6 @@ class Placed(_NodeMessage, frozen=True):
     """The most that a rank would take beyond its need."""
     spare_bytes: int = 0
     """How much of that the leader has granted."""
-    planned_spare_bytes: int = 0
-    """With less, psi must be computed again more often than the plan's marks were chosen for."""
 
 
 class Opened(_NodeMessage, frozen=True):

@@ -5,7 +5,7 @@ stops leave disjoint sets of rows unturned, and a fourth takes the rows' own ter
 nothing if it fixes all of home's global qubits, and less if it fixes some.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import cycle
 from math import comb
 from typing import NamedTuple
@@ -62,11 +62,20 @@ class Lending(NamedTuple):
 
     def price(self, lender: Lender) -> float:
         """Return the time to compare with a tour's: with the stated spare memory, or with none."""
-        block = max(largest_block(stop.rows, stop.columns) for stop in self.stops)
-        if _BUFFERS * block <= lender.spare_doubles:
+        if stated_doubles_for(self.stops) <= lender.spare_doubles:
             return self.nanoseconds - self.hidden
-        unhidden = self.hidden if block > _SHARE_OF_TWO_PAIRS * lender.doubles else -self.hidden
+        has_two_pairs = _largest_block(self.stops) <= _SHARE_OF_TWO_PAIRS * lender.doubles
+        unhidden = -self.hidden if has_two_pairs else self.hidden
         return _LEAST_GAIN * (self.nanoseconds + unhidden + lender.forward_nanoseconds)
+
+
+def stated_doubles_for(stops: Sequence[LentStop]) -> int:
+    """Return how much spare memory a user must state for a plan to count on it."""
+    return _BUFFERS * _largest_block(stops)
+
+
+def _largest_block(stops: Sequence[LentStop]) -> int:
+    return max(largest_block(stop.rows, stop.columns) for stop in stops)
 
 
 def lender_for(shape: Shape, ranks: int, spare_doubles: int) -> Lender | None:
@@ -98,8 +107,7 @@ def _fitting_stops(rows: int, columns: int, home: int, most: int) -> Iterator[li
     sizes = range(rows.bit_count() // 3 + 1)
     for size in sizes:
         stops = _stops(rows, columns, home, size)
-        largest = max(largest_block(stop.rows, stop.columns) for stop in stops)
-        if largest <= (most // 2 if 0 < size < sizes[-1] else most):
+        if _largest_block(stops) <= (most // 2 if 0 < size < sizes[-1] else most):
             yield stops
             return
 

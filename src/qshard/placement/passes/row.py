@@ -200,7 +200,7 @@ def squeezed(doubles: Floats, non_zero: Floats) -> Floats:
 def single_passes(run: PassRange, phase: Phase) -> Iterator[PassRange]:
     layout = run.layout
     for index in range(run.start, run.stop):
-        yield PassRange(index, index + 1, layout, run.scope, run.loan, run.role)
+        yield PassRange(index, index + 1, layout, run.scope, run.loan, run.journals)
         layout = phase.passes[index].layout_after(layout)
 
 

@@ -14,20 +14,16 @@ from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs, Rates
 from qshard.placement.hops import HopChooser
 from qshard.placement.moves import (
     Action,
-    AnyUpkeep,
     Keep,
-    Lay,
     LentRound,
     PassRange,
-    Project,
-    Recall,
-    Regain,
+    Reduce,
     Remap,
+    Restore,
     Scope,
     Shuffle,
     SpinSwap,
     Upkeep,
-    phase_of,
 )
 from qshard.placement.passes.row import Site, single_passes
 from qshard.placement.passes.table import row_of
@@ -35,12 +31,11 @@ from qshard.placement.rates import NANOSECONDS
 from qshard.placement.schedule.cuts import cuts_of
 from qshard.placement.schedule.queues import schedule
 from qshard.placement.schedule.rounds import lent_tasks
-from qshard.placement.schedule.tasks import Buffer, Instruction, Task, Wait, WorkSchedule
+from qshard.placement.schedule.tasks import Buffer, ComputeSlice, Instruction, Task, WorkSchedule
 from qshard.placement.timing import Workload
 from qshard.placement.walk import PlacedPhase
 from qshard.state.layout import bits_of, mask_of
 from qshard.state.ownership import Ownership
-from qshard.state.shard_format import GRID_COLUMN_BITS
 
 LEAST_PIECE_BYTES = 16 << 20
 """Of a rank's vectors, at the planned rate. On a slower link it shrinks, down to a sixteenth."""
@@ -64,8 +59,8 @@ _MOST_SHARE_OF_A_HALF = 0.72  # two of three shards
 _LINKS = Buffer("links", is_sliced=False)
 """Ranks number their exchanges as they start them, so only one thread may start any. Remaps read
 this, and direct passes write it, since they start theirs on another thread."""
-_KEPT = Buffer("kept", is_sliced=False)
-"""The copies and journals of an adjoint sweep with marks. They are dropped in a handover."""
+_REDUCED = Buffer("reduced", is_sliced=False)
+"""psi is whole again before it is next reduced, so that ranks can pause in between."""
 
 
 class PhaseScheduler:
@@ -92,18 +87,15 @@ class PhaseScheduler:
         may_pause: bool = False,
     ) -> WorkSchedule[Action]:
         """Schedule a phase, or `part` of its actions. Unless `in_pieces`, exchanges go whole."""
-        actions, goes_on = placed.in_order(part), part.stop is not None
-        keeps = bool(placed.expansions and self._plan.phases[name].marks)
+        phase, actions = self._plan.phases[name], placed.in_order(part)
         has_links = len(set(self._machines)) > 1
         if not (has_links or (may_pause and self._doubles >= FEWEST_DOUBLES)):
-            tasks = [Task(action, (), _kept_for(action)) for action in actions]
-            return _with_safe_pauses(schedule(tasks), goes_on) if keeps else schedule(tasks)
-        tasks = list(self._tasks(self._hops.split(actions) if has_links else actions, name))
+            return _with_safe_pauses(one_by_one(actions))
+        tasks = list(self._tasks(self._hops.split(actions) if has_links else actions, phase))
         if not in_pieces:
             tasks = [replace(task, depth=0) for task in tasks]
         most = 1e9 * LEAST_CORE_S / self._doubles if may_pause else math.inf
-        found = schedule(_joined(tasks, most))
-        return _with_safe_pauses(found, goes_on) if keeps else found
+        return _with_safe_pauses(schedule(_joined(tasks, most)))
 
     @cached_property
     def workload(self) -> Workload:
@@ -113,9 +105,8 @@ class PhaseScheduler:
     def _hops(self) -> HopChooser:
         return HopChooser(self._ownership, self._machines, self._costs)
 
-    def _tasks(self, actions: Iterable[Action], name: str) -> Iterator[Task[Action]]:
+    def _tasks(self, actions: Iterable[Action], phase: Phase) -> Iterator[Task[Action]]:
         for action in actions:
-            phase = phase_of(action, self._plan, self._plan.phases[name])
             assert not isinstance(action, LentRound)
             if isinstance(action, Upkeep):
                 yield self._upkeep(action, phase)
@@ -129,8 +120,7 @@ class PhaseScheduler:
             every = single_passes(action, phase)
             for run in (list(run) for _, run in groupby(every, partial(_is_direct, phase=phase))):
                 flips = [_flips(one, phase) for one in run]
-                may_send = flips[0] and action.role != "replayed"
-                if may_send and self._hops.leaves_a_machine(reduce(or_, flips)):
+                if flips[0] and self._hops.leaves_a_machine(reduce(or_, flips)):
                     yield self._direct_run(replace(run[0], stop=run[-1].stop), phase, flips)
                 else:
                     yield from (self._pass(one, phase) for one in run)
@@ -140,23 +130,18 @@ class PhaseScheduler:
     ) -> Task[Action]:
         """Make a task for the cores. Overflow shards are too small a part to be worth cutting."""
         vectors = phase.vectors if isinstance(action, PassRange) else action.vectors
-        first = (
-            action.role in ("journalled", "lam") if isinstance(action, PassRange) else action.first
-        )
-        writes = _buffers(("psi", "lam")[first : first + vectors], action.scope)
+        writes = _buffers(("psi", "lam")[:vectors], action.scope)
         nanoseconds = self.workload.nanoseconds(action, phase)
         depth = 0 if action.scope == "overflow" else min(depth, _MOST_DEPTH)
-        return Task(action, writes, _kept_for(action), nanoseconds, free=~touched, depth=depth)
+        return Task(action, writes, (), nanoseconds, free=~touched, depth=depth)
 
-    def _upkeep(self, upkeep: AnyUpkeep, phase: Phase) -> Task[Action]:
-        """Make a task for the cores. One that only reads psi may be cut by rows of its grids."""
+    def _upkeep(self, upkeep: Keep | Reduce | Restore, phase: Phase) -> Task[Action]:
+        """Make a task for the cores, which any bit may cut."""
         psi, nanoseconds = _buffers(["psi"]), self.workload.nanoseconds(upkeep, phase)
-        if isinstance(upkeep, Keep | Project):
-            sector = self._ownership.sector
-            rows = sector.row_mask if sector else -1 << GRID_COLUMN_BITS
-            return Task(upkeep, (), psi, nanoseconds, free=rows, depth=_MOST_DEPTH)
-        writes = (*psi, _KEPT) if isinstance(upkeep, Lay | Regain) else psi
-        return Task(upkeep, writes, _kept_for(upkeep), nanoseconds)
+        task: Task[Action] = Task(upkeep, psi, (), nanoseconds, free=-1, depth=_MOST_DEPTH)
+        if isinstance(upkeep, Restore):
+            return replace(task, writes=(*psi, _REDUCED))
+        return replace(task, reads=(_REDUCED,)) if isinstance(upkeep, Reduce) else task
 
     def _pass(self, one: PassRange, phase: Phase) -> Task[Action]:
         stored, owned, holdings = phase.passes[one.start], self._ownership, self.workload.holdings
@@ -164,11 +149,7 @@ class PhaseScheduler:
         row = row_of(stored)
         bits = row.coupled_bits(stored, Site(phase, one.layout, holdings))
         if bits >> shard_bits:
-            task = self._task(one, phase, bits, 0)
-            exchanges = stored.partner or (stored.exchanged_axes and one.role != "replayed")
-            # With marks, the other vector's exchanges may be under way.
-            is_alone = exchanges and self._plan.has_marks
-            return replace(task, writes=(*task.writes, _LINKS)) if is_alone else task
+            return self._task(one, phase, bits, 0)
         depth = max(0, shard_bits - bits.bit_count() - row.bits_for_lanes(holdings))
         if row.splits_matrices:
             return self._task(one, phase, bits, depth + owned.global_bits)
@@ -256,25 +237,16 @@ def _buffers(vectors: Iterable[str], scope: Scope = "all") -> tuple[Buffer, ...]
     return tuple(Buffer(f"{vector}, {own}") for vector in vectors for own in scopes)
 
 
-def _kept_for(action: Action) -> tuple[Buffer, ...]:
-    """Return the buffer of what is kept, if the action reads that."""
-    has_journals = isinstance(action, PassRange) and action.role in ("replayed", "journalled")
-    return (_KEPT,) if has_journals or isinstance(action, Recall) else ()
-
-
-def _with_safe_pauses(found: WorkSchedule[Action], goes_on: bool) -> WorkSchedule[Action]:
-    """Leave only the pause points after which a `Regain` comes before any use of what is kept.
-
-    If the phase `goes_on` in another schedule, that may begin with such a use.
-    """
-    stretches, is_needed, joins = list[list[Instruction]](), goes_on, False
-    for stretch in reversed(found.stretches):
-        for own in (own for own in reversed(stretch) if not isinstance(own, Wait)):
-            task = found.tasks[own.task]
-            is_needed = (is_needed or _KEPT in task.reads) and not isinstance(task.action, Regain)
-        stretches.append(stretch + stretches.pop() if joins else stretch)
-        joins = is_needed
-    return WorkSchedule(found.tasks, stretches[::-1], may_pause_first=not joins)
+def _with_safe_pauses(found: WorkSchedule[Action]) -> WorkSchedule[Action]:
+    """Take out the pause points at which some of psi is reduced. A successor has no copy."""
+    stretches, is_reduced = list[list[Instruction]](), False
+    for stretch in found.stretches:
+        stretches.append(stretches.pop() + stretch if is_reduced else stretch)
+        for own in (own for own in stretch if isinstance(own, ComputeSlice)):
+            action = found.tasks[own.task].action
+            is_reduced |= isinstance(action, Reduce)
+            is_reduced &= not (isinstance(action, Restore) and own.is_last)
+    return replace(found, stretches=stretches)
 
 
 def _is_direct(one: PassRange, phase: Phase) -> bool:
@@ -290,7 +262,7 @@ def _follows(action: Action, last: Action) -> bool:
     """Tell whether both are passes that can be one range."""
     if not (isinstance(action, PassRange) and isinstance(last, PassRange)):
         return False
-    return (action.start, action.scope, action.role) == (last.stop, last.scope, last.role)
+    return (action.start, action.scope) == (last.stop, last.scope)
 
 
 def _joined(tasks: list[Task[Action]], most_nanoseconds: float) -> list[Task[Action]]:

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, TypeAlias
 
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.costs import UNROUNDED_SHARE, Costs, Rates
-from qshard.placement.moves import Action, PassRange, phase_of
+from qshard.placement.moves import Action, PassRange
 from qshard.placement.passes.row import single_passes
 from qshard.placement.placement import Placement
 from qshard.placement.routes import Transmission
@@ -43,14 +43,13 @@ def exchange_nanoseconds(
     pieces = Counter(each.task for each in schedule.instructions if isinstance(each, SendPiece))
     busy, idle = 0.0, [0.0] * len(schedule.tasks)
     for at, task in enumerate(schedule.tasks):
-        own = phase_of(task.action, workload.plan, phase)
-        for action, sent in _transmissions(task.action, own, traffic):
+        for action, sent in _transmissions(task.action, phase, traffic):
             time = link(action, sent._replace(rounds=max(sent.rounds, pieces[at])))
             busy, idle[at] = busy + time.busy, idle[at] + time.idle
-            if pieces[at] <= 1 and sent.rounds > own.vectors:
+            if pieces[at] <= 1 and sent.rounds > phase.vectors:
                 # One round is computed while others travel, but for the first and the last.
-                beside = min(time.idle, workload.nanoseconds(action, own))
-                idle[at] -= beside * (1 - own.vectors / sent.rounds)
+                beside = min(time.idle, workload.nanoseconds(action, phase))
+                idle[at] -= beside * (1 - phase.vectors / sent.rounds)
     return busy + waiting_nanoseconds(schedule, idle)
 
 

@@ -80,8 +80,6 @@ class WorkSchedule(Struct, Generic[A], frozen=True):
     tasks: list[Task[A]]
     stretches: list[list[Instruction]]
     """The instructions. Each task begins a stretch, and ranks can pause before any."""
-    may_pause_first: bool = True
-    """False if they cannot before the first."""
 
     @property
     def actions(self) -> list[A]:

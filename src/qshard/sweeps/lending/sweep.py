@@ -18,8 +18,8 @@ from qshard.arithmetic.lent import LentPass, LentStop
 from qshard.arrays import Floats, Ints
 from qshard.faults import memory_fault_point
 from qshard.kernels.hamiltonian.pieces import ADD, CORNER, GATHER, PUT, TAKE, move_pieces
+from qshard.kernels.state.copying import copy_values
 from qshard.kernels.state.digest import KEY_MULTIPLIER
-from qshard.kernels.state.keeping import copy_values
 from qshard.kernels.state.projection import project_grid
 from qshard.kernels.state.sums import TICKET_DOUBLES, clear
 from qshard.numerics.bit_tables import deposit_bits, extract_bits

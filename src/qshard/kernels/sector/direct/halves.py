@@ -6,7 +6,6 @@ partner is packed in the same order.
 """
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.checksum import word_of
 from qshard.kernels.sector.direct.exact_batches import BATCH_TERMS, accumulate_batch
 from qshard.kernels.sector.direct.lines import Lines, pack_line, rotate_line
 from qshard.kernels.team import fetch_add, finish, take
@@ -47,7 +46,7 @@ def pack_half(
 
 @entry(
     "void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], f8[::1], u4[::1], f8[::1], f8[::1],"
-    " f8[:, ::1], f8[::1], f8[:, ::1], i8[:, ::1], i8[::1])"
+    " f8[:, ::1], f8[:, ::1], i8[:, ::1], i8[::1])"
 )
 def rotate_half(
     tickets: Ints,
@@ -60,7 +59,6 @@ def rotate_half(
     column_signs: Floats,
     factors: Floats,
     partners: Floats,
-    recalled: Floats,
     scratches: Floats,
     sums: Ints,
     checksum: Ints,
@@ -68,8 +66,6 @@ def rotate_half(
     """With two rows of `partners` lam is rotated too, and `sums[thread]` gets each term.
 
     `checksum` is then that of the copies. psi comes last, so that its copy is summed after its use.
-    If the partners in psi are `recalled` from before the gate, `partners` are lam's, psi is left
-    alone, and the terms are taken after lam is rotated.
     """
     (first, stop), terms, change = _next_rows(tickets, rows), scratches[thread], 0
     while first < stop:
@@ -80,22 +76,15 @@ def rotate_half(
                 own, signs = columns[start : min(end, start + BATCH_TERMS)], column_signs[start:]
                 at = packed + start - rows[row, FIRST_COLUMN]
                 turn, lines, theirs = (factors[COS], sin), _lines(psi, rows, row), partners[0, at:]
-                if len(partners) == 1 and not len(recalled):
-                    change += rotate_line(lines, own, signs, turn, theirs, terms, (False, False))
+                if len(partners) == 1:
+                    change += rotate_line(lines, own, signs, turn, theirs, terms, False)
                     continue
-                of_lam, variant = partners[len(partners) - 1, at:], (True, len(recalled) > 0)
-                change += rotate_line(
-                    _lines(lam, rows, row), own, signs, turn, of_lam, terms, variant
-                )
-                theirs = recalled[at:] if len(recalled) else theirs
+                of_lam, copy = _lines(lam, rows, row), partners[1, at:]
+                change += rotate_line(of_lam, own, signs, turn, copy, terms, True)
                 for column in range(len(own)):
                     terms[column] = weight * signs[column] * (terms[column] * theirs[column])
                 accumulate_batch(sums[thread], terms, len(own))
-                if len(recalled):
-                    for column in range(len(own)):
-                        change -= word_of(theirs[column])
-                else:
-                    change += rotate_line(lines, own, signs, turn, theirs, terms, (True, False))
+                change += rotate_line(lines, own, signs, turn, theirs, terms, True)
         finish(tickets)
         first, stop = _next_rows(tickets, rows)
     fetch_add(checksum, 0, change)

@@ -85,14 +85,14 @@ def rotate_line(
     factors: tuple[float, float],
     partners: Floats,
     seen: Floats,
-    variant: tuple[bool, bool],
+    is_adjoint: bool,
 ) -> int:
     """Return the change of psi's checksum, or in the adjoint sweep that of the copies'.
 
-    The `variant` says whether this is the adjoint sweep, and whether `seen` gets the new values
-    and not the old ones. Adding zero clears a zero's sign, so that the exchange can leave it out.
+    There `seen` gets the old values. Adding zero clears a zero's sign, so that the exchange can
+    leave it out.
     """
-    (cos, sin), (is_adjoint, shows_new), line = factors, variant, lines[0]
+    (cos, sin), line = factors, lines[0]
     whole, of_own, of_partners, of_new = len(columns) & -LANES, splat(0.0), splat(0.0), splat(0.0)
     for first in range(0, whole, LANES):
         is_adjacent = _are_adjacent(columns, first)
@@ -104,7 +104,7 @@ def rotate_line(
             _scatter(line, columns, first, turned)
         of_own, of_partners = add_words(of_own, own), add_words(of_partners, theirs)
         if is_adjoint:
-            store(seen, first, turned if shows_new else own)
+            store(seen, first, own)
         else:
             of_new = add_words(of_new, turned)
     change: int = sum_of_words(of_own) - sum_of_words(of_partners)
@@ -114,7 +114,7 @@ def rotate_line(
         value, partner = line[columns[column]], partners[column]
         line[columns[column]] = new = cos * value + sin * signs[column] * partner + 0.0
         if is_adjoint:
-            seen[column] = new if shows_new else value
+            seen[column] = value
             change += word_of(value) - word_of(partner)
         else:
             change += change_by_copy(value, partner, new)

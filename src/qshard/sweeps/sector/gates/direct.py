@@ -6,13 +6,13 @@ and list their partners in the same order. Their owners pack them, swap them, an
 own. A pair of halves on one rank takes the same steps without the swap, and so gets the same bits.
 With labels, each row of a half has those of its columns that the row holds.
 With a grid, the packed copies are rounded to it, and the amplitudes themselves are not.
-A pass at a mark also writes or reads a journal, as `Workspace.journal` says.
+With a journal, the forward sweep keeps what becomes of the partners on other ranks, and the adjoint
+sends only their low bits.
 """
 
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import cache, lru_cache
-from itertools import chain
 from operator import xor
 from typing import NamedTuple
 
@@ -26,28 +26,31 @@ from qshard.kernels.sector.direct.halves import (
     END_COLUMN,
     FIRST_COLUMN,
     OFFSET,
+    PACKED,
     SCRATCH_DOUBLES,
     TICKET_DOUBLES,
     add_atomically,
     pack_half,
     rotate_half,
 )
+from qshard.kernels.sector.direct.partners import turn_partners
+from qshard.kernels.state.residues import KEEP, REDUCE, RESTORE
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
 from qshard.numerics.seals import Seal, sealed_cache
 from qshard.placement.passes.row import Holdings
 from qshard.placement.passes.sector_gates import direct_rounds, rounds_between_machines
-from qshard.state.layout import Parities, bits_of, conditions_at
+from qshard.state.layout import Parities, bits_of
 from qshard.state.sector_format import Labelling
 from qshard.state.shard_format import Grid
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of, labels_of, strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.factors import RotationFactors
+from qshard.sweeps.kept import Journal, KeptRows, Places
 from qshard.sweeps.rounding import round_buffer
 from qshard.sweeps.sector.borrowing import RoundMemory, Transfer, borrow
-from qshard.sweeps.sector.gates.journal import JournalPlaces
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 _holdings_of = lru_cache(2)(Holdings)
@@ -80,7 +83,17 @@ class _Half(NamedTuple):
 
     def in_round(self, number: int, rounds: int) -> "_Half":
         own = slice(*(len(self.rows) * each // rounds for each in (number, number + 1)))
-        return self._replace(rows=self.rows[own], row_signs=self.row_signs[own])
+        indices = self.indices[0][own], self.indices[1]
+        return self._replace(rows=self.rows[own], row_signs=self.row_signs[own], indices=indices)
+
+
+class _WholeHalf(NamedTuple):
+    """Where a journal has the partners of a half that is not sliced."""
+
+    starts: Ints
+    """Of its rows in the vector, ascending."""
+    columns: NDArray[np.uint32]
+    places: Places
 
 
 class DirectSweep:
@@ -97,9 +110,6 @@ class DirectSweep:
         self._far_rounds = rounds_between_machines(each, binding.layout, held, self._vectors)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
-        mode, journal, reached = work.journal or (None, None, ())
-        if journal and mode != "record" and not part.value:
-            journal.note_reading(work.copies)
         if (part.value ^ self._ones) & part.fixed & self._fixed:
             return
         halves, (factors,) = list(self._halves(work.rank, part)), self._factors.at(work.angles)
@@ -110,9 +120,8 @@ class DirectSweep:
             for number in range(count)
         ]
         vectors = work.psi, work.psi if work.lam is None else work.lam
-        sent = vectors[1:] if journal and mode == "undo" else vectors[: self._vectors]
+        sent, journal = vectors[: self._vectors], work.journal
         transfers = [_transfer(own, len(sent)) for own in rounds]
-        places = _journal_places(self, work.rank, reached) if journal else {}
         checksum = work.copies if self._binding.is_adjoint else work.checksum
         steps = work.steps_of(self._binding.is_adjoint) if self._binding.rounds_inside else (0, 0)
         # `rotate_half` sets each copy against its source, so many times.
@@ -134,28 +143,18 @@ class DirectSweep:
                     arguments = vector, half.rows, half.columns, target
                     work.team.run(pack_half, *arguments, threads=half.threads)
                     round_buffer(work, target, step, times, checksum)
-                if mode == "undo" and not journal:
-                    work.note_copy(room[0], 1)
-
-        def use_journal(half: _Half, values: Floats) -> Floats:
-            """Record the values of the half's partners, or else fill them in."""
-            assert journal
-            whole, records = places[half.key], mode == "record"
-            table, kept = (
-                whole.for_part(half.rows, half.columns),
-                journal.array(half.key, whole[-1]),
-            )
-            table.move(work.team, kept, values, not records, int(records), journal.checksum)
-            return values
+                if journal and self._binding.is_adjoint and half.peer != work.rank:
+                    self._visit(work, journal, half, room[0], REDUCE)
 
         def turn(half: _Half, partners: Floats, scratches: Floats) -> None:
-            recalled = np.zeros(0)
-            if mode == "record":
-                use_journal(half, partners[0])
-            elif mode == "undo":
-                recalled = use_journal(half, np.empty(half.doubles)) if journal else partners[0]
-                partners = partners[-1:]
-            arguments = *vectors, *half[3:7], factors, partners, recalled, scratches, sums
+            if journal and self._binding.is_adjoint and half.peer != work.rank:
+                self._visit(work, journal, half, partners[0], RESTORE)
+            elif journal and half.peer != work.rank:
+                turned = np.empty(half.doubles)
+                before = work.psi, *half[3:7], factors, partners[0]
+                work.team.run(turn_partners, *before, turned, threads=half.threads)
+                self._visit(work, journal, half, turned, KEEP)
+            arguments = *vectors, *half[3:7], factors, partners, scratches, sums
             work.team.run(rotate_half, *arguments, checksum, threads=half.threads)
 
         def rotate(memory: RoundMemory) -> None:
@@ -167,13 +166,6 @@ class DirectSweep:
                 if self._binding.is_adjoint and self._angle >= 0:
                     add_atomically(work.angle_sums[self._angle], sums[:, :LIMBS].sum(axis=0))
 
-        if mode == "replay":
-            for half in chain.from_iterable(rounds):
-                partners = use_journal(half, np.empty(half.doubles))
-                turn(half, partners[None], work.team.scratch(SCRATCH_DOUBLES))
-                work.note_copy(partners, -1)
-            seal.check()
-            return
         fault_context(direct=1)
         if work.defer_rounds:
             work.defer_rounds(work, transfers, SCRATCH_DOUBLES, lend, rotate)
@@ -181,15 +173,36 @@ class DirectSweep:
             borrow(work, transfers, SCRATCH_DOUBLES, lend, rotate)
             fault_context(direct=0)
 
-    def journal_places(self, rank: int, reached: Parities) -> dict[Hashable, JournalPlaces]:
-        """Find the places of each half, by its key, if psi was zero outside `reached`."""
+    def _visit(
+        self, work: Workspace, journal: Journal, half: _Half, packed: Floats, mode: int
+    ) -> None:
+        """Reduce a packed half, or keep or restore its packed partners."""
+        starts, stored, places = _journal_places(self, work.rank, journal.reached)[half.key]
+        by_row, by_column = places.rows[starts.searchsorted(half.rows[:, OFFSET])], places.columns
+        if len(half.columns) < len(stored):  # Only columns without labels are sliced.
+            by_column = by_column[:, stored.searchsorted(half.columns)]
+        row_indices, column_indices = half.indices
+        first, bounds = half.rows[:, PACKED], half.rows[:, [FIRST_COLUMN, END_COLUMN]]
+        flip = 0 if mode == REDUCE else self._x
+        rows = np.column_stack([first - first[0], bounds, by_row, row_indices ^ flip])
+        columns, runs = np.vstack([by_column, column_indices]), np.array([[0, len(half.columns)]])
+        tables = KeptRows(rows, runs, columns, half.key, places.doubles)
+        journal.values.visit(work.team, packed, tables, mode)
+
+    def journal_places(self, rank: int, reached: Parities) -> dict[Hashable, _WholeHalf]:
+        """Find the places of each half, by its key, if psi is zero outside `reached`."""
         layout, stored = self._binding.layout, self._binding.format
-        labels, zeros = stored.labelling(layout).columns, conditions_at(reached, layout)
         flips = self._x & ~stored.column_mask, self._x & stored.column_mask
-        found: dict[Hashable, JournalPlaces] = {}
-        for half in self._halves(rank, WHOLE):
-            partners = Grid(half.rows[:, OFFSET], *map(xor, half.indices, flips))
-            found[half.key] = JournalPlaces.of(partners, half.columns, labels, layout, zeros)
+        found: dict[Hashable, _WholeHalf] = {}
+        for half in (half for half in self._halves(rank, WHOLE) if half.peer != rank):
+            rising, (rows, columns) = (
+                np.argsort(half.rows[:, OFFSET]),
+                map(xor, half.indices, flips),
+            )
+            partners = Grid(half.rows[rising, OFFSET], rows[rising], columns)
+            labels = labels_of(columns, stored.labelling(layout).columns)
+            places = Places.in_sector(partners, layout, reached, labels)
+            found[half.key] = _WholeHalf(partners.starts, half.columns, places)
         return found
 
     def _halves(self, rank: int, part: Slice) -> Iterator[_Half]:

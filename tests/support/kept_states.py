@@ -1,19 +1,23 @@
-"""Small plans with a mark wherever one can be, and their placements with any spare memory."""
+"""Small plans whose ranks keep states as large ones do, placed with any spare memory."""
 
+import multiprocessing
 from functools import cache
 from random import Random
 
 import numpy as np
 import pytest
 
-from qshard.compiler.marking import marked_at, with_mirrored_sweeps, worthwhile_choices
+from qshard.arithmetic import mirror
+from qshard.compiler.gates.mirroring import with_mirrored_sweeps
 from qshard.compiler.planner import make_plan
 from qshard.compiler.sector.stages import segments
 from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
+from qshard.placement import keeping
 from qshard.placement.costs import Costs
 from qshard.placement.placement import place
 from qshard.placement.spare import useful_spare_bytes, with_spare
+from qshard.rank.keeping import Keeper
 from tests.compiler.pinned import excitations
 from tests.rank import test_even_tour as even_tour
 from tests.rank import test_late_terms as late_terms
@@ -24,10 +28,23 @@ from tests.support import random_problems as random
 RANKS = 4
 
 
-def with_all_marks(plan, ranks=RANKS):
-    mirrored = with_mirrored_sweeps(plan)
-    remaps, directs = worthwhile_choices(mirrored, place(mirrored, ranks), least=0.0)
-    return marked_at(mirrored, set().union(*remaps, *directs))
+def keep_small_states(monkeypatch):
+    """Let ranks keep a state of any size, however little it saves."""
+    monkeypatch.setattr(mirror, "FEWEST_KEPT_BYTES", 0)
+    monkeypatch.setattr(keeping, "_LEAST_SAVED", 1e-9)
+    monkeypatch.setattr(keeping, "MOVES_TO_KEEP", 0)
+
+
+def count(counter):
+    with counter.get_lock():
+        counter.value += 1
+
+
+def count_widenings(monkeypatch):
+    """Return a counter of how often forked ranks widen their moduli after a miss."""
+    counter, widen = multiprocessing.Value("i"), Keeper._widen
+    monkeypatch.setattr(Keeper, "_widen", lambda own: count(counter) or widen(own))
+    return counter
 
 
 def placed(plan, ranks, share, **options):
@@ -38,18 +55,18 @@ def placed(plan, ranks, share, **options):
 
 @cache
 def case(kind):
-    """Return a problem, its parameters, its plan, and that plan with marks."""
+    """Return a problem, its parameters, and its plan."""
     rng = np.random.default_rng(len(kind))
     if kind in ("lucj", "late terms"):
         name = "uccsd" if kind == "late terms" else kind
         (problem, params), plan = late_terms.problem_of(name), late_terms.planned(name, True)
-        return problem, params, plan, with_all_marks(plan)
+        return problem, params, plan
     if kind == "even":
         (problem, params), plan = even_tour.problem_of("closed"), even_tour.planned("closed", 2)
-        return problem, params, plan, with_all_marks(plan)
+        return problem, params, plan
     if kind == "product":
         (problem, params), plan = product_start.problem_of("lucj"), product_start.planned("lucj")
-        return problem, params, plan, with_all_marks(plan)
+        return problem, params, plan
     if kind == "layers":
         circuit = layers(14)
         problem = Problem(circuit, random.random_pauli_sum(rng, 14, 40, max_weight=3))
@@ -65,7 +82,7 @@ def case(kind):
         patch.setattr(segments, "PLANNED", Costs(450.0, 0.0, 0.0))
         plan = make_plan(problem, RANKS, storage=storage)
     params = rng.uniform(-1, 1, plan.parameter_count)
-    return problem, params, plan, with_all_marks(plan)
+    return problem, params, plan if plan.shape.sector else with_mirrored_sweeps(plan)
 
 
 def layers(qubits, depth=4):
