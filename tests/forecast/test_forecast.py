@@ -47,6 +47,15 @@ def test_a_link_that_stalls_on_small_messages_lengthens_the_exchange():
     assert predicted(link_s_per_message=1).exchange_seconds > 2 * predicted().exchange_seconds
 
 
+def test_slow_pairs_lengthen_only_the_remaps_with_few_peers():
+    ratios = [
+        predicted(family=family, few_peers_slowdown=2).exchange_seconds
+        / predicted(family=family).exchange_seconds
+        for family in ("ladder", "scramble")
+    ]
+    assert 2 > ratios[0] > 1.1 * ratios[1] >= 1.1
+
+
 def test_failures_lengthen_a_run():
     calm = predicted(steps=1000)
     assert math.isclose(calm.days * 86400, 1000 * calm.step_seconds)

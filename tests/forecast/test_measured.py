@@ -5,7 +5,7 @@ from statistics import median
 import pytest
 
 from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
-from qshard.forecast.measured import RankProbe, Speeds
+from qshard.forecast.measured import RankProbe, Speeds, few_peers_slowdown
 from qshard.placement.costs import NETWORK_EFFICIENCY
 
 
@@ -45,3 +45,11 @@ def test_larger_machines_may_have_quicker_links(bytes_per_s, growth):
     rows = [row(machine, 10, 1) for machine in range(4)]
     rows[:2] = (own._replace(threads=2, bytes_per_s_among_largest=bytes_per_s) for own in rows[:2])
     assert Speeds.of(rows, 1, median).link_growth == pytest.approx(growth)
+
+
+@pytest.mark.parametrize(("sent", "seconds", "slowdown"), [(1e8, 3, 3), (1e8, 0.5, 1), (0, 0, 1)])
+def test_rounds_with_few_peers_are_compared_with_the_all_to_all(sent, seconds, slowdown):
+    rows = [
+        row(k // 2, 10, 1)._replace(few_peers_bytes=sent, few_peers_s=seconds) for k in range(16)
+    ]
+    assert few_peers_slowdown(rows, Speeds.of(rows, 1, max)) == pytest.approx(slowdown)

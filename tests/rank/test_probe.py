@@ -1,16 +1,23 @@
 """The probe of the network between ranks."""
 
+from itertools import groupby
+
 import pytest
 
+from qshard import codec
 from qshard.compiler.planner import make_plan
 from qshard.exchange.metered_links import MeteredLinks
 from qshard.forecast.measured import RankProbe
 from qshard.model.builder import CircuitBuilder
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.placement.placement import place
 from qshard.rank import probe
+from qshard.rank.program import Program
 from qshard.rank.requests import Probe
+from qshard.rank.state import LocalState
 from tests.support.clusters import small_problem
+from tests.support.meshes import run_on_mesh
 from tests.support.ranks import outcome_of
 
 
@@ -52,3 +59,35 @@ def test_the_cost_of_calling_a_short_pass_is_not_taken_for_slow_cores(qubits, sp
     plan = make_plan(small_problem(qubits)[0], 1)
     (answer,) = outcome_of(plan, 1, Probe(b"", 60.0)).answers
     assert RankProbe(*answer.values[0]).core_speed == pytest.approx(speed, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("machines", "peers"),
+    [
+        ([1] * 4, []),
+        ([1] * 5, [{2, 4}, {1, 2, 3}]),
+        ([1] * 8, [{2, 4, 6}, {1, 2, 3}]),
+        ([2] * 5, [{4, 8}, {2, 4, 6}]),
+    ],
+)
+def test_a_clusters_probe_times_rounds_among_four_machines(machines, peers, monkeypatch):
+    """The `peers` are those of rank 0 in each grouping."""
+    groupings, exchange = [], LocalState._exchange_rectangles
+
+    def noted(state, sent, *others):
+        groupings.append({*sent[:, 0].tolist()})
+        return exchange(state, sent, *others)
+
+    monkeypatch.setattr(LocalState, "_exchange_rectangles", noted)
+    monkeypatch.setattr(probe, "_core_speed", lambda *_: 1.0)
+    plan, ranks = make_plan(small_problem(12)[0], sum(machines)), sum(machines)
+    program, request = Program(plan, place(plan, ranks)), Probe(codec.encode(plan), 0.01)
+
+    def serve(mesh):
+        rows = probe.probe(LocalState(program, mesh, 1), request)
+        return [each for each, _ in groupby(groupings)], RankProbe(*rows[mesh.rank])
+
+    found = run_on_mesh(serve, machines)
+    assert found[0][0] == peers
+    assert all((row.few_peers_s > 0) == bool(peers) for _, row in found)
+    assert (found[0][1].few_peers_bytes > 0) == bool(peers)

@@ -15,7 +15,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.compiler.planner import make_plan
 from qshard.errors import InputError, RefusedError
 from qshard.forecast.hardware import Hardware
-from qshard.forecast.measured import RankProbe, Speeds
+from qshard.forecast.measured import RankProbe, Speeds, few_peers_slowdown
 from qshard.forecast.speed_problem import layers, speed_problem
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
@@ -84,8 +84,9 @@ def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
     )
     _name_old_openssl(rows)
     speeds = [row.core_speed / hardware.cores_for_each(together) for row in rows]
-    measured = Speeds.of(rows, min(speeds), max)
-    hardware = measured.applied_to(hardware) if measured else hardware
+    if measured := Speeds.of(rows, min(speeds), max):
+        hardware = measured.applied_to(hardware)
+        hardware = replace(hardware, few_peers_slowdown=few_peers_slowdown(rows, measured))
     hardware = replace(hardware, core_speed=min(speeds))
     found = SiteProbe(len(nodes), hardware, time.time(), median(speeds))
     probe_file(cluster).write_bytes(msgspec.json.format(msgspec.json.encode(found)) + b"\n")

@@ -135,6 +135,8 @@ def probe(
             ("round trip", f"{1000 * hardware.round_trip_s:.2g} ms"),
             ("processor time", f"{per_gb:.2g} s a GB, and {per_message:.0f} us a message"),
         ]
+        if found.machines > 4:
+            rows.append(("with three peers", f"{hardware.few_peers_slowdown:.2f} times as slow"))
     else:
         say("With one machine the network is not measured, so its figures are the defaults.")
     if json:

@@ -110,7 +110,7 @@ class Exchanger:
         self.spec[chunks.REMAP] += 1
         if self.tcp:
             if self.spec[chunks.REMAP] == 1 and self.survey.is_due_at(int(self.spec[chunks.STEP])):
-                self._take_survey(team, self.tcp)
+                self.take_survey(team, self.tcp)
             self.survey.has_news |= bool(exchange.volume_rows >= _SURVEYED_ROWS)
             exchange = exchange._replace(links_in_flight=self.survey.most_links)
         if self.tcp and self.tcp.in_flight_bytes:
@@ -131,7 +131,7 @@ class Exchanger:
         return exchange._replace(links_in_flight=links, is_in_step=size == IN_STEP)
 
     def _run_timed(self, exchange: Exchange, team: Team, tcp: TcpTransport, window: Window) -> None:
-        self._take_survey(team, tcp)  # Ranks meet in it, so a late one is not timed.
+        self.take_survey(team, tcp)  # Ranks meet in it, so a late one is not timed.
         self.survey.has_news = True
         before = self._counters(tcp)
         self.run(self._with_window(exchange, window.size), team)
@@ -142,7 +142,8 @@ class Exchanger:
             window.record(sent / nanoseconds, busy / nanoseconds, most, tcp.is_quick)
             self.core_share = window.core_share
 
-    def _take_survey(self, team: Team, tcp: TcpTransport) -> None:
+    def take_survey(self, team: Team, tcp: TcpTransport) -> None:
+        """All ranks tell each other what their links have shown since the last survey."""
         tcp.drain()
         step = int(self.spec[chunks.STEP])
         report = self.survey.report(team.size, tcp.new_traffic(), self.survey.steps_since(step))

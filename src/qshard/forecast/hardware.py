@@ -54,9 +54,11 @@ class Hardware(Struct, frozen=True):
     """From a machine's notice, or its failure, until a new one has joined."""
     zones: int = 1
     """The machines are in so many, in equal parts. That changes no rate."""
+    few_peers_slowdown: float = 1.0
+    """How many times as long a byte takes with three peers as with many, which hide slow pairs."""
 
     def __post_init__(self) -> None:
-        positive = "cores_per_rank", "ranks_per_machine", "cores_per_machine"
+        positive = "cores_per_rank", "ranks_per_machine", "cores_per_machine", "few_peers_slowdown"
         for name in *positive, "network_bytes_per_s", "core_speed", "burst", "zones":
             if (value := getattr(self, name)) is not None and not value > 0:
                 raise InputError(f"{name} must be above 0, not {value}")

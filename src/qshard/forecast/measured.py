@@ -35,6 +35,10 @@ class RankProbe(NamedTuple):
     """In a round of the ranks with the most threads alone, if others have fewer."""
     openssl_major: float = 0
     openssl_minor: float = 0
+    few_peers_bytes: float = 0
+    """In rounds with three peers, which only `cluster probe` times, on over four machines."""
+    few_peers_s: float = 0
+    """Until the slowest rank was done with each."""
 
 
 class Speeds(Struct, frozen=True):
@@ -91,6 +95,14 @@ def _link_growth(rows: Sequence[RankProbe], s_per_byte: float) -> float:
     by_machine = np.bincount([int(row.machine) for row in rows], rates)
     gain = s_per_byte * median(by_machine[by_machine > 0].tolist() or [0])
     return float(np.clip((gain - 1) / (max(threads) / min(threads) - 1), 0, 1))
+
+
+def few_peers_slowdown(rows: Sequence[RankProbe], speeds: Speeds) -> float:
+    """Return how many times as long as in an all-to-all a byte took in rounds with three peers."""
+    machines = [int(row.machine) for row in rows]
+    sent = float(np.bincount(machines, [row.few_peers_bytes for row in rows]).max())
+    usual_s = sent / (NETWORK_EFFICIENCY * speeds.network_bytes_per_s)
+    return max(1.0, rows[0].few_peers_s / usual_s) if sent else 1.0
 
 
 def speeds_at(gbit_s: float, core_speed: float = 1.0) -> Speeds:

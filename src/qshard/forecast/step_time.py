@@ -19,6 +19,7 @@ _POSTED_BYTES = 64 << 10
 """Smaller transfers go to all peers at once, and share one round trip."""
 _LINKS_IN_FLIGHT = 8
 """Larger ones go to about so many peers at once."""
+_FEW_PEERS, _MANY_PEERS = 3, 15
 _COLLECTIVES = 5
 _COORDINATION_S, _COORDINATION_PER_RANK_S = 0.003, 0.00024
 _REFILL_S = 2.5e-6
@@ -74,7 +75,12 @@ class _Wire:
         self._hardware, self._slowness = hardware, ownership.slowness
         self._links = 1 + hardware.link_growth * (self._slowness.max() / self._slowness - 1)
         """Each rank's rate, in units of that of the ranks with the fewest cores."""
+        self._many_peers = max(min(ownership.ranks - together, _MANY_PEERS), _FEW_PEERS + 1)
         self._trip_s_per_byte = NANOSECONDS["sector remaps" if ownership.sector else "moves"] / 8e9
+
+    def _slowdown_with(self, peers: int) -> float:
+        nearness = (self._many_peers - peers) / (self._many_peers - _FEW_PEERS)
+        return 1 + (self._hardware.few_peers_slowdown - 1) * min(max(nearness, 0), 1)
 
     def __call__(self, action: Action, transmission: Transmission) -> LinkTime:
         hardware, (volumes, peers, rounds, share) = self._hardware, transmission
@@ -85,6 +91,7 @@ class _Wire:
         trips = rounds * (1 if is_posted else -(-peers // _LINKS_IN_FLIGHT))
         for_cores = float((volumes * self._slowness).max()) * self._rank_bytes
         for_link = share * float((volumes / self._links).max()) * self._rank_bytes
+        for_link *= self._slowdown_with(peers)
         bytes_s = for_cores * max(0, hardware.core_s_per_byte - counted_s) / self.cores
         messages_s = messages * hardware.core_s_per_message / hardware.core_speed
         latency_s = trips * hardware.round_trip_s

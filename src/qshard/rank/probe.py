@@ -16,8 +16,9 @@ import numpy as np
 
 from qshard import codec
 from qshard.arithmetic.plan import Plan
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.exchange.mesh import Mesh
+from qshard.exchange.primitive import addresses_of
 from qshard.exchange.shuffle import shuffle
 from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
 from qshard.forecast.measured import RankProbe, Speeds
@@ -38,6 +39,8 @@ from qshard.state.slices import WHOLE
 
 _CORES, _LARGE, _SMALL, _EMPTY = 0.25, 0.45, 0.25, 0.025
 """Shares of the probe's time: for passes, and for messages by size. The last is spent twice."""
+_FEW_PEERS, _MOST_GROUPINGS = 0.8, 4
+"""Rounds with three peers send this share of a large round in all, over so many groupings."""
 _WARM_UP = 1 / 3
 """Of the time for one size of messages."""
 _PEERS_PER_SECOND = 16
@@ -78,7 +81,7 @@ def probe(state: LocalState, request: Probe) -> Floats:
     if mesh.exchanger.tcp:
         major, minor, *_ = ssl.OPENSSL_VERSION_INFO
         row = row._replace(openssl_major=major, openssl_minor=minor)
-        row = _with_network(row, state, request.seconds)
+        row = _with_network(row, state, request.seconds, times_few_peers=bool(request.plan))
     return _gathered(mesh, row)
 
 
@@ -176,8 +179,10 @@ class _AllToAll:
         most = _MACHINE_DOUBLES // max(Counter(mesh.machines).values())
         piece = max(_PIECE_DOUBLES, most // self._parts)
         self._buffers = allocate(piece * (1 + max(1, most // piece))).reshape(-1, piece)
-        self._buffers[:] = 1.0  # Zeros would not be sent.
-        self._buffers[:, ::2] = 1e-30  # Values of one size would be narrowed.
+        self._buffers[:] = 1 / 3  # Zeros would not be sent.
+        self._buffers[:, ::2] = 1e-30  # Round values, and values of one size, would be packed.
+        self._exchange_rectangles, self._rank = state.work.exchange_rectangles, mesh.rank
+        self._ranks = mesh.ranks
 
     def run(self, doubles: float, is_small: bool = False) -> None:
         """So many from each rank, if it has a peer at every distance."""
@@ -185,16 +190,36 @@ class _AllToAll:
         pieces = -(-for_each // (SMALL_MESSAGE_BYTES // 8 if is_small else self._buffers.shape[1]))
         sent, *received = self._buffers[:, : for_each // pieces]
         parcels = dict.fromkeys(self.peers, sent), dict(zip(self.peers, cycle(received)))
-        finishers: deque[Callable[[], None]] = deque()
-        for _ in range(pieces):
-            finishers.append(self._exchange(*parcels, in_background=pieces > 1))
-            if len(finishers) > _PIECES_IN_FLIGHT:
-                finishers.popleft()()
-        for finish in finishers:
-            finish()
+        _in_pieces(partial(self._exchange, *parcels, in_background=pieces > 1), pieces)
+
+    def run_with_few(self, low_bit: int, doubles: float) -> None:
+        """Send so many as a remap does that swaps this bit of the ranks' numbers and the next."""
+        peers = [each for k in (1, 2, 3) if (each := self._rank ^ k << low_bit) < self._ranks]
+        for_each = max(_FEWEST_DOUBLES, int(doubles) // 3)
+        pieces = -(-for_each // self._buffers.shape[1])
+        size, (sent, *received) = for_each // pieces, addresses_of(list(self._buffers)).tolist()
+
+        def rectangles(addresses: list[int]) -> Ints:
+            rows = [(*pair, 1, size, size) for pair in zip(peers, cycle(addresses))]
+            return np.array(rows, np.int64).reshape(-1, 5)
+
+        parcels = rectangles([sent]), rectangles(received)
+        _in_pieces(partial(self._exchange_rectangles, *parcels, 3 * size), pieces)
 
 
-def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProbe:
+def _in_pieces(start: Callable[[], Callable[[], None]], pieces: int) -> None:
+    finishers: deque[Callable[[], None]] = deque()
+    for _ in range(pieces):
+        finishers.append(start())
+        if len(finishers) > _PIECES_IN_FLIGHT:
+            finishers.popleft()()
+    for finish in finishers:
+        finish()
+
+
+def _with_network(
+    row: RankProbe, state: LocalState, seconds: float, *, times_few_peers: bool
+) -> RankProbe:
     mesh, rounds = state.mesh, _AllToAll(state, math.ceil(_PEERS_PER_SECOND * max(1, seconds)))
     assert mesh.links
     mesh.limit_in_flight(None)  # The limit would hide the losses that call for it.
@@ -214,6 +239,8 @@ def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProb
         mesh.limit_in_flight(limit_bytes)  # Steps will have this limit, and lose no packets.
         large = _repeat(state, partial(rounds.run, doubles), 0)
         row = _with_rounds(row, large, _repeat(state, partial(run_small, few_doubles), 0))
+    if times_few_peers:
+        row = _with_few_peers(row, state, rounds, _FEW_PEERS * doubles)
     threads = [RankProbe(*found).threads for found in _gathered(mesh, row).tolist()]
     if min(threads) < (most := max(threads)):
         rounds.peers = [peer for peer in rounds.peers if threads[peer] == row.threads == most]
@@ -221,6 +248,30 @@ def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProb
         row = row._replace(bytes_per_s_among_largest=apart.tcp_bytes / apart.own_s)
     mesh.limit_in_flight(state.program.placement.costs.in_flight_bytes)
     return row
+
+
+def _with_few_peers(
+    row: RankProbe, state: LocalState, rounds: _AllToAll, doubles: float
+) -> RankProbe:
+    """Time rounds in groups of four machines, where no other peer fills a slow pair's gaps.
+
+    Each grouping runs twice, since a step gives more flows to the pairs that it has found slow.
+    """
+    mesh, exchanger = state.mesh, state.mesh.exchanger
+    assert exchanger.tcp
+    within = (max(Counter(mesh.machines).values()) - 1).bit_length()
+    bits = (mesh.ranks - 1).bit_length()
+    if bits - within <= 2:
+        return row
+    lows = [max(low, within) for low in range(bits - 2, within - 2, -2)][:_MOST_GROUPINGS]
+    timings = []
+    for low in lows:
+        run = partial(rounds.run_with_few, low, doubles / len(lows) / 2)
+        _repeat(state, run, 0)
+        exchanger.take_survey(state.team, exchanger.tcp)
+        timings.append(_repeat(state, run, 0))
+    total = _Timing(*map(sum, zip(*timings, strict=True)))
+    return row._replace(few_peers_bytes=total.tcp_bytes, few_peers_s=total.seconds)
 
 
 def _with_rounds(row: RankProbe, large: _Timing, small: _Timing) -> RankProbe:
