@@ -13,7 +13,7 @@ from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.gates.framing import FramedCircuit, followed_by, framed
 from qshard.compiler.gates.mirroring import with_mirrored_sweeps
 from qshard.compiler.gates.ordering import ordered_for_remaps
-from qshard.compiler.gates.parity_stages import is_far_from_quietest, quietest_circuit
+from qshard.compiler.gates.parity_stages import quietest_circuit
 from qshard.compiler.gates.spreading import spread
 from qshard.compiler.gates.stage_costs import SWEPT_VECTOR_NANOSECONDS, sweep_cost
 from qshard.compiler.gates.stages import (
@@ -37,8 +37,6 @@ from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, mask_of
 
 _HEADROOM_BITS = 2
-_FEWEST_LONG_SEARCH_QUBITS = 32
-"""From here the search for stages of qubits takes seconds, so greedy ones say if it can win."""
 _LEAST_MIRRORED_COST = 0.5
 """Sweeps that send fewer vectors gain less from kept states than mirroring them costs."""
 
@@ -113,26 +111,21 @@ def _circuits_by_cost(
     The last has plain stages of qubits, whose tiles always fit a shard.
     """
     shape, initial = plan.shape, circuit.initial
-    for greedy in (True, False) if shape.qubits >= _FEWEST_LONG_SEARCH_QUBITS else (False,):
-        stagings = (own for kept in kept_local for own in _stagings(plan, circuit, kept, greedy))
-        forms = [framed(stages, shape, initial) for stages in stagings]
-        by_qubits = spread(forms, shape)
-        if greedy and is_far_from_quietest(by_qubits, shape, initial, kept_local):
-            break
+    stagings = (stages for kept in kept_local for stages in _stagings(plan, circuit, kept))
+    forms = [framed(stages, shape, initial) for stages in stagings]
+    by_qubits = spread(forms, shape)
     found = quietest_circuit(by_qubits, shape, initial, kept_local), by_qubits, forms[0]
     return list({id(each.stages): each for each in found}.values())
 
 
-def _stagings(
-    plan: Plan, circuit: LoweredCircuit, kept_local: int, greedy: bool
-) -> list[tuple[Stage, ...]]:
+def _stagings(plan: Plan, circuit: LoweredCircuit, kept_local: int) -> list[tuple[Stage, ...]]:
     """Cut the circuit into plain stages, and into ones with an opening if there are any."""
     shape, start, operations = plan.shape, plan.start_layout, list(circuit.operations)
     if kept_local:
         operations, last = split_off_last_stage(operations, shape, kept_local)
     mask = None if start is None else mask_of(start[shape.shard_bits :])
-    found = [plan_stages(operations, shape, start_global_mask=mask, greedy=greedy)]
-    if len(found[0]) > 1 and not greedy and (opened := stages_with_opening(operations, shape)):
+    found = [plan_stages(operations, shape, start_global_mask=mask)]
+    if len(found[0]) > 1 and (opened := stages_with_opening(operations, shape)):
         found.append(opened)
     if not kept_local:
         return found

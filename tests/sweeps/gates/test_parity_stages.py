@@ -149,9 +149,10 @@ def test_turned_stages_need_no_further_remaps(seed):
 
 
 @pytest.mark.parametrize(("between", "full_remaps"), [(all_pairs, 8), (ring, 6)])
-def test_pauli_strings_save_remaps_at_38_qubits(between, full_remaps):
+def test_pauli_strings_save_remaps_at_38_qubits(between, full_remaps, monkeypatch):
     """Parities take 15 and 8. The first remap sends almost nothing."""
+    monkeypatch.setattr(parity_stages, "_WIDEST_BEAM", 1)
     shape = Shape(38, False, 9)
     stages = plan_stages(layered(38, 16, between(38)), shape, greedy=True)
-    circuit = quietest_circuit(framed(stages, shape, 0), shape, 0, greedy=True)
+    circuit = quietest_circuit(framed(stages, shape, 0), shape, 0)
     assert sweep_cost(circuit) < full_remaps + 0.5

@@ -34,8 +34,6 @@ _LEAST_TURNED_SAVING = 0.08
 _FEWEST_TURNED_QUBITS = 20
 """With fewer, a second search takes longer than several steps."""
 _GREEDY_ERROR = 1.3
-_FEWEST_HOPELESS_REMAPS = 10
-"""Of fewer, a long first stage of qubits may save more than `_GREEDY_ERROR` allows for."""
 _WIDEST_BEAM = 16
 _CHOICES_A_PATH = 8
 _STAGES_A_WINDOW, _LONGEST_WINDOW = 3, 1024
@@ -72,11 +70,7 @@ class _Proposal(NamedTuple):
 
 
 def quietest_circuit(
-    given: FramedCircuit,
-    shape: Shape,
-    initial: int,
-    kept_local: Sequence[int] = (0,),
-    greedy: bool = False,
+    given: FramedCircuit, shape: Shape, initial: int, kept_local: Sequence[int] = (0,)
 ) -> FramedCircuit:
     """Return the circuit as it is given, or in stages with other names if those send less.
 
@@ -93,30 +87,14 @@ def quietest_circuit(
         turned = search.run(1, turns=True)
         best = turned if turned.cost < worthwhile else best
     width = min(_WIDEST_BEAM, isqrt(_effort(shape) // best.work))
-    if not greedy and width > 1 and _may_beat(best.cost, most):
+    if width > 1 and best.cost < _GREEDY_ERROR * most + 1:
         best = min(best, search.run(width, best.turns), key=lambda found: found.cost)
     return best.circuit if best.cost < most else given
 
 
-def is_far_from_quietest(
-    greedy: FramedCircuit, shape: Shape, initial: int, kept_local: Sequence[int]
-) -> bool:
-    """Say whether other names beat these greedy stages by more than a wide search could gain."""
-    if (cost := sweep_cost(greedy)) < _FEWEST_HOPELESS_REMAPS:
-        return False
-    return not _may_beat(
-        cost, sweep_cost(quietest_circuit(greedy, shape, initial, kept_local, True))
-    )
-
-
-def _may_beat(greedy_cost: float, cost: float) -> bool:
-    """Say whether a wide search might find stages of this `sweep_cost`, given a greedy one's."""
-    return greedy_cost < _GREEDY_ERROR * cost + 1
-
-
 def _effort(shape: Shape) -> int:
-    """Return a greedy search's work times the square of the width: some 10 s at 38 qubits."""
-    return 1 << min(shape.qubits, 38) * 2 // 5 + 5
+    """Return a greedy search's work times the square of the width: some 5 s from 36 qubits on."""
+    return 1 << min(shape.qubits, 36) * 2 // 5 + 5
 
 
 class _Found(NamedTuple):

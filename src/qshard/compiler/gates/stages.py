@@ -26,6 +26,8 @@ LANE_QUBITS = 3
 _FLIPS_PER_ROTATION = 1000
 _UNFLIPPED_QUBITS = 8, 6, 4, 3, 2
 _LAST_STAGE_CLIMBS = 48
+_MOST_EFFORT = 1 << 28
+"""About two seconds. Eight times as much saved one remap in sixty, in one family."""
 
 
 class Stage(Struct, frozen=True):
@@ -62,7 +64,7 @@ def plan_stages(
         rules = rules._replace(
             rows=rows.axes, most_rows=rows.local_bits, most_columns=columns.local_bits
         )
-    effort = 0 if greedy else _effort(shape) // len(tables)
+    effort = 0 if greedy else _effort(shape, 1) // len(tables)
     for weighted in tables:
         batches = opening + search_subsets(weighted, rules, effort, pending)
         options.append(
@@ -77,7 +79,7 @@ def stages_with_opening(operations: Sequence[Operation], shape: Shape) -> tuple[
     Those are its `global_mask`. Its remaps are nearly free once `spreading.spread` has cut it up.
     """
     qubits, table = (1 << shape.qubits) - 1, _tables(operations, shape)[-1]
-    rules, effort = SubsetRules(shape.qubits - shape.global_bits, qubits), _effort(shape) // 32
+    rules, effort = SubsetRules(shape.qubits - shape.global_bits, qubits), _effort(shape, 32)
     least, best = math.inf, tuple[Stage, ...]()
     for count in _UNFLIPPED_QUBITS:
         if count > shape.global_bits + LANE_QUBITS:
@@ -161,9 +163,9 @@ def _stages_of(
     return tuple(map(Stage, map(tuple, members), _global_masks(used, shape)))
 
 
-def _effort(shape: Shape) -> int:
-    """The search's budget: some 0.05 s at 20 qubits, doubling with every two and a half more."""
-    return 1 << (16 + min(shape.qubits, 40) * 2 // 5)
+def _effort(shape: Shape, parts: int) -> int:
+    """Return a part of the budget: some 0.05 s at 20 qubits, doubling with every 2.5 more."""
+    return min(_MOST_EFFORT, (1 << 16 + min(shape.qubits, 40) * 2 // 5) // parts)
 
 
 def _global_masks(used: list[int], shape: Shape) -> list[int]:
