@@ -97,7 +97,7 @@ def test_an_odd_double_is_taken_only_if_the_others_promise_far_less():
 
 
 @cache
-def planned(spin_penalty, *added):
+def planned(*added, spin_penalty=0.0):
     """Return the plans with and without even storage after two rounds, and a request to grow."""
     (_, singles, doubles, _), problem = pool(), start(spin_penalty)
     chosen, layers = chosen_in_rounds([*singles[::2], *doubles[::3]], [*doubles[1::9], *added])
@@ -117,7 +117,7 @@ def planned(spin_penalty, *added):
 
 @pytest.mark.parametrize(("has_odd_double", "spin_penalty"), [(False, 0), (True, 0), (False, 0.2)])
 def test_a_round_has_the_gradient_and_the_pool_of_the_whole_circuit(has_odd_double, spin_penalty):
-    plans, request = planned(spin_penalty, *pool()[3][:1].tolist() * has_odd_double)
+    plans, request = planned(*pool()[3][:1].tolist() * has_odd_double, spin_penalty=spin_penalty)
     assert [plan.shape.is_even for plan in plans] == [not has_odd_double, False]
     found = []
     for plan in plans:
