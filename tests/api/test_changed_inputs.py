@@ -203,7 +203,7 @@ def test_every_input_and_option_has_a_case():
 
 def test_every_field_of_a_problem_is_compared_or_cannot_differ():
     compared = "circuit hamiltonian notes orbital_space space search count conserved penalty"
-    compared += " tolerances loss evolution weights"
+    compared += " tolerances loss evolution origin weights"
     derived = "adaptation starts unit diagonal level known penalty_weight spin_squared response"
     idle = "observables density_matrices bra is_transition orbitals is_warm measures_leaving"
     idle += " has_variance"

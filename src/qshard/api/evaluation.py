@@ -13,14 +13,15 @@ from qshard.api.inputs import (
     load_circuit,
     load_circuit_for,
     load_point,
+    load_problem,
     load_sampled,
-    load_state,
     read_operator,
 )
-from qshard.api.losses import LossLike, operator_of, with_loss
+from qshard.api.losses import LossLike, operator_of, started_from, with_loss, with_origin
+from qshard.api.named_states import StateLike
 from qshard.api.questions import Questions
 from qshard.api.run_states import readout_label
-from qshard.api.starts import start_for
+from qshard.api.starts import require_one_start, start_for
 from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.events import Result
@@ -78,6 +79,7 @@ def evaluate(
     *,
     gradient: bool = False,
     determinants: DeterminantsLike | None = None,
+    start: StateLike | None = None,
     spin_order: SpinOrder | None = None,
     **resources: Unpack[Resources],
 ) -> Evaluation:
@@ -85,16 +87,17 @@ def evaluate(
 
     `determinants` replace the circuit's reference, as in `start_from`. Without a `spin_order`,
     it is the one that the circuit or parameters carry. Otherwise spins are interleaved, and a
-    circuit that seems to have them blocked is refused.
+    circuit that seems to have them blocked is refused. With a `start`, it acts on that state.
     """
     began = time.perf_counter()
     with started(resources) as (connection, options):
         content = read_operator(operator := operator_of(hamiltonian))
         loaded, values = load_point(load_circuit_for(circuit, operator), params)
-        problem, values = load_state(
-            start_for(content, determinants, loaded, spin_order), content, values, spin_order
-        )
-        problem, terms = with_loss(connection, options, problem, hamiltonian)
+        require_one_start(start, determinants=determinants)
+        loaded, source = started_from(connection, options, loaded, start)
+        loaded = start_for(content, determinants, loaded, spin_order)
+        problem = load_problem(loaded, content, spin_order, checks_fit=not source, params=values)
+        problem, terms = with_loss(connection, options, problem, hamiltonian, source)
         request = Evaluate(values, flag(gradient, "gradient"), loss=terms)
         result = connection.session(problem, options).request(request)
         found, cost = result.outcome, cost_fields(result, began)
@@ -111,6 +114,7 @@ def simulate(
     marginals: Iterable[int] = (),
     shots: int = 0,
     seed: int | None = None,
+    start: StateLike | None = None,
     run: FilePath | None = None,
     **resources: Unpack[Resources],
 ) -> Simulation:
@@ -118,6 +122,7 @@ def simulate(
 
     The chosen and the `largest` amplitudes, the distribution of some qubits, and samples.
     Samples are of the classical bits if the circuit ends in measurements.
+    With a `start`, such as a state of `exact`, the circuit acts on that instead of on all zeros.
 
     With `run`, the state is saved between stages, and the same call again goes on from there.
     """
@@ -128,10 +133,13 @@ def simulate(
         loaded = load_sampled(circuit) if is_only_sampled else load_circuit(circuit)
         questions = Questions(loaded, amplitudes, largest, marginals, shots, seed)
         loaded, values = load_point(loaded, params)
-        problem, qubits = Problem(loaded), loaded.qubits
-        request = Prepare(values, queries=questions.queries)
+        loaded, source = started_from(connection, options, loaded, start)
+        problem, qubits = with_origin(Problem(loaded), source), loaded.qubits
+        request = Prepare(
+            values, queries=questions.queries, stored=source.stored if source else None
+        )
         if run is None:
-            if questions.is_first_amplitude and (parts := as_overlap(problem.circuit)):
+            if questions.is_first_amplitude and not source and (parts := as_overlap(loaded)):
                 problem = Problem(parts[1], bra=parts[0])
             result = connection.session(problem, options).request(request)
         else:

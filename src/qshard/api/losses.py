@@ -15,10 +15,11 @@ from qshard.api.connection import Connection
 from qshard.api.inputs import OperatorLike
 from qshard.api.named_states import StateLike, check_alike, load_states
 from qshard.api.run_states import StateSource
+from qshard.api.spin_order import order_of_state
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
-from qshard.model.loss import LossForm, StoredSpan
+from qshard.model.loss import LossForm, Origin, StoredSpan
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank.loss_terms import LossTerms, TargetState
@@ -69,10 +70,23 @@ def operator_of(loss: LossLike) -> OperatorLike:
 
 
 def with_loss(
-    connection: Connection, options: Options, problem: Problem, loss: LossLike | None
+    connection: Connection,
+    options: Options,
+    problem: Problem,
+    loss: LossLike | None,
+    start: StateSource | None = None,
 ) -> tuple[Problem, LossTerms | UnsetType]:
-    """Add what the plan needs of a loss to its Hamiltonian's problem, and return the rest."""
-    if not isinstance(loss, Loss) or not (loss.fidelities or loss.variance or loss.energy != 1):
+    """Add what the plan needs of a loss to its Hamiltonian's problem, and return the rest.
+
+    The `start` is that which `started_from` has returned with the problem's circuit.
+    """
+    problem = with_origin(problem, start)
+    origin = [TargetState(start.params, None, start.stored)] if start and start.stored else []
+    if not isinstance(loss, Loss):
+        if not origin or loss is None:
+            return problem, UNSET
+        loss = Loss(loss)
+    if not (origin or loss.fidelities or loss.variance or loss.energy != 1):
         return problem, UNSET
     reading = replace(options, storage=None, layout=None)
     sources = load_states(connection, reading, *(state for _, state in loss.fidelities))
@@ -82,17 +96,43 @@ def with_loss(
     own, targets = codec.encode(problem.circuit), []
     for source in sources:
         number, encoded = None, codec.encode(source.problem.circuit)
-        if not source.stored and encoded != own:
+        if not source.stored and (encoded != own or origin):
             others.setdefault(encoded, source.problem.circuit)
             number = [*others].index(encoded)
         targets.append(TargetState(source.params, number, source.stored))
     spans = tuple(dict.fromkeys(span_of_stored(source) for source in sources if source.stored))
+    targets += origin
     form = LossForm(len(targets), tuple(others.values()), spans, bool(loss.variance))
     weights, energy = (weight for weight, _ in loss.fidelities), loss.energy
     terms = LossTerms(
         0.0 if loss.hamiltonian is None else energy, loss.variance, (*weights,), (*targets,)
     )
     return replace(problem, loss=form), terms
+
+
+def started_from(
+    connection: Connection, options: Options, circuit: Circuit, start: StateLike | None
+) -> tuple[Circuit, StateSource | None]:
+    """Find the state on which a circuit is to act. If gates make that, they go before its own."""
+    if start is None:
+        return circuit, None
+    (source,) = load_states(connection, replace(options, storage=None, layout=None), start)
+    check_alike(source.problem, Problem(circuit))
+    if not source.stored:
+        first = source.problem.circuit.bind(source.params.tolist()).with_readout(None)
+        circuit = first.compose(circuit).with_readout(circuit.readout)
+    return circuit.with_spin_order(circuit.spin_order or order_of_state(source.problem)), source
+
+
+def with_origin(problem: Problem, start: StateSource | None) -> Problem:
+    """Check a problem against its start, and note one that is stored."""
+    if start:
+        check_alike(start.problem, problem)
+    if not (start and (stored := start.stored)):
+        return problem
+    origin = Origin(span_of_stored(start), stored.state.phase, stored.state.digest)
+    notes = start.problem.notes if problem.hamiltonian is None else problem.notes
+    return replace(problem, origin=origin, notes=notes)
 
 
 def span_of_stored(source: StateSource) -> StoredSpan:
@@ -109,8 +149,9 @@ def settings_of(terms: LossTerms | UnsetType, entry: RunEntry | None) -> bytes:
         return codec.encode(terms) if terms else b""
     if codec.decode(entry.spec.settings, LossTerms).key != terms.key:
         raise InputError(
-            "this run was started with other weights or states in its loss. Give the same ones to "
-            "go on with it, or choose another --run, with --warm-start for this one's parameters"
+            "this run was started with other weights or states in its loss, or another start. "
+            "Give the same ones to go on with it, or choose another --run, with --warm-start for "
+            "this one's parameters"
         )
     return entry.spec.settings
 

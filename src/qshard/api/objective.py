@@ -17,12 +17,13 @@ from qshard.api.inputs import (
     load_problem,
     read_operator,
 )
-from qshard.api.losses import LossLike, operator_of, settings_of, with_loss
+from qshard.api.losses import LossLike, operator_of, settings_of, started_from, with_loss
+from qshard.api.named_states import StateLike
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import readout_label
 from qshard.api.runs import intact_problem
 from qshard.api.spin_order import order_label
-from qshard.api.starts import start_for
+from qshard.api.starts import require_one_start, start_for
 from qshard.api.training import with_spin_order
 from qshard.arrays import Floats
 from qshard.chemistry import SpinLattice, SpinOrder
@@ -85,6 +86,7 @@ def open_run(
     replay: bool = True,
     spin_order: SpinOrder | None = None,
     determinants: DeterminantsLike | None = None,
+    start: StateLike | None = None,
     **resources: Unpack[Resources],
 ) -> Iterator[Objective]:
     """Open a run for an optimizer of your own, in a `with` block.
@@ -100,13 +102,16 @@ def open_run(
         earlier = intact_problem(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         loaded, stated = load_circuit_for(circuit, operator), spin_order or stored_order
+        require_one_start(start, determinants=determinants)
+        loaded, origin = started_from(connection, options, loaded, start)
         problem = load_problem(
             start_for(content, determinants, loaded, stated),
             operator if isinstance(operator, SpinLattice) else content,
             stated,
+            checks_fit=not origin,
         )
         problem = with_spin_order(problem, entry, stored_order)
-        problem, terms = with_loss(connection, options, problem, hamiltonian)
+        problem, terms = with_loss(connection, options, problem, hamiltonian, origin)
         labels = order_label(problem) | readout_label(loaded, entry)
         settings = settings_of(terms, entry)
         with connection.client.proposer(ref, problem, settings, options, labels, announce) as own:

@@ -16,11 +16,12 @@ from qshard.api.inputs import (
     load_operator,
     read_operator,
 )
-from qshard.api.losses import Loss, LossLike, operator_of, with_loss
+from qshard.api.losses import Loss, LossLike, operator_of, started_from, with_loss
+from qshard.api.named_states import StateLike
 from qshard.api.probing import read_probe
 from qshard.api.response_problem import planned_response
 from qshard.api.search_problem import Wanted, search_problem
-from qshard.api.starts import start_for
+from qshard.api.starts import require_one_start, start_for
 from qshard.arithmetic.grid import RoundingChoice
 from qshard.chemistry import SpinOrder
 from qshard.cluster.client.submission import as_planned
@@ -73,6 +74,7 @@ def plan(
     rounding: RoundingChoice | None = None,
     spare_memory_gib: float | Auto | None = None,
     determinants: DeterminantsLike | None = None,
+    start: StateLike | None = None,
     exact: bool = False,
     states: int | None = None,
     vectors: int | None = None,
@@ -90,7 +92,7 @@ def plan(
     The forecast is then for the latter, or else for all of the `cluster`, or else for the former.
     The machines are as `probe` found the `cluster`, but for what `hardware` gives.
     `planned_ranks` asks about a run that began on that many ranks and goes on with `ranks`.
-    `determinants` replace the circuit's reference, as in `start_from`.
+    `determinants` replace the circuit's reference, as in `start_from`. `start` is as for `train`.
 
     With `exact`, the first argument, `states` and `vectors` are those of `qshard.exact`, and a step
     is one application of H. Machines are counted for the fewest vectors that will do.
@@ -122,6 +124,8 @@ def plan(
         evolve or imaginary or not (exact or hamiltonian) or isinstance(hamiltonian, Loss)
     ):
         raise InputError("spectra take a circuit and a Hamiltonian, or --exact and a molecule")
+    others = exact or evolve or imaginary or responds or None
+    require_one_start(start, determinants=determinants, another_kind_of_job=others)
     if exact:
         machines = -(-(planned_ranks or ranks or 0) // described.ranks_per_machine)
         room = machines and machines * (described.memory_bytes or math.inf)
@@ -135,11 +139,12 @@ def plan(
         loss, hamiltonian = hamiltonian, None if hamiltonian is None else operator_of(hamiltonian)
         content = None if hamiltonian is None else read_operator(hamiltonian)
         loaded = load_circuit_for(circuit, hamiltonian)
-        order = loaded.spin_order_under(spin_order) or "interleaved"
-        operator = None if content is None else load_operator(content, order)
-        problem = Problem(start_for(content, determinants, loaded, order), operator)
-        with connected(cluster) as connection:  # It is used only to look up the runs of targets.
-            problem, _ = with_loss(connection, Options(), problem, loss)
+        with connected(cluster) as connection:  # It is used only to look up the runs of states.
+            loaded, origin = started_from(connection, Options(), loaded, start)
+            order = loaded.spin_order_under(spin_order) or "interleaved"
+            operator = None if content is None else load_operator(content, order)
+            problem = Problem(start_for(content, determinants, loaded, order), operator)
+            problem, _ = with_loss(connection, Options(), problem, loss, origin)
         settings = optimizer_for(optimizer, None)
         if evolve or imaginary:
             problem = replace(problem, evolution=EvolutionForm(flag(imaginary, "imaginary")))

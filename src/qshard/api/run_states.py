@@ -12,7 +12,7 @@ from msgspec.structs import asdict, astuple, replace
 from qshard.api.connection import Cluster, Connection, RunLike, connected, run_ref
 from qshard.api.notes import ChemistryNotes
 from qshard.api.runs import circuit_of
-from qshard.api.stored_states import evolved_vector, stored_vector
+from qshard.api.stored_states import saved_result, stored_vector
 from qshard.api.subspace import subspace_of
 from qshard.arrays import Floats
 from qshard.chemistry.spin_terms import order_of_molecular_terms
@@ -101,9 +101,9 @@ def state_of(
 ) -> StateSource:
     """Find the source of a run's state with this number."""
     problem, params = _undoubted_result(connection, run)
-    if problem.evolution:
+    if problem.evolution or problem.origin:
         require_state(run.name, index, 1)
-        problem, stored = evolved_vector(connection, run, problem)
+        problem, stored = saved_result(connection, run, problem)
         return StateSource(problem, np.zeros(0), stored, stored.state.shape)
     if not (problem.search and problem.space):
         return _made_by_circuit(connection, options, run, problem, params, index)

@@ -48,8 +48,9 @@ def circuit_of(result: Problem) -> Circuit:
     """Return the circuit that makes a run's state, and refuse a run that has none."""
     if result.response:
         raise InputError("that run holds spectra, and no state. Use read_spectrum")
-    if result.search or result.evolution:
+    if result.search or result.evolution or result.origin:
         held = "exact eigenstates" if result.search else "evolved states"
+        held = "states from a stored start" if result.origin else held
         raise InputError(
             f"that run holds {held}, which no circuit makes. Read them with analyze, "
             "overlap, transition or ci_matrix"

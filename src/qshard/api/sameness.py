@@ -86,6 +86,7 @@ def differences(stored: Problem, given: Problem) -> list[str]:
     alike = {
         "other penalties": before.penalties == now.penalties,
         "other determinants": _has_same_start(stored, given),
+        "another start": stored.origin == given.origin,
         "another circuit": not is_built or own == given.circuit.parameters,
         "another filling, spin or symmetry": _seeks_same_states(stored, given),
     }

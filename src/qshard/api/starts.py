@@ -64,6 +64,13 @@ def start_for(
     return start.before(loaded).with_spin_order(order).with_readout(loaded.readout)
 
 
+def require_one_start(start: object, **others: object) -> None:
+    """Refuse the options that cannot go with a `start`."""
+    for name, value in others.items():
+        if start is not None and value is not None:
+            raise InputError(f"give either a start or {name.replace('_', ' ')}, but not both")
+
+
 def start_of_system(
     determinants: DeterminantsLike | None,
     system: Molecule | SpinLattice,

@@ -1,4 +1,4 @@
-"""The states of `exact` and `evolve`, which no circuit makes, so ranks load them from files."""
+"""The states that no circuit makes alone, as those of `exact` and `evolve`, and that ranks load."""
 
 from msgspec.structs import replace
 
@@ -12,9 +12,10 @@ from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.model.search import EigenSearch, basis_state_circuit
-from qshard.procedures.evolution import TimeEvolution
 from qshard.procedures.exact import SearchRecord, stored_states
+from qshard.procedures.kinds import procedure_at
 from qshard.rank.loss_terms import StoredVector
+from qshard.units import UNLIMITED_STEPS
 
 
 def stored_vector(
@@ -44,20 +45,22 @@ def stored_vector(
     return StoredVector(run.name, run.identity, states[index])
 
 
-def evolved_vector(
+def saved_result(
     connection: Connection, run: RunSnapshot, problem: Problem
 ) -> tuple[Problem, StoredVector]:
-    """Find an evolution's last state, and a problem that describes its storage as a search's."""
-    saved, space, qubits = run.entry.saved, connection.client.space(run), problem.circuit.qubits
-    if not (
-        saved
-        and saved.step == run.entry.steps.length
-        and TimeEvolution(run.entry, 1 << 53).is_complete
-    ):
-        raise InputError(
-            f"the run {run.name} has not saved its last state. Go on with qshard resume "
-            "--save-state final"
-        )
+    """Find the state of an evolution or from an origin, with a problem like a search's for it."""
+    entry, space, qubits = run.entry, connection.client.space(run), problem.circuit.qubits
+    if entry.manifest:
+        step = entry.manifest.result.step
+    else:
+        step = entry.steps.length if procedure_at(entry, UNLIMITED_STEPS).is_complete else -1
+    if not ((saved := entry.saved) and saved.step == step):
+        remedy = "Go on with qshard resume --save-state final"
+        if entry.spec.kind == "simulate":
+            remedy = "Run the same command again"
+        elif problem.origin:
+            remedy += ", or give its parameters to simulate with that start and a run"
+        raise InputError(f"the run {run.name} has not saved its last state. {remedy}")
     assert space and run.identity
     every, conserved = (1 << qubits) - 1, tuple[int, ...]()
     if len(space.counts) == 1:

@@ -27,13 +27,14 @@ from qshard.api.inputs import (
     read_operator,
     show_reference,
 )
-from qshard.api.losses import LossLike, operator_of, settings_of, with_loss
+from qshard.api.losses import LossLike, operator_of, settings_of, started_from, with_loss
+from qshard.api.named_states import StateLike
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
 from qshard.api.run_states import readout_label
 from qshard.api.runs import OnStep, detach_from, follow, intact_problem
 from qshard.api.spin_order import order_label
-from qshard.api.starts import start_for
+from qshard.api.starts import require_one_start, start_for
 from qshard.api.warm_start import (
     EarlierResult,
     inherited_order,
@@ -66,6 +67,7 @@ def train(
     spin_order: SpinOrder | None = None,
     penalties: Penalties | Fields | None = None,
     determinants: DeterminantsLike | None = None,
+    start: StateLike | None = None,
     warm_start: FilePath | None = None,
     pool: PoolLike | None = None,
     limits: AdaptLimits | Fields | None = None,
@@ -82,6 +84,7 @@ def train(
     The spin order is by default the one that the circuit or parameters carry. A circuit that
     carries none, and begins as that run's does, takes that run's.
     `determinants` replace the circuit's reference, as in `start_from`, and so are part of it.
+    With a `start`, such as a state of `exact`, the circuit acts on that instead of on all zeros.
 
     With a `pool` this is ADAPT-VQE: its generators are added after the circuit, within `limits`.
     A new run then uses L-BFGS.
@@ -89,6 +92,7 @@ def train(
     With `detach` it returns as soon as a standing cluster has started or queued the run.
     """
     check_schedule(steps, save_state)
+    require_one_start(start, determinants=determinants, a_warm_start=warm_start)
     with started(resources, detach) as (connection, options):
         ref, entry = connection.client.look_up(run_name(run))
         default: Method = "adam" if pool is None else "lbfgs"
@@ -102,6 +106,7 @@ def train(
         readout = readout_label(circuit, entry)
         if params is not None:
             circuit, params = load_point(circuit, params)
+        circuit, origin = started_from(connection, options, circuit, start)
         if warm_start is not None:
             local_path(warm_start)  # The label keeps it as it is written.
         warm, source = None, "" if warm_start is None else os.path.normpath(warm_start)
@@ -119,42 +124,43 @@ def train(
             hamiltonian if isinstance(hamiltonian, SpinLattice) else content,
             stated,
             weights,
+            checks_fit=not origin,
         )
-        if isinstance(content, Molecule):
+        if isinstance(content, Molecule) and not origin:
             show_reference(content)
         if entry and params is None and warm_start is None:
-            start = entry.spec.initial_params
-            if len(start) != len(problem.circuit.parameters):  # The run will refuse this circuit.
-                start = np.zeros(len(problem.circuit.parameters))
+            first = entry.spec.initial_params
+            if len(first) != len(problem.circuit.parameters):  # The run will refuse this circuit.
+                first = np.zeros(len(problem.circuit.parameters))
         else:
             if params is None and warm_start is not None:
                 params = [0.0] * len(problem.circuit.parameters)
-            start = load_params(params, problem.circuit)
+            first = load_params(params, problem.circuit)
         labels: dict[str, str | int | float] = {}
         if source:
-            labels = {"warm_start": source, "params": codec.content_hash(start.tobytes())}
+            labels = {"warm_start": source, "params": codec.content_hash(first.tobytes())}
         if entry and source and not warm and entry.spec.labels.items() >= labels.items():
-            start = entry.spec.initial_params
+            first = entry.spec.initial_params
         elif warm:
             if not entry:
                 require_same_order(warm, problem)
-            starts = warm_starts(warm, problem, start)
+            starts = warm_starts(warm, problem, first)
             if entry and is_start_of(entry.spec.initial_params, starts):
-                start = entry.spec.initial_params
+                first = entry.spec.initial_params
             else:
-                start = lowest_start(connection, options, problem, starts)
+                first = lowest_start(connection, options, problem, starts)
         if pool is not None:
             stored = earlier.adaptation if earlier else None
             problem = with_pool(problem, pool, limits, settings, stored)
         elif limits is not None:
             raise InputError("limits are for a circuit that grows, so give a pool too")
         problem = with_spin_order(problem, entry, stored_order)
-        problem, terms = with_loss(connection, options, problem, loss)
+        problem, terms = with_loss(connection, options, problem, loss, origin)
         labels |= order_label(problem) | readout
         events = connection.client.train(
             ref,
             problem,
-            start,
+            first,
             settings,
             steps,
             save_state,

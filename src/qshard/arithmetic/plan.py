@@ -24,6 +24,7 @@ from qshard.arithmetic.sector_molecular import LateTermsPass, MolecularPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.model.expression import Angle
+from qshard.model.loss import Origin
 from qshard.model.relaxation import Relaxation
 from qshard.model.search import EigenSearch, Space
 from qshard.model.starts import Starts
@@ -227,6 +228,8 @@ class Plan(Struct, frozen=True):
     """If its phases round psi and lam before they send them."""
     response: PlannedResponse | UnsetType = field(name="response", default=UNSET)
     """So do the operators that make its images, which are the `observable_phase`s."""
+    origin: Origin | UnsetType = field(name="origin", default=UNSET)
+    """With a loss, the last vector holds it, and both sweeps repeat."""
 
     @property
     def other_circuits(self) -> tuple["Plan", ...]:

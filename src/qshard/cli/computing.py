@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Argument, Option
 
 import qshard
-from qshard.cli.losses import LossOptions
+from qshard.cli.losses import LossOptions, StartOption, start_named
 from qshard.cli.options import (
     CircuitFile,
     DeterminantsFile,
@@ -29,6 +29,7 @@ def evaluate(
     *,
     params: ParamsFile = None,
     determinants: DeterminantsFile = None,
+    start: StartOption = None,
     gradient: Annotated[bool, Option("--gradient", help="Also every derivative.")] = False,
     spin_order: RunSpinOrder = None,
     json: Json = False,
@@ -42,6 +43,7 @@ def evaluate(
         params,
         gradient=gradient,
         determinants=determinants,
+        start=start_named(start),
         spin_order=spin_order,
         **resources.keywords,
     )
@@ -61,6 +63,7 @@ def simulate(
     circuit: CircuitFile,
     *,
     params: ParamsFile = None,
+    start: StartOption = None,
     state: StateOptions,
     run: Annotated[
         str | None, Option(help="Save here between stages; the same command then resumes.")
@@ -70,7 +73,9 @@ def simulate(
 ) -> None:
     """Run a circuit, and read amplitudes, probabilities or samples of its state."""
     asked = state.keywords(usual_largest=not json)
-    found = qshard.simulate(circuit, params, run=run, **asked, **resources.keywords)
+    found = qshard.simulate(
+        circuit, params, start=start_named(start), run=run, **asked, **resources.keywords
+    )
     if json:
         print_json(found)
     else:

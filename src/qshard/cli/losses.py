@@ -52,6 +52,15 @@ def _fidelity(text: str) -> tuple[float, "RunState"]:
         ) from None
 
 
+StartOption = Annotated[
+    str | None, Option(metavar="[STATE:]RUN", help="The circuit acts on this run's state.")
+]
+
+
+def start_named(text: str | None) -> "RunState | None":
+    return None if text is None else state_named(text)
+
+
 def state_named(text: str) -> "RunState":
     """Read RUN, or STATE:RUN for one of a run's several states."""
     if not (parts := re.fullmatch(r"(?:(\d+):)?(.+)", text, re.DOTALL)):

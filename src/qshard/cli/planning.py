@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any, cast
 from typer import Option
 
 import qshard
-from qshard.cli.losses import LossOptions
+from qshard.cli.losses import LossOptions, StartOption, start_named
 from qshard.cli.options import (
     HAMILTONIAN,
     CircuitFile,
@@ -142,6 +142,7 @@ def plan(
     storage: StorageOption = None,
     spare_memory_gib: SpareMemoryOption = None,
     determinants: DeterminantsFile = None,
+    start: StartOption = None,
     spin_order: RunSpinOrder = None,
     json: Json = False,
     loss: LossOptions,
@@ -160,6 +161,7 @@ def plan(
         planned_ranks=planned_ranks,
         layout=integers(layout, "--layout"),
         determinants=determinants,
+        start=start_named(start),
         spin_order=spin_order,
         storage=storage,
         spare_memory_gib=cast("float | None", number_or_word(spare_memory_gib)),

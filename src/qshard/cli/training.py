@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Option
 
 import qshard
-from qshard.cli.losses import LossOptions
+from qshard.cli.losses import LossOptions, StartOption, start_named
 from qshard.cli.options import (
     STEPS,
     CircuitFile,
@@ -44,6 +44,7 @@ def train(
     steps: Annotated[int, STEPS],
     params: ParamsFile = None,
     determinants: DeterminantsFile = None,
+    start: StartOption = None,
     warm_start: WarmStart = None,
     save_state: SaveStateOption = None,
     spin_order: RunSpinOrder = None,
@@ -68,6 +69,7 @@ def train(
             spin_order=spin_order,
             penalties=penalties.weights,
             determinants=determinants,
+            start=start_named(start),
             warm_start=warm_start,
             on_step=display,
             detach=detach,

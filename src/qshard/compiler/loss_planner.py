@@ -15,6 +15,7 @@ from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.planner import Planner, plan_for
 from qshard.compiler.repeating import back_to_rest, with_repeating_operators
+from qshard.compiler.search_space import in_sector
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.splits import full_splits
 from qshard.compiler.storage import measured_flips, sector_shapes
@@ -74,8 +75,7 @@ class LossPlanner(Planner):
     def shapes(self, ranks: int) -> list[Shape]:
         full, problem = self.full_shape(ranks), self.problem
         assert problem.hamiltonian is not None
-        circuits = self.loaded, *(self._others if problem.evolution else map(_loaded, self._others))
-        swept = [operation for circuit in circuits for operation in circuit.operations]
+        swept = [operation for circuit in self._swept for operation in circuit.operations]
         for holding in self._ever_wider():
             shapes = sector_shapes(problem, holding, swept, full, ranks, self.storage)
             sector = shapes[0].sector if shapes and self._form.has_variance else None
@@ -87,6 +87,16 @@ class LossPlanner(Planner):
                 "the number of particles. Use --storage auto"
             )
         return full_splits(full, ranks)
+
+    def space_on(self, shape: Shape) -> Space:
+        """Describe all the states that the storage was chosen for."""
+        space = self._space(shape, self._joint)
+        return in_sector(space, shape.sector) if shape.sector else space
+
+    @property
+    def _swept(self) -> list[LoweredCircuit]:
+        """The circuits as a sector's plan would sweep them."""
+        return [self.loaded, *map(_loaded, self._others)]
 
     @property
     def _hamiltonian_flips(self) -> list[int]:

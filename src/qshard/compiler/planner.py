@@ -366,9 +366,8 @@ def is_tiny(problem: Problem) -> bool:
     """Whether its full vector takes about a millisecond, and so less than any search would."""
     terms = sum(len(each.coefficients) for each in problem.operators)
     work = (len(problem.circuit.gates) + terms // _TERMS_A_GATE + 1) << problem.circuit.qubits
-    return work <= _MOST_TINY_WORK and not (
-        problem.bra or problem.adaptation or problem.is_transition or problem.space or problem.loss
-    )
+    is_more = problem.bra or problem.adaptation or problem.is_transition or problem.space
+    return work <= _MOST_TINY_WORK and not (is_more or problem.loss or problem.origin)
 
 
 def grown_plan(

@@ -10,6 +10,7 @@ from qshard.arithmetic.plan import Plan
 from qshard.compiler.evolution_planner import EvolutionPlanner
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.loss_planner import LossPlanner
+from qshard.compiler.origin_planner import OriginPlanner
 from qshard.compiler.planner import Planner, plan_for
 from qshard.compiler.repeating import with_repeating_operators
 from qshard.compiler.splits import full_splits
@@ -31,6 +32,8 @@ def planner_for(
     strict: bool = False,
 ) -> Planner:
     """Make the planner that suits a problem."""
+    if origin := problem.origin:
+        return OriginPlanner(problem, origin, layout, gradient=gradient, storage=storage)
     if problem.evolution:
         return EvolutionPlanner(problem, problem.evolution, layout, storage, strict)
     if form := problem.loss:

@@ -16,11 +16,19 @@ class StoredSpan(Struct, frozen=True):
     """They differ from it by sums of these."""
 
 
+class Origin(Struct, frozen=True):
+    """A stored vector on which a circuit acts, in place of the state of all zeros."""
+
+    span: StoredSpan = field(name="span")
+    phase: float = field(name="phase")
+    digest: int = field(name="digest")
+
+
 class LossForm(Struct, frozen=True, eq=False):
     """All of a loss that its plan depends on. The default is the energy, in such a plan."""
 
     targets: int = field(name="targets", default=0)
-    """How many states it has fidelities with. Each takes a vector."""
+    """How many states it has fidelities with, and last an `Origin`. Each takes a vector."""
     circuits: tuple[Circuit, ...] = field(name="circuits", default=())
     """Those that make targets, apart from the problem's own."""
     spans: tuple[StoredSpan, ...] = field(name="spans", default=())

@@ -10,7 +10,7 @@ from qshard.errors import InputError
 from qshard.model.adaptation import Adaptation, Layers
 from qshard.model.circuit import Circuit
 from qshard.model.evolution import EvolutionForm
-from qshard.model.loss import LossForm
+from qshard.model.loss import LossForm, Origin
 from qshard.model.pauli import PauliSum
 from qshard.model.relaxation import OrbitalSpace, Relaxation, RelaxedOrbitals
 from qshard.model.response import ResponsePart
@@ -63,6 +63,7 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     evolution: EvolutionForm | None = field(name="evolution", default=None)
     response: tuple[ResponsePart, ...] = field(name="response", default=())
     """If spectra of the state are computed: what each of the run's plans is for."""
+    origin: Origin | None = field(name="origin", default=None)
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
         """Return the problem with these generators of the pool after its circuit."""

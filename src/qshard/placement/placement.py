@@ -330,7 +330,7 @@ def _place(
     phases: dict[str, PlacedPhase] = {}
     chains = list(zip(plan.chains, plan.branch_points, strict=False))
     if plan.rests:
-        first = "forward", "basis", "hamiltonian"
+        first = ("basis",) if plan.origin else ("forward", "basis", "hamiltonian")
         chains = [(first, None), *(((name,), "basis") for name in plan.phases if name not in first)]
     for chain, branch_point in chains:
         layout = phases[branch_point].layout_after if branch_point else start_layout

@@ -3,10 +3,12 @@
 from collections.abc import Sequence
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
+from qshard.rank.loss_terms import StoredVector, TargetState
 from qshard.rank.requests import Prepare
 from qshard.storage.advance import Advance
 from qshard.storage.history import StoredEvent
@@ -27,6 +29,15 @@ class StagedSimulation(Procedure):
     command = "simulate"
     needs_client = loads_vectors = proves_a_sample = True
 
+    @classmethod
+    def targets_in(cls, settings: bytes) -> tuple[TargetState, ...]:
+        """The settings are the state on which the circuit acts, if that is a stored one."""
+        return (codec.decode(settings, TargetState),) if settings else ()
+
+    @property
+    def _origin(self) -> StoredVector | None:
+        return self.targets[0].stored if self.targets else None
+
     @property
     def is_complete(self) -> bool:
         return self.entry.position == CIRCUIT_END
@@ -45,7 +56,8 @@ class StagedSimulation(Procedure):
         if trial := self._trial:
             return self._ask_trial({PSI: trial.digest})
         if self.is_complete and (saved := self.entry.saved):  # It has only one stage.
-            return Ask(Prepare(saved.params), (), {PSI: saved.state.digest}, is_interlude=True)
+            request = Prepare(saved.params, stored=self._origin)
+            return Ask(request, (), {PSI: saved.state.digest}, is_interlude=True)
         return None
 
     def later_asks(self, stops: Sequence[int]) -> list[Ask]:
@@ -103,8 +115,9 @@ class StagedSimulation(Procedure):
     def _ask(self, done: int, stop: int | None, start: StoredState | None, is_saved: bool) -> Ask:
         params, old = self.entry.spec.initial_params, self.entry.saved
         queries = self.queries if stop is None else ()
+        request = Prepare(params, queries=queries, start_pass=done, start=start, stop_pass=stop)
         return Ask(
-            Prepare(params, queries=queries, start_pass=done, start=start, stop_pass=stop),
+            request if done else replace(request, stored=self._origin),
             saves=(PSI,) if is_saved else (),
             digests={PSI: old.state.digest} if old and old.passes_done == stop else {},
         )

@@ -201,8 +201,13 @@ class Training(Procedure):
         request = replace(Step(step, self.entry.spec.optimizer, loss=self._loss), **start)
         return Ask(request, saves=(PSI,) if self.saves_at(step) else ())
 
+    def _from_origin(self, request: Prepare) -> Prepare:
+        return replace(request, stored=self._loss.origin) if self._loss else request
+
     def _again(self, request: Prepare | Grow, step: int, digest: int, name: str = PSI) -> Ask:
         """Ask for a committed step's state, which must have its digest if this plan computed it."""
+        if isinstance(request, Prepare):
+            request = self._from_origin(request)
         digests = {name: digest} if step > self._plan_step else {}
         return Ask(request, digests=digests, subject=f"step {step}'s state", is_interlude=True)
 
@@ -214,7 +219,8 @@ class Training(Procedure):
         point, is_measured = Point(last.step, last.params, last.energy, last.state.digest), True
         if last.orbitals and (is_measured := last.result.step > plan_step):
             point = last.result
-        request, subject = Prepare(point.params[:parameters]), f"step {point.step}'s state"
+        request = self._from_origin(Prepare(point.params[:parameters]))
+        subject = f"step {point.step}'s state"
         ask = Ask(request, digests={PSI: point.digest}, subject=subject, is_interlude=True)
         if not is_measured:
             return ask

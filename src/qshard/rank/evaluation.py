@@ -160,6 +160,8 @@ def gradient_from_lam(
     rest: slice = slice(None),
     by_densities: float | None = None,
     shift: float = 0.0,
+    *,
+    arrival: Callable[[LocalState, Ints], Ints] = arrive,
 ) -> CheckedEvaluation:
     """Run the `rest` of the adjoint sweep, and return the derivatives of 2 Re <lam|psi> by psi.
 
@@ -175,7 +177,7 @@ def gradient_from_lam(
     assert work.lam is not None
     state.run("backward", part=rest)
 
-    overlap, *of_factors = arrive(state, lam_before[1])
+    overlap, *of_factors = arrival(state, lam_before[1])
     squares_after = work.dropped_squares + [state.moments(each)[1] for each in (work.psi, work.lam)]
     squares_after += of_factors
     squares_after[1] -= work.rounded_squares[1]

@@ -15,7 +15,7 @@ from qshard.numerics import softmath
 from qshard.numerics.chebyshev import exponential_coefficients
 from qshard.rank.algebra.grids import rest, restore_row_order
 from qshard.rank.algebra.operators import Operators
-from qshard.rank.algebra.states import make_noise, make_target, trip_after_gates
+from qshard.rank.algebra.states import begin_checksum, make_noise, make_target, trip_after_gates
 from qshard.rank.algebra.trips import LAM, PSI
 from qshard.rank.evolution_legs import Arrival, Leg, Reached
 from qshard.rank.health import expect
@@ -157,8 +157,7 @@ def _repeat_step(operators: Operators, count: int) -> None:
         trip = operators.trip()
         trip.read(PSI)
         trip.run()
-        checksum = trip.checksum(PSI, written=False) % (1 << 64) if state.mesh.rank == 0 else 0
-        state.work.checksum[:] = np.array(checksum, np.uint64).view(np.int64)
+        begin_checksum(state, trip.checksum(PSI, written=False))
         state.point = combinations.after(tape.values(np.zeros(0))), np.zeros(1), False
         state.run(STEP, "forward")
         restore_row_order(state)

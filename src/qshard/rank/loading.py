@@ -9,31 +9,31 @@ from qshard.kernels.state.sums import clear
 from qshard.numerics.bit_tables import extract_bits
 from qshard.placement.moves import moves_between
 from qshard.rank.state import LocalState
+from qshard.state.layout import Layout
 from qshard.storage.file_digests import amplitudes_in_file
 from qshard.storage.places import AnyPlace, place_of
 from qshard.storage.shard_files import ShardsDamagedError, read_grids, read_range, verify_shards
 from qshard.storage.state import StoredState
 
 
-def read_at_rest(state: LocalState, folder: AnyPlace, stored: StoredState) -> None:
-    """Make psi the stored vector, in the resting layout. The caller checks its digest."""
-    resting, shape = state.program.placement.resting_layout, state.program.plan.shape
-    state.layout = resting
+def read_into(state: LocalState, folder: AnyPlace, stored: StoredState, wanted: Layout) -> None:
+    """Make psi any plan's stored vector, in the `wanted` layout. The caller checks its digest."""
+    shape = state.program.plan.shape
+    state.layout = wanted
     state.scan(clear, state.work.psi)  # Where padding lies depends on the layout.
     reach = _reach(state, folder, stored)
     is_shared, own, theirs = len(set(reach)) == 1, shape.sector, stored.shape.sector
     if is_shared and own and theirs and own.row_axes == theirs.row_axes:
         grids = [
-            grid.relabelled(resting)
-            for _, grid in state.ownership.grids_of(state.mesh.rank, resting)
+            grid.relabelled(wanted) for _, grid in state.ownership.grids_of(state.mesh.rank, wanted)
         ]
-        if not state.ownership.sector or state.ownership.sector.shape_in(resting).sector == own:
+        if not state.ownership.sector or state.ownership.sector.shape_in(wanted).sector == own:
             return read_grids(folder, stored, grids, state.work.psi, state.note_file_progress)
     if is_shared and not (own or theirs) and shape.axes == stored.shape.axes:
         state.layout = stored.layout
         for part in state.work.ranges():
             read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
-        return state.execute(moves_between(stored.layout, resting, state.ownership.shard_bits))
+        return state.execute(moves_between(stored.layout, wanted, state.ownership.shard_bits))
     return _deal_out(
         state, _batches(state, folder, stored, _own_part(state, folder, stored, reach))
     )

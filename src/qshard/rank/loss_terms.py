@@ -43,6 +43,11 @@ class LossTerms(Struct, frozen=True):
     targets: tuple[TargetState, ...] = field(name="targets", default=())
 
     @property
+    def origin(self) -> StoredVector | None:
+        """The vector on which the circuit acts, which is a last target without a weight."""
+        return self.targets[-1].stored if len(self.targets) > len(self.fidelities) else None
+
+    @property
     def key(self) -> tuple[object, ...]:
         return self.energy, self.variance, self.fidelities, *(each.key for each in self.targets)
 

@@ -7,13 +7,21 @@ For the variance A is (H - E)^2 at a fixed E, and for a fidelity it projects on 
 import math
 from collections.abc import Callable, Iterable
 
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.kernels.state.sums import clear
 from qshard.numerics.custody import hash_of_value
-from qshard.numerics.exact import accumulate
+from qshard.numerics.exact import accumulate, zero_sums
+from qshard.rank.algebra.grids import restore_row_order
 from qshard.rank.algebra.operators import Operators
-from qshard.rank.algebra.states import make_target, move_to_rest, run_to_rest, trip_after_gates
+from qshard.rank.algebra.states import (
+    make_target,
+    move_to_rest,
+    run_to_rest,
+    trip_after_gates,
+    trip_with_origin,
+)
 from qshard.rank.algebra.trips import LAM, PSI, HeldVector, VectorTrip
+from qshard.rank.arrival import arrive
 from qshard.rank.evaluation import CheckedEvaluation, gradient_from_lam
 from qshard.rank.loss_terms import HeldTarget, LossTerms
 from qshard.rank.state import Digest, LocalState
@@ -67,7 +75,7 @@ def _evaluate(
     state.custody.watch(digests)
     move_to_rest(state)
     state.scan(clear, state.vectors[LAM])  # Trips leave its padding alone.
-    overlaps, parts = _overlaps(state, digests, len(held)), []
+    overlaps, parts = _overlaps(state, digests, len(terms.fidelities)), []
     for weight, (real, imaginary) in zip(terms.fidelities, overlaps, strict=True):
         fidelity = (real * real + imaginary * imaginary) / prepared.norm
         parts.append(state.keep(_WHAT, (weight * fidelity, fidelity))[0])
@@ -114,7 +122,22 @@ def gradient_from_sum(
     if state.mesh.rank == 0:
         accumulate(work.energy_sum, overlap())
         accumulate(work.lam_sum, held())
-    return gradient_from_lam(state, norm, params, state.moments(state.vectors[LAM]))
+    arrival = _arrive_at_origin if state.program.plan.origin else arrive
+    return gradient_from_lam(
+        state, norm, params, state.moments(state.vectors[LAM]), arrival=arrival
+    )
+
+
+def _arrive_at_origin(state: LocalState, _: Ints) -> Ints:
+    """Do as `arrive` does, for a circuit that began at a stored vector."""
+    restore_row_order(state)
+    (trip, origin), found = trip_with_origin(state), zero_sums(3)
+    overlap = trip.dot(trip.read(LAM), origin)
+    trip.write(PSI, trip.combine([(1.0, trip.read(PSI)), (-1.0, origin)]))
+    trip.run()
+    if state.mesh.rank == 0:
+        accumulate(found[0], overlap())
+    return found
 
 
 def _overlaps(state: LocalState, digests: dict[int, int], count: int) -> list[tuple[float, float]]:

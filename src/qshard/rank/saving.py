@@ -2,7 +2,7 @@
 
 from qshard.faults import fault_context
 from qshard.placement.moves import PassRange, moves_between
-from qshard.rank.loading import read_at_rest, read_between_passes
+from qshard.rank.loading import read_between_passes, read_into
 from qshard.rank.state import LocalState
 from qshard.state.layout import Layout
 from qshard.storage.ledger import DamagedError
@@ -10,6 +10,9 @@ from qshard.storage.manifest import CIRCUIT_END
 from qshard.storage.places import AnyPlace
 from qshard.storage.shard_files import write_shards
 from qshard.storage.state import ShardRecord, StoredState
+
+AS_ORIGIN = -1
+"""In place of a pass: another plan's vector is loaded for the forward sweep to act on."""
 
 
 def shard_records(
@@ -35,7 +38,9 @@ def load_state(state: LocalState, folder: AnyPlace, stored: StoredState, start_p
 def _load(state: LocalState, folder: AnyPlace, stored: StoredState, start_pass: int) -> Layout:
     fault_context(phase="load")
     if start_pass == CIRCUIT_END:
-        read_at_rest(state, folder, stored)
+        read_into(state, folder, stored, state.program.placement.resting_layout)
+    elif start_pass == AS_ORIGIN:
+        read_into(state, folder, stored, state.program.placement.start_layout)
     elif stored.ownership.sector:
         program = state.program
         state.layout = [program.placement.start_layout, *program.layouts_after["forward"]][

@@ -26,6 +26,7 @@ from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState, as_reported, block_of
 from qshard.optimizers.update import initial_state, retreated, steepest_for, update
 from qshard.rank import evolution, response  # noqa: F401  They must be loaded before ranks fork.
+from qshard.rank.algebra.states import restart
 from qshard.rank.answers import answer_all
 from qshard.rank.averaging import for_each_start, mean_evaluation
 from qshard.rank.eigen import search  # noqa: F401  It must be loaded before ranks are forked.
@@ -76,7 +77,7 @@ from qshard.rank.requests import (
     points_of,
 )
 from qshard.rank.rounding import own_errors
-from qshard.rank.saving import load_state, run_forward_between, shard_records
+from qshard.rank.saving import AS_ORIGIN, load_state, run_forward_between, shard_records
 from qshard.rank.screening import (
     Screened,
     complete_state,
@@ -483,7 +484,7 @@ class Worker:
             is_held = state.whole_digest(self._prepared) == request.stored.state.digest
         if is_held:
             outcome = self._describe_psi()
-        elif stored := request.stored:
+        elif (stored := request.stored) and not state.program.plan.origin:
             self._begin(request.params, with_lam=request.applies_h)
             state.point = state.work.angles, np.array([stored.state.phase]), False
             load_state(state, state.folder_of(stored.run), stored.state, CIRCUIT_END)
@@ -492,6 +493,8 @@ class Worker:
             self._begin(start_points(request.params, state.program.starts)[0])
             if request.start is not None:
                 load_state(state, self._folder, request.start, request.start_pass)
+            elif request.start_pass == 0 and stored:
+                load_state(state, state.folder_of(stored.run), stored.state, AS_ORIGIN)
             elif request.start_pass == 0:
                 state.reset()
             else:
@@ -587,7 +590,7 @@ class Worker:
 
     def _run_circuit(self, params: Floats, with_lam: bool, rounds: bool = True) -> None:
         self._begin(params, with_lam, rounds)
-        self._state.reset()
+        restart(self._state)
         self._state.run("forward")
 
     def _forward(self, params: Floats, with_lam: bool, save_as: str | None = None) -> Outcome:

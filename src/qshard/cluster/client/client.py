@@ -43,6 +43,7 @@ from qshard.model.search import Space
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.procedures import client_steps
 from qshard.procedures.kinds import procedure_at, procedure_of
+from qshard.rank.loss_terms import TargetState
 from qshard.rank.requests import Prepare
 from qshard.state.layout import Shape
 from qshard.storage.history import StoredAnswer
@@ -416,7 +417,13 @@ class Client:
         job_options = self._job_options(entry, options)
         plan = self._planner(problem, job_options)
         stored = partial(self._stored_object, run, "problem")
-        creation = submission.creation_for("simulate", entry, problem, params, None, plan, stored)
+        settings = (
+            codec.encode(TargetState(params[:0], None, request.stored)) if request.stored else b""
+        )
+        settings = entry.spec.settings if entry and settings else settings  # It may name old files.
+        creation = submission.creation_for(
+            "simulate", entry, problem, params, None, plan, stored, settings
+        )
         creation = replace(creation, spec=replace(creation.spec, labels=labels or {}))
         new_plan = None
         if is_outdated:

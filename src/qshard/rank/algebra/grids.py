@@ -42,11 +42,11 @@ def rest(state: LocalState) -> None:
     state.point = np.zeros(0), np.zeros(1), True
 
 
-def restore_row_order(state: LocalState) -> None:
+def restore_row_order(state: LocalState, vectors: int = 2) -> None:
     """Take psi and lam to the resting layout from one that differs in a sector's local rows."""
     now, resting = state.layout, state.program.placement.resting_layout
     if now != resting:
-        state.replay.result_of(None, reorder_rows, state, state.vectors[:2], now, resting)
+        state.replay.result_of(None, reorder_rows, state, state.vectors[:vectors], now, resting)
         state.layout = resting
 
 

@@ -22,10 +22,36 @@ from qshard.storage.manifest import CIRCUIT_END
 _PROOF_SEED = -2
 
 
+def restart(state: LocalState) -> None:
+    """Make psi the state on which the circuit acts."""
+    if not state.program.plan.origin:
+        return state.reset()
+    state.layout = state.program.placement.resting_layout
+    state.scan(clear, state.vectors[PSI])  # Where padding lies depends on the layout.
+    trip, origin = trip_with_origin(state)
+    trip.write(PSI, origin)
+    trip.run()
+    return begin_checksum(state, trip.checksum(PSI, written=True))
+
+
+def trip_with_origin(state: LocalState) -> tuple[VectorTrip, HeldVector]:
+    """Begin a trip that reads the held vector on which the circuit acts."""
+    origin, slot = state.program.plan.origin, len(state.vectors) - 1
+    assert origin
+    trip = VectorTrip(state, {slot: origin.digest})
+    return trip, trip.read(slot)
+
+
+def begin_checksum(state: LocalState, whole: int) -> None:
+    """Let gates keep up psi's checksum from that which a trip has found."""
+    own = whole % (1 << 64) if state.mesh.rank == 0 else 0
+    state.work.checksum[:] = np.array(own, np.uint64).view(np.int64)
+
+
 def run_to_rest(state: LocalState) -> None:
     """Make psi the circuit's state at the present angles. lam stays as it is."""
     state.work.lam = None
-    state.reset()
+    restart(state)
     state.run("forward")
     move_to_rest(state)
 
@@ -33,6 +59,8 @@ def run_to_rest(state: LocalState) -> None:
 def move_to_rest(state: LocalState) -> None:
     """Take psi on from the end of the forward sweep. Afterwards lam is in use."""
     state.work.lam = None
+    if state.program.plan.origin:
+        restore_row_order(state, vectors=1)
     state.run("basis", "hamiltonian")
     state.work.lam = state.vectors[1]
 
