@@ -206,6 +206,6 @@ def test_every_field_of_a_problem_is_compared_or_cannot_differ():
     compared += " tolerances loss evolution origin weights"
     derived = "adaptation starts unit diagonal level known penalty_weight spin_squared response"
     idle = "observables density_matrices bra is_transition orbitals is_warm measures_leaving"
-    idle += " has_variance"
+    idle += " reduced has_variance"
     fields = {*Problem.__struct_fields__, *EigenSearch.__struct_fields__}
     assert fields == {*f"{compared} {derived} {idle}".split()}

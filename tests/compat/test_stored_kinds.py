@@ -29,7 +29,7 @@ ROOTS = (
 NEVER_STORED = """
     Activity.coordinator Activity.ranks Correlators DensityPass Phase.spin_order Plan.analysis
     Problem.bra Problem.density_matrices Problem.is_transition
-    Problem.has_variance Problem.orbitals Process
+    Problem.has_variance Problem.orbitals Problem.reduced Process
 """
 """Only requests that store nothing have these, or a running leader's status."""
 ALWAYS_AT_THEIR_DEFAULTS = """

@@ -14,6 +14,12 @@ from qshard.api.correlations import (
     orbital_correlations,
     summed_over_spin,
 )
+from qshard.api.entanglement import (
+    EntanglementMeter,
+    MutualInformation,
+    ReducedState,
+    chosen_qubits,
+)
 from qshard.api.evaluation import Simulation, cost_fields
 from qshard.api.inputs import (
     CircuitLike,
@@ -37,7 +43,7 @@ from qshard.chemistry.molecule import MAX_ORBITALS, electron_counts
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import EXCITATIONS
-from qshard.model.numbers import listed
+from qshard.model.numbers import listed, whole_numbers
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import Basis
@@ -72,6 +78,8 @@ class Analysis(Simulation, frozen=True, eq=False):
     orbital_basis: OrbitalBasis | None = None
     """The orbitals of the density matrices, for a geometry or a PySCF object."""
     correlations: Correlations | None = None
+    reduced: ReducedState | None = None
+    mutual_information: MutualInformation | None = None
 
 
 def analyze(
@@ -85,6 +93,9 @@ def analyze(
     variance: bool = False,
     density_matrices: bool = False,
     correlations: bool = False,
+    reduced: Iterable[int] = (),
+    reduced_orbitals: Iterable[int] = (),
+    mutual_information: bool = False,
     amplitudes: Iterable[int] = (),
     largest: int = 8,
     marginals: Iterable[int] = (),
@@ -103,7 +114,8 @@ def analyze(
     have the same orbitals, which Pauli terms that were cut or penalised may not show.
 
     `correlations` are between orbitals or sites if a molecule, `electrons` or `spin_order` says
-    that there are electrons. Otherwise each qubit is a spin.
+    that there are electrons. Otherwise each qubit is a spin. So is `mutual_information`.
+    The result's `reduced` is the state of up to 12 `reduced` qubits, or of 6 `reduced_orbitals`.
     """
     began = time.perf_counter()
     electrons = None if electrons is None else electron_counts(electrons)
@@ -118,11 +130,21 @@ def analyze(
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
         contents, has_sector = [*map(read_operator, observables)], True
         questions = Questions(subject.circuit, amplitudes, largest, marginals, shots, seed)
-        needs_order = density_matrices or electrons or Molecule in map(type, contents)
+        kept = whole_numbers(reduced, "the reduced qubits")
+        kept_orbitals = whole_numbers(reduced_orbitals, "the reduced orbitals")
+        if kept and kept_orbitals:
+            raise InputError("give either reduced qubits or reduced orbitals")
+        needs_order = (
+            density_matrices or electrons or kept_orbitals or Molecule in map(type, contents)
+        )
         try:
             order = order_of_states([source], spin_order, electrons, contents, not needs_order)
         except DoubtfulOrderError as doubt:
-            if needs_order or not (contents or variance or correlations or questions.is_chosen):
+            if (
+                needs_order
+                or mutual_information
+                or not (contents or variance or correlations or kept or questions.is_chosen)
+            ):
                 raise
             log.warning("warning: the electrons and spin are left out, since %s.", doubt)
             order, has_sector = "interleaved", False
@@ -131,9 +153,12 @@ def analyze(
         fermionic = qubits == 2 * notes.orbitals and not notes.spin_sites
         if variance and operator is None:
             raise InputError("the variance needs a Hamiltonian")
-        if (density_matrices or electrons) and not fermionic:
+        if (density_matrices or electrons or kept_orbitals) and not fermionic:
             raise InputError(f"the circuit's {qubits} qubits are not two for each orbital")
         has_orbitals = fermionic and (electrons or spin_order or ChemistryNotes.order_of(subject))
+        modes, alone = qubit_map(qubits // 2, order).T.tolist(), [[k] for k in range(qubits)]
+        kept_qubits = chosen_qubits(kept, alone, "qubits")
+        kept_qubits += chosen_qubits(kept_orbitals, modes, "orbitals") if kept_orbitals else []
         of_orbitals = bool(correlations and has_orbitals)
         is_asked = notes.restricted or restricted or of_orbitals or density_matrices
         is_shared = bool(fermionic and is_asked and shares_orbitals(operator, notes, restricted))
@@ -213,6 +238,10 @@ def analyze(
         )
         if sector and sector.has_left:
             log.warning("%s", sector.complaint)
+        meter, sites = (
+            EntanglementMeter(connection, options, source),
+            modes if has_orbitals else alone,
+        )
         return Analysis(
             qubits,
             *questions.replies(result.outcome.answers),
@@ -225,6 +254,8 @@ def analyze(
             dipole_au=means.values[len(own) + len(spins) :][:3].copy() if dipole else None,
             orbital_basis=basis,
             correlations=correlated,
+            reduced=meter.reduced_state(kept_qubits, not kept) if kept_qubits else None,
+            mutual_information=meter.mutual_information(sites) if mutual_information else None,
             **cost_fields(result, began),
         )
 

@@ -1,5 +1,6 @@
 """`analyze`."""
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
@@ -7,7 +8,15 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 import qshard
-from qshard.cli.options import HAMILTONIAN, Json, ParamsFile, ResourceOptions, Restricted, pair
+from qshard.cli.options import (
+    HAMILTONIAN,
+    Json,
+    ParamsFile,
+    ResourceOptions,
+    Restricted,
+    integers,
+    pair,
+)
 from qshard.cli.output import print_json, print_table, say
 from qshard.cli.states import StateOptions, print_state
 from qshard.paths import names_file
@@ -37,6 +46,15 @@ def analyze(
     correlations: Annotated[
         bool, Option("--correlations", help="Of spin and density, between sites or orbitals.")
     ] = False,
+    reduced: Annotated[
+        str | None, Option(metavar="Q,Q,...", help="The state and entropy of up to 12 qubits.")
+    ] = None,
+    reduced_orbitals: Annotated[
+        str | None, Option(metavar="P,Q,...", help="Likewise, of up to 6 orbitals.")
+    ] = None,
+    mutual_information: Annotated[
+        bool, Option("--mutual-information", help="Between sites or orbitals, and their entropies.")
+    ] = False,
     state: StateOptions,
     electrons: Annotated[
         str | None, Option(metavar="UP,DOWN", help="The sector to check, if no FCIDUMP gives it.")
@@ -60,6 +78,9 @@ def analyze(
         variance=variance,
         density_matrices=density_matrices is not None,
         correlations=correlations,
+        reduced=integers(reduced, "--reduced") or (),
+        reduced_orbitals=integers(reduced_orbitals, "--reduced-orbitals") or (),
+        mutual_information=mutual_information,
         electrons=pair(electrons, "--electrons"),
         spin_order=spin_order,
         restricted=restricted,
@@ -74,6 +95,12 @@ def analyze(
         print_state(found, found.sector)
         if found.correlations:
             _print_correlations(found.correlations)
+        if shared := found.mutual_information:
+            matrices: dict[str, dict[Any, Any]] = {
+                "site": {"entropy": shared.entropies},
+                "I": dict(enumerate(shared.pairs)),
+            }
+            _print_rows(matrices, len(shared.entropies))
     if density_matrices is not None:
         _save_matrices(found, density_matrices)
 
@@ -85,6 +112,8 @@ def analysis_rows(found: "Analysis") -> list[tuple[str, object]]:
         rows |= {k: f"{round(v, 10) + 0.0:.10f}" for k, v in moments.items() if v is not None}
         up, down = sector.electrons
         rows[f"outside {up}+{down} electrons"] = f"at most {min(round(sector.leak, 10), 1):.2g}"
+    if found.reduced:
+        rows["entropy"] = f"{found.reduced.entropy:.10f}"
     if found.dipole_au is not None:
         rows["dipole (a.u.)"] = " ".join(f"{value:.6f}" for value in found.dipole_au.round(6) + 0.0)
     return [(name, value) for name, value in rows.items() if value is not None]
@@ -96,13 +125,17 @@ def _print_correlations(found: "Correlations") -> None:
     tables: dict[str, dict[Any, Any]] = {"spin" if found.density is None else "orbital": means}
     products = {"<Sz Sz>": found.sz_sz, "<S.S>": found.spin_spin, "<n n>": found.density_density}
     tables |= {name: dict(enumerate(rows)) for name, rows in products.items() if rows is not None}
+    _print_rows(tables, len(found.sz))
+
+
+def _print_rows(tables: Mapping[str, Mapping[Any, Any]], sites: int) -> None:
     for title, rows in tables.items():
         cells = [
             [name, *(f"{value: .6f}" for value in row.round(6) + 0.0)]
             for name, row in rows.items()
             if row is not None
         ]
-        print_table([[title, *(f" {site}" for site in range(len(found.sz)))], *cells])
+        print_table([[title, *(f" {site}" for site in range(sites))], *cells])
         print()
 
 

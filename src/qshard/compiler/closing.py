@@ -43,7 +43,7 @@ def lower_problem(
 
     is_measured = (
         problem.operators or problem.density_matrices or problem.is_transition or problem.space
-    )
+    ) or problem.reduced
     options = []
     for flipped in [0] if is_measured else _likely_flips(circuit, rules):
         options.append(option(flipped))

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.grid import RoundingChoice
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
+from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import (
     ARITHMETIC_VERSION,
     LAST_SINGLES,
@@ -221,7 +222,7 @@ class Planner:
 
     def tapered_splits(self, ranks: int) -> list[Shape]:
         """They keep enough qubits to give work to as many ranks as the whole vector does."""
-        if self._hasty or self.storage not in ("auto", "irrep"):
+        if self._hasty or self.problem.reduced or self.storage not in ("auto", "irrep"):
             return []
         full = self.full_shape(ranks)
         tapering = self._tapering[: full.qubits - full.global_bits - MIN_SHARD_QUBITS]
@@ -493,6 +494,8 @@ def plan_for(
         plan = with_largest_tiles(plan, problem, circuit, gradient)
     else:
         plan = with_full_phases(plan, problem, circuit, gradient, lender)
+    if problem.reduced:
+        plan = _with_local_qubits(plan, problem.reduced)
     if problem.is_transition:
         plan = with_room_for_a_bra(plan)
     drift, removed = Drift(circuit.drift, allowance), circuit.rounding + plan.cleanup
@@ -500,6 +503,16 @@ def plan_for(
     if may_show and (curved := curved_angles(plan.angles)):
         drift = replace(drift, curved=curved, steepest=steepest_slope(removed))
     return replace(plan, drift=drift) if drift.terms or drift.curved else plan
+
+
+def _with_local_qubits(plan: Plan, masks: Sequence[int]) -> Plan:
+    """Add phases that only make each mask's qubits local, with both parts of an amplitude."""
+    imaginary = 0 if plan.shape.sector else plan.shape.imaginary_mask
+    phases = {
+        f"reduced {number}": Phase("operator", (ClearPass(tile=mask | imaginary),))
+        for number, mask in enumerate(masks)
+    }
+    return replace(plan, phases=plan.phases | phases, analysis=tuple(phases))
 
 
 def _with_tapered_phases(

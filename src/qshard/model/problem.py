@@ -64,6 +64,8 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     response: tuple[ResponsePart, ...] = field(name="response", default=())
     """If spectra of the state are computed: what each of the run's plans is for."""
     origin: Origin | None = field(name="origin", default=None)
+    reduced: tuple[int, ...] = field(name="reduced", default=())
+    """Masks of qubits whose reduced density matrices are measured, if nothing else is."""
 
     def grown(self, generators: Iterable[int], layers: Layers | None = None) -> "Problem":
         """Return the problem with these generators of the pool after its circuit."""

@@ -34,12 +34,14 @@ from qshard.rank.queries import (
     Matrices,
     NonZeros,
     Query,
+    Reduced,
     Samples,
     Shots,
     States,
     Tally,
     Values,
 )
+from qshard.rank.reduced import reduced_band
 from qshard.rank.sector_density import measure_densities
 from qshard.rank.state import LocalState
 from qshard.state.shard_format import Grid
@@ -90,7 +92,18 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
             if len(probabilities):
                 expect(state.program.plan, "its probabilities' sum", probabilities.sum(), 1.0)
             return Values(probabilities)
+        case Reduced():
+            return Values(_reduced(state, query) / norm)
     raise TypeError(f"{query} is not read from amplitudes")
+
+
+def _reduced(state: LocalState, query: Reduced) -> Floats:
+    plan, bands = state.program.plan, []
+    for name in plan.analysis:
+        state.run(name, "hamiltonian")
+        chosen = plan.phases[name].passes[0].tile & ~plan.shape.imaginary_mask
+        bands.append(state.keep("density matrices", reduced_band(state, chosen, query).ravel()))
+    return np.concatenate(bands)
 
 
 def _measure(state: LocalState, norm: float, by_spin: bool) -> dict[type, Answer]:

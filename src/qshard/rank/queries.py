@@ -16,6 +16,7 @@ MAX_STATES = 1 << 22
 """The most amplitudes or samples that one query returns."""
 MAX_LARGEST = 1 << 16
 MAX_MARGINAL_QUBITS = 20
+MAX_REDUCED_QUBITS = 12
 
 
 class Amplitudes(Struct, frozen=True, tag=True, eq=False):
@@ -71,6 +72,17 @@ class DensityMatrices(Struct, frozen=True, tag=True, omit_defaults=True):
     by_spin: bool = False
 
 
+class Reduced(Struct, frozen=True, tag=True):
+    """These rows of the matrix of each of `Problem.reduced`, one after another, as `Values`.
+
+    An entry is the sum of its real and imaginary parts. No other query may go with this one.
+    """
+
+    first: int
+    stop: int
+    is_fermionic: bool
+
+
 Query: TypeAlias = (
     Amplitudes
     | AmplitudeBlock
@@ -81,6 +93,7 @@ Query: TypeAlias = (
     | Marginals
     | Expectations
     | DensityMatrices
+    | Reduced
 )
 
 
