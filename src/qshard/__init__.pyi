@@ -31,6 +31,8 @@ from .api.molecules import AnsatzSettings as AnsatzSettings
 from .api.molecules import solve as solve
 from .api.monitoring import metrics as metrics
 from .api.monitoring import serving_metrics as serving_metrics
+from .api.nevpt2 import Nevpt2 as Nevpt2
+from .api.nevpt2 import nevpt2 as nevpt2
 from .api.notes import Penalties as Penalties
 from .api.objective import Objective as Objective
 from .api.objective import open_run as open_run

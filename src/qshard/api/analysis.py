@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterable
-from typing import Unpack
+from typing import Literal, Unpack
 
 import numpy as np
 from msgspec.structs import replace
@@ -78,6 +78,8 @@ class Analysis(Simulation, frozen=True, eq=False):
     orbital_basis: OrbitalBasis | None = None
     """The orbitals of the density matrices, for a geometry or a PySCF object."""
     correlations: Correlations | None = None
+    three_rdm: Floats | None = None
+    """<p+ r+ t+ u s q> at [p, q, r, s, t, u], summed over spin."""
     reduced: ReducedState | None = None
     mutual_information: MutualInformation | None = None
 
@@ -91,7 +93,7 @@ def analyze(
     state: int = 0,
     observables: Iterable[OperatorLike] = (),
     variance: bool = False,
-    density_matrices: bool = False,
+    density_matrices: bool | Literal[3] = False,
     correlations: bool = False,
     reduced: Iterable[int] = (),
     reduced_orbitals: Iterable[int] = (),
@@ -116,6 +118,7 @@ def analyze(
     `correlations` are between orbitals or sites if a molecule, `electrons` or `spin_order` says
     that there are electrons. Otherwise each qubit is a spin. So is `mutual_information`.
     The result's `reduced` is the state of up to 12 `reduced` qubits, or of 6 `reduced_orbitals`.
+    `density_matrices=3` adds the three-particle matrix, of a real state in restricted orbitals.
     """
     began = time.perf_counter()
     electrons = None if electrons is None else electron_counts(electrons)
@@ -168,6 +171,8 @@ def analyze(
                 "correlations need orbitals that both spins share; use restricted orbitals, or "
                 "ask for the density matrices. If they do share them, give --restricted"
             )
+        if density_matrices == 3 and not is_shared:
+            raise InputError("the three-particle matrix needs orbitals that both spins share")
         pairs = SpinMeasurements(qubits if correlations and not has_orbitals else 0)
         if density_matrices and notes.spinors and qubits > MAX_ORBITALS:
             raise InputError(
@@ -242,6 +247,11 @@ def analyze(
             EntanglementMeter(connection, options, source),
             modes if has_orbitals else alone,
         )
+        three = None
+        if density_matrices == 3 and matrices:
+            from qshard.api.three_particle import three_particle_matrix  # It needs Numba.
+
+            three = three_particle_matrix(connection, options, source, order, matrices.two)
         return Analysis(
             qubits,
             *questions.replies(result.outcome.answers),
@@ -254,6 +264,7 @@ def analyze(
             dipole_au=means.values[len(own) + len(spins) :][:3].copy() if dipole else None,
             orbital_basis=basis,
             correlations=correlated,
+            three_rdm=three,
             reduced=meter.reduced_state(kept_qubits, not kept) if kept_qubits else None,
             mutual_information=meter.mutual_information(sites) if mutual_information else None,
             **cost_fields(result, began),

@@ -50,7 +50,7 @@ def gradient_of_run(
     with started(resources) as (connection, _):
         resources["cluster"] = connection
         snapshot = connection.client.snapshot(run_ref(run))
-        cas, weights = _without_vector(connection, snapshot, mean_field, is_compared)
+        cas, weights = without_vector(connection, snapshot, mean_field, is_compared)
         if not cas.converged:
             raise InputError("a nuclear gradient needs angles and orbitals that have converged")
         analyses = [
@@ -90,7 +90,7 @@ def to_casscf(
     with started(resources) as (connection, _):
         resources["cluster"] = connection
         snapshot = connection.client.snapshot(run_ref(run))
-        cas, weights = _without_vector(connection, snapshot, mean_field)
+        cas, weights = without_vector(connection, snapshot, mean_field)
         count, allowed_mb = len(weights), max_memory or cas.max_memory
         needed = 8 * count * comb(cas.ncas, cas.nelecas[0]) * comb(cas.ncas, cas.nelecas[1])
         is_large, vectors, energies = 4 * needed > 1e6 * allowed_mb, list[Any](), np.zeros(count)
@@ -121,7 +121,7 @@ def to_casscf(
     return cas
 
 
-def _without_vector(
+def without_vector(
     connection: Connection, run: RunSnapshot, mean_field: Any, is_compared: bool = False
 ) -> tuple[Any, list[float]]:
     """Build the run's CASSCF object, and list its states' weights."""

@@ -29,7 +29,6 @@ from qshard.api.losses import span_of_stored
 from qshard.api.named_states import StateLike, check_alike, load_states, problem_on
 from qshard.api.run_states import ResultAtStep, RunState
 from qshard.api.runs import OnStep, detach_from, follow, temporary_run
-from qshard.api.sameness import hamiltonian_of
 from qshard.api.spin_order import order_label
 from qshard.arrays import Complexes, Floats
 from qshard.chemistry import SpinOrder
@@ -160,9 +159,7 @@ def evolution_problem(
 ) -> tuple[Problem, TargetState]:
     """Make the problem of an evolution, and its start as the ranks are told of it."""
     (source,) = load_states(connection, replace(options, storage=None, layout=None), state)
-    if hamiltonian is None and step is None and not (hamiltonian := hamiltonian_of(source.problem)):
-        raise InputError("an evolution needs a Hamiltonian, or a circuit as its step")
-    operator = PauliSum.from_terms([]) if hamiltonian is None else hamiltonian
+    operator = PauliSum.from_terms([]) if hamiltonian is None and step is not None else hamiltonian
     problem = problem_on(source, operator, observables, spin_order)
     span = span_of_stored(source) if source.stored else None
     form = EvolutionForm(imaginary, None if step is None else _bound(step, problem), span)

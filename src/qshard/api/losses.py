@@ -14,6 +14,8 @@ from qshard import codec
 from qshard.api.connection import Connection
 from qshard.api.inputs import OperatorLike
 from qshard.api.named_states import StateLike, check_alike, load_states
+from qshard.api.notes import ChemistryNotes, Penalties
+from qshard.api.orbitals import orbitals_of, with_orbitals
 from qshard.api.run_states import StateSource
 from qshard.api.spin_order import order_of_state
 from qshard.cluster.protocol.options import Options
@@ -131,8 +133,10 @@ def with_origin(problem: Problem, start: StateSource | None) -> Problem:
     if not (start and (stored := start.stored)):
         return problem
     origin = Origin(span_of_stored(start), stored.state.phase, stored.state.digest)
-    notes = start.problem.notes if problem.hamiltonian is None else problem.notes
-    return replace(problem, origin=origin, notes=notes)
+    if problem.hamiltonian is None and start.problem.notes:  # Only the start says what qubits mean.
+        notes = replace(ChemistryNotes.of(start.problem), penalties=Penalties())
+        problem = with_orbitals(replace(problem, notes=notes.stored()), orbitals_of(start.problem))
+    return replace(problem, origin=origin)
 
 
 def span_of_stored(source: StateSource) -> StoredSpan:

@@ -17,7 +17,7 @@ from qshard.api.inputs import (
 )
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState, StateSource, snapshots_of, state_of
-from qshard.api.sameness import same_orbitals
+from qshard.api.sameness import hamiltonian_of, same_orbitals
 from qshard.api.spin_order import known_order, molecular_terms, order_of_state, order_of_states
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.cluster.protocol.calls import RunRef
@@ -55,18 +55,21 @@ def _circuit_state(state: StateLike) -> StateSource:
 
 def problem_on(
     source: StateSource,
-    hamiltonian: OperatorLike,
+    hamiltonian: OperatorLike | None,
     observables: list[OperatorLike],
     spin_order: SpinOrder | None,
 ) -> Problem:
-    """Load operators that are to act on a state, in its spin order."""
-    contents, circuit = [*map(read_operator, (hamiltonian, *observables))], source.problem.circuit
+    """Load operators that are to act on a state, in its spin order. None is its run's H."""
+    if (given := hamiltonian_of(source.problem) if hamiltonian is None else hamiltonian) is None:
+        raise InputError("this state has no Hamiltonian of its own, and so needs a Hamiltonian")
+    contents, circuit = [*map(read_operator, (given, *observables))], source.problem.circuit
     order = known_order(source.problem, spin_order)
     if Molecule in map(type, contents) or molecular_terms(source.problem, contents):
         order = order_of_states([source], spin_order, operators=contents)
-    given = hamiltonian if isinstance(hamiltonian, SpinLattice) else contents[0]
+    given = given if isinstance(given, SpinLattice) else contents[0]
     problem = load_problem(circuit, given, order, checks_fit=False)
-    check_alike(source.problem, problem)
+    if hamiltonian is not None:
+        check_alike(source.problem, problem)
     notes, electrons = ChemistryNotes.of(problem), ChemistryNotes.of(source.problem).electrons
     if notes.electrons or order:  # The state need not have the molecule's own electrons.
         notes = replace(

@@ -19,7 +19,6 @@ from qshard.api.response_problem import Asked, Requested, ladder_questions, rout
 from qshard.api.response_results import GreensFunction, Spectrum, result_of
 from qshard.api.run_states import StateSource
 from qshard.api.runs import OnStep, detach_from, follow, temporary_run
-from qshard.api.sameness import hamiltonian_of
 from qshard.api.spin_order import order_label, order_of_state, order_of_states
 from qshard.arrays import Floats
 from qshard.chemistry import Molecule, SpinOrder, qubit_map
@@ -85,7 +84,7 @@ def spectrum(
         )
 
     given = [*named.values(), *([] if imaginary_part is None else [imaginary_part])]
-    return cast(Spectrum, _respond(state, given, ask, options))
+    return cast(Spectrum, respond(state, given, ask, options))
 
 
 def greens_function(
@@ -117,7 +116,7 @@ def greens_function(
         chosen = orbitals, columns, spin, flag(diagonal, "diagonal")
         return ladder_questions(problem.circuit.qubits, order, *chosen)
 
-    return cast(GreensFunction, _respond(state, [], ask, options))
+    return cast(GreensFunction, respond(state, [], ask, options))
 
 
 def structure_factor(
@@ -162,7 +161,7 @@ def structure_factor(
             )
         return Requested(asked)
 
-    return cast(Spectrum, _respond(state, [], ask, options))
+    return cast(Spectrum, respond(state, [], ask, options))
 
 
 def absorption(state: StateLike, **options: Unpack[SpectrumOptions]) -> Spectrum:
@@ -183,7 +182,7 @@ def absorption(state: StateLike, **options: Unpack[SpectrumOptions]) -> Spectrum
         named = zip("xyz", dipole, strict=True)
         return Requested([Asked(name, Perturbation(each)) for name, each in named], is_centred=True)
 
-    return cast(Spectrum, _respond(state, [], ask, options))
+    return cast(Spectrum, respond(state, [], ask, options))
 
 
 def _has_spin_sites(problem: Problem, source: StateSource) -> bool:
@@ -214,7 +213,7 @@ def _phases(momenta: ArrayLike, positions: ArrayLike | None, sites: int) -> Floa
     )
 
 
-def _respond(
+def respond(
     state: StateLike,
     operators: list[OperatorLike],
     ask: Callable[[Problem, StateSource], Requested],
@@ -235,8 +234,6 @@ def _respond(
     with started(resources, detach) as (connection, options):
         client = connection.client
         (source,) = load_states(connection, replace(options, storage=None, layout=None), state)
-        if hamiltonian is None and (hamiltonian := hamiltonian_of(source.problem)) is None:
-            raise InputError("this state has no Hamiltonian of its own. Give one as hamiltonian=")
         problem = problem_on(source, hamiltonian, operators, given.get("spin_order"))
         questions, problem = ask(problem, source), replace(problem, observables=())
         start = TargetState(np.array(source.params), None, source.stored)
@@ -252,7 +249,7 @@ def _respond(
                     )
             else:
                 problem, settings = _new_run(
-                    connection, options, source, problem, questions, question
+                    connection, options, source, problem, questions, question, steps
                 )
             saving = "never" if run is None else given.get("save_state")
             events = client.train(
@@ -274,6 +271,7 @@ def _new_run(
     problem: Problem,
     questions: Requested,
     question: str,
+    steps: int,
 ) -> tuple[Problem, bytes]:
     """Measure the state's energy, and choose each image's storage."""
     assert problem.hamiltonian is not None
@@ -292,7 +290,7 @@ def _new_run(
         energy=energy,
         question=question,
         starts=starts,
-        stride=stride,
+        stride=min(stride, steps),
         orbitals=questions.orbitals,
         columns=questions.columns,
     )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 import qshard
+from qshard.cli.losses import state_named
 from qshard.cli.options import (
     HAMILTONIAN,
     Json,
@@ -103,6 +104,22 @@ def analyze(
             _print_rows(matrices, len(shared.entropies))
     if density_matrices is not None:
         _save_matrices(found, density_matrices)
+
+
+def nevpt2(
+    state: Annotated[str, Argument(metavar="[STATE:]RUN", help="With optimised orbitals.")],
+    *,
+    json: Json = False,
+    resources: ResourceOptions,
+) -> None:
+    """Correct a state's energy by strongly contracted NEVPT2."""
+    found = qshard.nevpt2(state_named(state), **resources.keywords)
+    if json:
+        print_json(found)
+        return
+    classes = {f"of it, class {name}": part for name, part in found.classes.items()}
+    rows = {"energy": found.energy, "correction": found.correction} | classes
+    print_table((name, f"{value:z.10f}") for name, value in rows.items())
 
 
 def analysis_rows(found: "Analysis") -> list[tuple[str, object]]:

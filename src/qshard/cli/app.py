@@ -39,7 +39,7 @@ from qshard.cluster.node.limits import exceeded_limit, memory_limit
 from qshard.errors import InputError, QshardError, RefusedError
 
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
-    "Molecules": (molecules.demo, molecules.solve, exact.exact, molecules.ansatz),
+    "Molecules": (molecules.demo, molecules.solve, exact.exact, analysis.nevpt2, molecules.ansatz),
     "Train": (training.train, parameter_sweep.sweep, training.resume),
     "Compute": (
         computing.evaluate,

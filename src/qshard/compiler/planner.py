@@ -368,7 +368,9 @@ def is_tiny(problem: Problem) -> bool:
     terms = sum(len(each.coefficients) for each in problem.operators)
     work = (len(problem.circuit.gates) + terms // _TERMS_A_GATE + 1) << problem.circuit.qubits
     is_more = problem.bra or problem.adaptation or problem.is_transition or problem.space
-    return work <= _MOST_TINY_WORK and not (is_more or problem.loss or problem.origin)
+    return work <= _MOST_TINY_WORK and not (
+        is_more or problem.loss or problem.origin or problem.response
+    )
 
 
 def grown_plan(

@@ -28,20 +28,28 @@ class PartPlanner(SpacePlanner):
             stand_in = basis_state_circuit(circuit.qubits, part.space.reference)
             circuit = replace(stand_in, parameters=circuit.parameters)
         tested = problem.hamiltonian if part.has_hamiltonian else part.operators[0]
-        own = Problem(circuit, tested, space=part.space, response=(part,))
+        own = Problem(
+            circuit, tested, (), problem.density_matrices, space=part.space, response=(part,)
+        )
         super().__init__(own, part.space, layout, strict=True)
 
     def _make_plan(self, shape: Shape, spare_doubles: int = 0) -> Plan:
         problem, circuit = self.problem, self.loaded if shape.sector else self._own
         assert problem.hamiltonian is not None
         layout = self._layout_for(circuit, shape)
-        plan = plan_for(Problem(problem.circuit), circuit, shape, layout, False, self._rules)
+        reading = Problem(problem.circuit, density_matrices=problem.density_matrices)
+        plan = plan_for(reading, circuit, shape, layout, False, self._rules)
+        if density := plan.phases.get("density"):  # It is measured between an image and the state.
+            between = {"density": replace(density, vectors=2, repeats=True)}
+            plan = replace(plan, phases=plan.phases | between, analysis=())
         operators = {"hamiltonian": problem.hamiltonian}
         operators |= {observable_phase(k): each for k, each in enumerate(self._part.operators)}
         parities = parities_of(self._space.labels)
         flips = null_space(units((1 << problem.circuit.qubits) - 1), parities)
         met = replace(self._space, reference=circuit.initial, flips=tuple(flips))
-        plan = with_repeating_operators(plan, replace(problem, space=met), operators, self._rules)
+        plan = with_repeating_operators(
+            plan, replace(problem, space=met, density_matrices=None), operators, self._rules
+        )
         phases = plan.phases | {"basis": replace(plan.phases["basis"], vectors=1)}
         return replace(plan, phases=phases, space=self._space, response=PlannedResponse(()))
 

@@ -18,9 +18,11 @@ from qshard.kernels.state.probabilities import (
 from qshard.numerics.bit_tables import deposit_bits, extract_bits
 from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.numerics.softmath import cos, sin
+from qshard.rank.algebra.grids import real_parts
 from qshard.rank.collecting import add_everywhere, add_to_first_rank, joined_on_first_rank
 from qshard.rank.evaluation import total
 from qshard.rank.health import expect
+from qshard.rank.image_densities import image_densities
 from qshard.rank.queries import (
     AllAmplitudes,
     AmplitudeBlock,
@@ -29,6 +31,7 @@ from qshard.rank.queries import (
     Counts,
     DensityMatrices,
     Expectations,
+    ImageDensities,
     Largest,
     Marginals,
     Matrices,
@@ -44,7 +47,6 @@ from qshard.rank.queries import (
 from qshard.rank.reduced import reduced_band
 from qshard.rank.sector_density import measure_densities
 from qshard.rank.state import LocalState
-from qshard.state.shard_format import Grid
 from qshard.state.tapering import basis_states, copies, find_stored
 
 _MARGINAL_ENTRIES = 1 << 20
@@ -94,6 +96,8 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
             return Values(probabilities)
         case Reduced():
             return Values(_reduced(state, query) / norm)
+        case ImageDensities(first, stop):
+            return Values(image_densities(state, range(first, stop)) / norm)
     raise TypeError(f"{query} is not read from amplitudes")
 
 
@@ -224,14 +228,6 @@ def _scan(
                 *rest,
                 threads=threads,
             )
-
-
-def real_parts(grid: Grid, imaginary: int) -> tuple[Ints, Ints, int]:
-    """Find the rows and columns with real parts, and how much later the imaginary ones lie."""
-    rows, columns = (np.flatnonzero(indices & imaginary == 0) for indices in grid[1:])
-    # The first imaginary part belongs to the first real one. It is in a row or in a column.
-    first = grid.starts[np.argmax(grid.rows & imaginary)] + np.argmax(grid.columns & imaginary)
-    return rows, columns, first - grid.starts[0]
 
 
 def _marginals(state: LocalState, qubits: tuple[int, ...]) -> Floats:

@@ -83,6 +83,16 @@ class Reduced(Struct, frozen=True, tag=True):
     is_fermionic: bool
 
 
+class ImageDensities(Struct, frozen=True, tag=True):
+    """The two-particle matrix between each of these operators times the state, and the state.
+
+    The plan is that of a `ResponsePart`. The `Values` leave out the operators' constants.
+    """
+
+    first: int
+    stop: int
+
+
 Query: TypeAlias = (
     Amplitudes
     | AmplitudeBlock
@@ -94,6 +104,7 @@ Query: TypeAlias = (
     | Expectations
     | DensityMatrices
     | Reduced
+    | ImageDensities
 )
 
 

@@ -37,7 +37,7 @@ class _Side(NamedTuple):
     offsets: Ints
 
 
-class _Block(NamedTuple):
+class _Grouped(NamedTuple):
     """Amplitudes with every pair of a row's and a column's rest, and with each of some patterns."""
 
     rests: tuple[Ints, Ints]
@@ -113,7 +113,7 @@ class _Sums:
             self.words[level] &= (1 << _DIGIT_BITS) - 1
 
 
-def _blocks(state: LocalState, chosen: int) -> Iterator[_Block]:
+def _blocks(state: LocalState, chosen: int) -> Iterator[_Grouped]:
     """Join the parts of the rank's grids that have the same rests."""
     alike = defaultdict[tuple[bytes, bytes], list[tuple[_Side, _Side]]](list)
     for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout):
@@ -133,7 +133,7 @@ def _blocks(state: LocalState, chosen: int) -> Iterator[_Block]:
         of_rows, of_columns = (np.hstack([part[k].offsets for part in parts]) for k in (0, 1))
         in_rows, in_columns = np.hstack(places)[:, order]
         rests = parts[0][0].rests, parts[0][1].rests
-        yield _Block(rests, (of_rows, of_columns), (in_rows, in_columns), every[order])
+        yield _Grouped(rests, (of_rows, of_columns), (in_rows, in_columns), every[order])
 
 
 def _sides(indices: Ints, offsets: Ints, chosen: int) -> Iterator[_Side]:
@@ -147,7 +147,7 @@ def _sides(indices: Ints, offsets: Ints, chosen: int) -> Iterator[_Side]:
         yield _Side(indices[table[:, 0]] & ~chosen, indices[table[0]] & chosen, offsets[table])
 
 
-def _panels(block: _Block) -> Iterator[tuple[slice, slice]]:
+def _panels(block: _Grouped) -> Iterator[tuple[slice, slice]]:
     """Cut a block's pairs of rests into rectangles."""
     rests = min(max(_PANEL_DOUBLES // len(block.patterns), _FEWEST_RESTS), _MOST_RESTS)
     height, width = map(len, block.rests)
@@ -159,7 +159,7 @@ def _panels(block: _Block) -> Iterator[tuple[slice, slice]]:
 
 def _add_panel(
     state: LocalState,
-    block: _Block,
+    block: _Grouped,
     part: tuple[slice, slice],
     chosen: int,
     band: range,

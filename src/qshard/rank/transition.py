@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.numerics.softmath import cos, sin
-from qshard.rank.answers import answer_all, real_parts
+from qshard.rank.algebra.grids import real_parts
+from qshard.rank.answers import answer_all
 from qshard.rank.health import expect
 from qshard.rank.measuring import measuring
 from qshard.rank.queries import Answer, DensityMatrices, Matrices, Query, Values

@@ -32,7 +32,7 @@ def _series(found: Evolution) -> dict[str, str]:
     charts: dict[str, dict[str, Floats]] = {
         "Energy": {"energy": found.energies},
         "Overlap with the start": {
-            "size": abs(overlaps),
+            "size": np.abs(overlaps),
             "real": overlaps.real,
             "imaginary": overlaps.imag,
         },

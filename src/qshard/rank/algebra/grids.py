@@ -12,7 +12,6 @@ from qshard.arrays import Ints
 from qshard.model.pauli import PauliSum
 from qshard.model.symmetry import kept_labels, label_of
 from qshard.numerics.seals import CachedTables
-from qshard.rank.answers import real_parts
 from qshard.rank.row_order import reorder_rows
 from qshard.rank.state import LocalState
 from qshard.state.shard_format import Grid
@@ -48,6 +47,14 @@ def restore_row_order(state: LocalState, vectors: int = 2) -> None:
     if now != resting:
         state.replay.result_of(None, reorder_rows, state, state.vectors[:vectors], now, resting)
         state.layout = resting
+
+
+def real_parts(grid: Grid, imaginary: int) -> tuple[Ints, Ints, int]:
+    """Find the rows and columns with real parts, and how much later the imaginary ones lie."""
+    rows, columns = (np.flatnonzero(indices & imaginary == 0) for indices in grid[1:])
+    # The first imaginary part belongs to the first real one. It is in a row or in a column.
+    first = grid.starts[np.argmax(grid.rows & imaginary)] + np.argmax(grid.columns & imaginary)
+    return rows, columns, first - grid.starts[0]
 
 
 def _cached(state: LocalState, key: Hashable, build: Callable[[], T]) -> T:
