@@ -155,7 +155,10 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [damage-checks.md](damage-checks.md) | Damage in memory |
 | | [repeating-work.md](repeating-work.md) | Audits, which find a machine with a lasting defect |
 | Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
-| | [evolution.md](evolution.md) | Evolution in time |
+| | [evolution.md](evolution.md) | Evolution in time, and circuits that start from a stored state |
+| | [spectra.md](spectra.md) | Spectra and Green's functions |
+| | [entanglement.md](entanglement.md) | Reduced density matrices |
+| | [nevpt2.md](nevpt2.md) | NEVPT2 without the vector |
 | | [metric-by-differences.md](metric-by-differences.md) | Other losses, the metric, and an optimizer that the client owns |
 | | [quasi-newton.md](quasi-newton.md) | A reduced Hessian, for fewer steps than L-BFGS |
 | | [adapters.md](adapters.md) | PennyLane and Qiskit |

@@ -114,7 +114,7 @@ COMMANDS = {
         OF_TRAININGS
         | {"circuit": [TURNED], "hamiltonian": [*SYSTEMS, LOSS], "params": [PARAMS + 1e-8]}
         | {"spin_order": ["blocked"], "determinants": DETERMINANTS, "detach": [True]}
-        | {"pool": [["X0 Y2"]], "limits": one_by_one(LIMITS)},
+        | {"pool": [["X0 Y2"]], "limits": one_by_one(LIMITS), "start": [(CIRCUIT, PARAMS)]},
     ),
     "solve": (
         {"molecule": MOLECULE, "steps": 3},
@@ -133,7 +133,7 @@ COMMANDS = {
         {"circuit": CIRCUIT, "params": PARAMS, "amplitudes": [3, 12], "shots": 50, "seed": 0},
         RESOURCES
         | {"circuit": [TURNED], "params": [PARAMS + 1e-8], "amplitudes": [[6]], "largest": [1]}
-        | {"marginals": [[0, 2]], "shots": [500], "seed": [1]},
+        | {"marginals": [[0, 2]], "shots": [500], "seed": [1], "start": [(CIRCUIT, PARAMS)]},
     ),
     "sweep": (
         {"problems": [MOLECULE], "steps": 3},
