@@ -235,7 +235,7 @@ class JobRunner:
             reason = Reason.MORE_RANKS
         elif self.group.has_other_cores and self.group.placed.state_bytes >= LARGE_STATE_BYTES:
             reason = Reason.OTHER_CORES
-        elif self.reservation.has_more_spare_memory(job, self.group.placed):
+        elif self._can_have_more_memory(job, self.group.placed):
             reason = Reason.MORE_MEMORY
         elif self._fits_fewer_zones(job, self.group):
             reason = Reason.FEWER_ZONES
@@ -247,12 +247,21 @@ class JobRunner:
         gather_s = _SCALE_UP_SETTLES * self._timeouts.settle_s
         return self._scale_up.is_due(self._possible_ranks(job, set()), gather_s, clock.now())
 
+    def _can_have_more_memory(self, job: Job, placed: orders.Placed) -> bool:
+        """Tell whether spare memory has come free on the job's machines, or with further ones."""
+        if self.reservation.has_more_spare_memory(job, placed):
+            return True
+        is_short = placed.spare_bytes < placed.useful_spare_bytes and self._may_move(job)
+        return is_short and self.reservation.has_more_when_spread(placed, self._offers(set()))
+
+    def _may_move(self, job: Job) -> bool:
+        """Saved files and the search for a faulty machine outweigh speed, as in the allocation."""
+        is_bound = job.is_request or job.home or self.reservation.claim.suspects
+        return not is_bound and self._membership.quiet_s >= self._timeouts.settle_s
+
     def _fits_fewer_zones(self, job: Job, group: RankGroup) -> bool:
-        """Saved files and the search for a faulty machine outweigh zones, as in the allocation."""
-        claim, membership = self.reservation.claim, self._membership
-        is_bound = job.is_request or job.home or claim.suspects
-        is_apart = len({machine.zone for machine in group.counts}) > 1
-        if is_bound or not is_apart or membership.quiet_s < self._timeouts.settle_s:
+        membership, is_apart = self._membership, len({own.zone for own in group.counts}) > 1
+        if not (is_apart and self._may_move(job)):
             return False
         offers = self._offers(set())
         room = {

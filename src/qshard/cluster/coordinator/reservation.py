@@ -2,11 +2,12 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.allocator import Allocator
+from qshard.cluster.coordinator.assignment import Offer, room_on
 from qshard.cluster.coordinator.claim import MEMORY, Claim, ClaimState, Demand
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
@@ -19,6 +20,11 @@ from qshard.wire.cluster_file import Timeouts
 
 _SPARE_STEPS = 4
 """A job starts new ranks for more spare memory at most so often, while nothing takes it away."""
+
+
+def _is_worth_new_ranks(placed: Placed, spare_bytes: int) -> bool:
+    useful, held = placed.useful_spare_bytes, placed.spare_bytes
+    return held < min(useful, held + useful // _SPARE_STEPS) <= spare_bytes
 
 
 class Reservation:
@@ -45,6 +51,7 @@ class Reservation:
         """The sizing behind the claim's fallback."""
         self._awaited_position: tuple[object, float] = None, 0.0
         """Which one the job waits for since its last failure, and until when."""
+        self._tried_for_spreading: set[str] = set()
         allocator.claims[self.claim] = self._hear
 
     def use_for(self, job: Job) -> None:
@@ -101,9 +108,25 @@ class Reservation:
 
     def has_more_spare_memory(self, job: Job, placed: Placed) -> bool:
         """Tell whether so much has come free since the launch that new ranks are worth it."""
-        useful, held = placed.useful_spare_bytes, placed.spare_bytes
-        worth = min(useful, held + useful // _SPARE_STEPS)
-        return held < worth <= self._spare_bytes_for(job, placed)
+        return _is_worth_new_ranks(placed, self._spare_bytes_for(job, placed))
+
+    def has_more_when_spread(self, placed: Placed, offers: Mapping[str, Offer]) -> bool:
+        """Tell whether crowded ranks would get that much more on all these machines.
+
+        The allocation may have reasons to leave some out, so the same machines count only once.
+        """
+        rooms = sorted(offers.values(), key=lambda offer: -offer.memory_bytes)
+        capacities, wanted = [room_on(offer, placed) for offer in rooms], set[str]()
+        if placed.useful_spare_bytes and sum(capacities) >= placed.ranks:
+            counts = self.claim.seating.deal(capacities, placed.ranks)
+            used = [(offer, count) for offer, count in zip(rooms, counts, strict=True) if count]
+            each = min(
+                (offer.memory_bytes - placed.machine_bytes) // count for offer, count in used
+            )
+            is_more = _is_worth_new_ranks(placed, granted_spare_bytes(each - placed.rank_bytes))
+            wanted = set(offers) if is_more and len(used) > len(self.claim.counts) else wanted
+        tried, self._tried_for_spreading = self._tried_for_spreading, wanted
+        return bool(wanted) and wanted != tried
 
     def return_spare_memory(self) -> None:
         """Give it back. The job must have no ranks."""
