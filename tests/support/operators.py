@@ -178,3 +178,4 @@ def force_rotated_bases(monkeypatch, visits=None):
     monkeypatch.setattr(rotated_tours, "_FEWEST_AXES", 0)
     monkeypatch.setattr(rotated_tours, "_FEWEST_SHARD_BITS", 0)
     monkeypatch.setattr(rotated_tours, "rotated_nanoseconds", cost)
+    monkeypatch.setattr("qshard.compiler.operators.planner._lending", lambda *_: None)

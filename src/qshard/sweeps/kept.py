@@ -20,6 +20,8 @@ from qshard.state.layout import Layout, Parities, conditions_at
 from qshard.state.shard_format import Grid
 from qshard.sweeps.regions import condition_keys
 
+_BATCH_DOUBLES = 512
+
 
 class Places(NamedTuple):
     """Where the values of some rows and columns are kept, as `visit_rows` takes that."""
@@ -94,7 +96,8 @@ class KeptValues:
         height, farthest = -(-TICKET_DOUBLES // int(width)), np.zeros(team.size, np.int64)
         sizes = self.modulus, self.largest
         arguments = values, kept, rows, height, runs, columns, mode, *sizes, self.hashes, farthest
-        team.run(visit_rows, *arguments, threads=-(-len(rows) // height))
+        batches = np.empty((team.size, _BATCH_DOUBLES))
+        team.run(visit_rows, *arguments, batches, threads=-(-len(rows) // height))
         self.farthest = max(self.farthest, float(farthest.view(float).max()))
 
 

@@ -44,31 +44,29 @@ def _reduce(line: Floats, indices: Ints, row: int, modulus: float, largest: floa
 
 
 @kernel
-def _restore(
-    line: Floats, kept: Floats, places: Ints, conditions: Ints, wanted: int, modulus: float
-) -> int:
-    """Return the bits of the largest distance from a kept value."""
-    farthest, inverse = 0, 1 / modulus
-    for at in range(len(line)):
-        residue = line[at]
-        near = kept[np.uint64(places[at])] if conditions[at] == wanted else 0.0
-        near = near if abs(residue) <= modulus else residue
-        line[at] = value = residue + modulus * np.rint((near - residue) * inverse)
-        farthest = max(farthest, int(np.float64(abs(value - near)).view(np.int64)))
-    return farthest
+def _gather(near: Floats, kept: Floats, places: Ints, conditions: Ints, wanted: int) -> None:
+    for at in range(len(near)):
+        near[at] = kept[np.uint64(places[at])] if conditions[at] == wanted else 0.0
 
 
 @kernel
-def _hash_line(line: Floats, indices: Ints, row: int) -> int:
-    total = 0
-    for at in range(len(line)):
-        total += _hash(line[at], row ^ indices[at])
-    return total
+def _restore(
+    line: Floats, near: Floats, indices: Ints, row: int, modulus: float
+) -> tuple[int, int]:
+    """Return the values' hashes, and the bits of their largest distance from the `near` ones."""
+    total, farthest, inverse = 0, 0, 1 / modulus
+    for at in range(len(near)):
+        residue = line[at]
+        other = near[at] if abs(residue) <= modulus else residue
+        line[at] = value = residue + modulus * np.rint((other - residue) * inverse)
+        total += _hash(value, row ^ indices[at])
+        farthest = max(farthest, int(np.float64(abs(value - other)).view(np.int64)))
+    return total, farthest
 
 
 @entry(
     "void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], i8, i8[:, ::1], i8[:, ::1], i8, f8, f8,"
-    " i8[::1], i8[::1])"
+    " i8[::1], i8[::1], f8[:, ::1])"
 )
 def visit_rows(
     tickets: Ints,
@@ -84,11 +82,13 @@ def visit_rows(
     largest: float,
     hashes: Ints,
     farthest: Ints,
+    batches: Floats,
 ) -> None:
     """Visit the `runs` of columns in each row. Values beyond the `largest` are not reduced.
 
     `hashes` gains those of the values that are reduced, and loses those of the restored ones.
     `farthest[thread]` rises to the bits of the largest distance that was bridged.
+    `batches[thread]` takes some kept values at a time, so that the rest can be done in vectors.
     """
     while True:
         first = take(tickets) * rows_a_ticket
@@ -108,8 +108,16 @@ def visit_rows(
                 elif mode == REDUCE:
                     total += _reduce(line, columns[INDEX][left:], row[ROW_INDEX], modulus, largest)
                 else:
-                    far = max(far, _restore(line, own, places, conditions, wanted, modulus))
-                    total -= _hash_line(line, columns[INDEX][left:], row[ROW_INDEX])
+                    for at in range(0, len(line), batches.shape[1]):
+                        near, indices = (
+                            batches[thread][: len(line) - at],
+                            columns[INDEX][left + at :],
+                        )
+                        _gather(near, own, places[at:], conditions[at:], wanted)
+                        hashed, distance = _restore(
+                            line[at:], near, indices, row[ROW_INDEX], modulus
+                        )
+                        total, far = total - hashed, max(far, distance)
         farthest[thread] = far
         fetch_add(hashes, 0, total)
         finish(tickets)
