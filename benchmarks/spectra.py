@@ -4,7 +4,7 @@
 
 The system is a Hubbard chain with so many sites, or a hydrogen cluster. Both compute G of one
 orbital from the same ground state, in turn. The goal is to be five times as fast. Without the peer
-the chain has no repulsion, and an element of G is compared with the inverse of z - h.
+the electrons are free, and an element of G is compared with the inverse of z - h.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import json
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -20,7 +21,7 @@ from benchmarks.workloads.molecules import hydrogen_cluster
 from qshard.arrays import Floats
 from qshard.formats import write_fcidump
 
-_ROUNDS, _REPULSION, _Z = 2, 4.0, 0.5 + 2j
+_ROUNDS, _LAYERS, _REPULSION, _Z = 2, 3, 4.0, 0.5 + 2j
 
 
 def main() -> None:
@@ -33,29 +34,46 @@ def main() -> None:
     given = parser.parse_args()
     sites, orbital = given.sites, given.sites // 2
     with tempfile.TemporaryDirectory() as folder, qshard.Connection() as cluster:
-        chain = qshard.hubbard(sites, u=0.0 if given.no_peer else _REPULSION)
-        (dump := Path(folder, "FCIDUMP")).write_text(write_fcidump(chain))
+        options = {"steps": given.steps, "ranks": given.ranks, "cluster": cluster}
+        if given.no_peer:
+            return _check_closed_form(sites, options)
+        (dump := Path(folder, "FCIDUMP")).write_text(
+            write_fcidump(qshard.hubbard(sites, u=_REPULSION))
+        )
         if given.molecule:
             hydrogen_cluster(sites).save(dump)
-        run, ranks = Path(folder, "ground"), given.ranks
-        tolerance = 1e-11 if given.no_peer else 1e-3
-        state = qshard.exact(dump, run=run, tolerance=tolerance, ranks=ranks, cluster=cluster)[0]
-        for _ in range(1 if given.no_peer else _ROUNDS):
+        state = qshard.exact(
+            dump, run=(run := Path(folder, "ground")), tolerance=1e-3, cluster=cluster
+        )[0]
+        vector = qshard.ci_matrix(run=run, cluster=cluster)
+        for _ in range(_ROUNDS):
             began = time.perf_counter()
-            found = qshard.greens_function(
-                state, [orbital], steps=given.steps, ranks=ranks, cluster=cluster
+            found = qshard.greens_function(state, [orbital], **options).at(_Z)[0, 0]
+            row, began = {"qshard_s": time.perf_counter() - began}, time.perf_counter()
+            error = abs(found - _by_pyscf(dump, vector, orbital, given.steps))
+            print(
+                json.dumps(row | {"pyscf_s": time.perf_counter() - began, "error": error}),
+                flush=True,
             )
-            row = {"qshard_s": time.perf_counter() - began}
-            if given.no_peer:
-                resolvent = np.linalg.inv(
-                    _Z * np.eye(sites) + np.eye(sites, k=1) + np.eye(sites, k=-1)
-                )
-                wanted = resolvent[orbital, orbital]
-            else:
-                vector, began = qshard.ci_matrix(run=run, cluster=cluster), time.perf_counter()
-                wanted = _by_pyscf(dump, vector, orbital, given.steps)
-                row["pyscf_s"] = time.perf_counter() - began
-            print(json.dumps(row | {"error": abs(found.at(_Z)[0, 0] - wanted)}), flush=True)
+    return None
+
+
+def _check_closed_form(sites: int, options: dict[str, Any]) -> None:
+    """Layers of Givens rotations make a determinant, and the one-body H whose eigenstate it is."""
+    builder, orbitals = qshard.CircuitBuilder(2 * sites), np.eye(sites)
+    for qubit in (2 * site + spin for site in range(0, sites - 1, 2) for spin in (0, 1)):
+        builder.x(qubit)
+    for site in (k for layer in range(_LAYERS) for k in range(layer % 2, sites - 1, 2)):
+        cos, sin = np.cos((angle := 1 + np.cos(site)) / 2), np.sin(angle / 2)
+        orbitals[site : site + 2] = [[cos, sin], [-sin, cos]] @ orbitals[site : site + 2]
+        for spin in 0, 1:
+            builder.fermionic_single(angle, 2 * site + spin, 2 * site + 2 + spin)
+    one_body = orbitals * (np.arange(sites) % 2 + 0.3 * np.cos(np.arange(sites))) @ orbitals.T
+    free = qshard.Molecule.from_integrals(0.0, one_body, np.zeros((sites,) * 4), (sites // 2,) * 2)
+    began, middle = time.perf_counter(), sites // 2
+    found = qshard.greens_function(builder.build(), [middle], hamiltonian=free, **options)
+    error = abs(found.at(_Z)[0, 0] - np.linalg.inv(_Z * np.eye(sites) - one_body)[middle, middle])
+    print(json.dumps({"qshard_s": time.perf_counter() - began, "error": error}))
 
 
 def _by_pyscf(dump: Path, state: Floats, orbital: int, steps: int) -> complex:
