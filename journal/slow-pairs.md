@@ -46,12 +46,63 @@ Two ranks of 16 threads over loopback, on 32 quiet vCPUs of an EPYC with OpenSSL
 | Plain sockets with the cipher | 6.6 to 8.0 | 9.1 to 10.3 |
 
 So more links help only where the cap binds. We reach 90% of 16 plain flows, but 67% of 32, and miss 10 GB/s. A gigabyte takes us 2.0 core-seconds, so 16 cores could give 8 at most. Plain sockets take about 1.7 on these cores.
-The cipher is only a tenth of that. We did not separate packing, narrowing and the kernel's copies.
+The cipher is only a tenth of that.
+
+## Where the processor time goes
+
+A profile of one link on a busy Xeon, in percent of a remap's time:
+
+| OpenSSL | Core-seconds a GB | Cipher | Kernel | Gathering rows | Scattering them | The packer, and the rest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3.0 | 1.36 | 46 | 24 | 8 | 6 | 16 |
+| 3.6 | 0.97 | 22 | 34 | 11 | 9 | 24 |
+
+So we expected the newer cipher to settle it. On the EPYC's 32 busy vCPUs it gained 4%, and we take the caches to be the limit there: each link has two buffers, two sockets' pages, and the rows that await their answer.
+Everything that shrank those helped. Medians of three runs, each of five remaps, with OpenSSL 3.0 and no cap:
+
+| Links | Lead | Other change | GB/s each way | Core-seconds a GB |
+| --- | --- | --- | --- | --- |
+| 16 | 400 KiB and the smoothed round trip | | 6.9 | 1.86 |
+| 32 | The same | | 7.2 | 1.90 |
+| 32 | 400 KiB | | 7.6 | 1.77 |
+| 16 | One chunk | | 6.5 | 1.80 |
+| 32 | One chunk | | 7.8 | 1.63 |
+| 32 | One chunk | `memcpy` for long runs | 8.1 | 1.61 |
+| 32 | One chunk | Chunks of 128 KiB | 8.3 | 1.53 |
+| 32 | One chunk | Rows that arrive bypass the cache (chosen) | 8.6 | 1.56 |
+| 16 | 400 KiB | The same stores | 7.2 | 1.83 |
+| 32 plain flows | | | 9.2 | |
+
+Links *in step*, with a lead of one chunk, need a second link on each core to fill their waits. We first chose them by that rule, and timed it against the code before.
+The host was busy in two of three pairs of runs, so the quiet pair comes first, and the ranges follow.
+
+| Cap on a flow | Before | In step | 32 plain flows |
+| --- | --- | --- | --- |
+| None | 6.9 (6.4 to 6.9) | 8.8 (6.8 to 8.8) | 10.3 (7.3 to 10.4) |
+| 5 Gbit/s | 6.9 (5.6 to 6.9) | 8.0 (6.8 to 8.0) | 9.0 (5.4 to 9.1) |
+| 2 Gbit/s | 6.9 (4.2 to 6.9) | 5.9 (5.3 to 5.9) | |
+
+That is 85 and 88% of plain flows in the quiet pair, but only 75 to 80% in the medians. It misses 10 GB/s, which plain flows miss too under the cap. Smaller chunks added nothing that showed here.
+The last row refuted the rule: a capped flow in step idles while its thread works. The cores' share did not tell the cases apart (76 and 89%).
+So links in step are now one more size for the trial of links, tried where ranks are quick and sending takes half of the cores. That choice was tested, but not timed again on quiet cores.
+
+| Not built | Why |
+| --- | --- |
+| Packing fused with the gather and the scatter | Warm, the four passes take 10.5 ns a row, of 87 in all. We estimate a gain of 3 |
+| Prefetching the next chunk under the cipher | It needs a call of OpenSSL for each KiB |
+| Our own AES-GCM with vector instructions | A newer OpenSSL has it, and `cluster probe` names an old one |
+| Stores past the cache for sectors | Their runs are not aligned, and 64 links never crowd the large machines that hold them |
 
     python -m benchmarks.limited_links WORKLOAD --machines 16 --mbit 100 --slow-pairs 0.1 --flow-mbit 7
     python -m benchmarks.remap_loopback --shard-bits 29 --threads 16 --flow-gbit 5
     python -m benchmarks.plain_sockets --flows 32
 
+## The probe's rounds with three peers
+
+`cluster probe` times up to four groupings of four machines, as remaps of two bits would have them. Each runs twice with a survey between, since steps give slow pairs more flows.
+The forecast slows a remap with three peers by the measured ratio, and one with 15 or with all not at all. The line between them is a guess.
+A job's own probe of a few seconds leaves these rounds out, so they never steer a placement.
+
 ## Not built
 
-The probe does not time remaps with few peers. A rank's memory is still interleaved over its NUMA nodes: our machines have one, so nothing could be measured.
+A rank's memory is still interleaved over its NUMA nodes: our machines have one, so nothing could be measured.
