@@ -84,7 +84,8 @@ Seven random circuits of 18 or 19 qubits got marks by `spare_memory_gib`. They a
 - **Fixed:** [a client reused a plan for other machines](bugs/client-reused-a-plan-for-other-machines.md).
 - **Fixed later:** [progress stopped under a loss](bugs/progress-stopped-under-a-loss.md). It changes no value.
 - **As documented:** on machines of 0.5 GiB a run that lends psi was refused, and `resume --replan` then went on.
-- **Open, and costing only time:** [a run stays crowded after a machine returns](bugs/crowded-run-stays-short-of-spare-memory.md). And once, on overloaded cores, one of five equally limited links was called 13 times slower, and its machine was set aside. The cause was not sought.
+- **Open, and costing only time:** [a run stays crowded after a machine returns](bugs/crowded-run-stays-short-of-spare-memory.md).
+- **Fixed later:** [a sound link was called 13 times slower](bugs/extra-flows-made-a-link-look-slow.md).
 
 The recorder first looked for ranks at the wrong depth of the process tree. Its kills and pauses of single ranks then hit nothing, and some other faults hit a spare. Those are not counted above, and only the fifth row hit single ranks.
 

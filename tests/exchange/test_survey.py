@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from qshard import codec
-from qshard.exchange import exchanger, tcp
+from qshard.exchange import exchanger, metered_links, tcp
 from qshard.exchange.exchanger import JointChoices
 from qshard.exchange.survey import LinkSurvey
 from qshard.exchange.window import Window
@@ -56,11 +56,35 @@ def test_both_ends_give_a_pair_more_flows_if_one_finds_it_slow(monkeypatch, limi
         for mesh.step in 1, 2:
             mesh.remap(vectors, [(15, 17), (16, 18)], ownership, team)
         assert np.array_equal(vectors[0], filled(own_indices(ownership, mesh.rank), 1, 1)[0])
-        return [sum(mesh.links.is_open(peer, k) for k in range(64)) for peer in range(4)]
+        return [sum(mesh.links.is_open(peer, k) for k in range(128)) for peer in range(4)]
 
     find_slow(monkeypatch, lambda rank, peer: (rank, peer) == (2, 1))
     flows = np.array(run_on_mesh(work, [4], transport="tcp"))
     assert flows.tolist() == [[0, 1, 1, 1], [1, 0, 4, 1], [1, 4, 0, 1], [1, 1, 1, 0]]
+
+
+def test_the_flows_that_a_pair_is_given_do_not_make_its_link_look_slow(monkeypatch):
+    """Here each flow takes a second, as the flows of one busy link all do."""
+
+    def work(mesh):
+        ownership = Ownership(17, tuple(range(5)))
+        vectors = filled(own_indices(ownership, mesh.rank), 1, 1)
+        mesh.exchanger.survey.slow_peers = {1: [2], 2: [1]}.get(mesh.rank, [])
+        mesh.remap(vectors, [(15, 17), (16, 18)], ownership, Team(1))
+        peers, *_, sending_us = mesh.links.traffic().T
+        return np.bincount(peers).max(), np.bincount(peers, sending_us).max()
+
+    def in_a_second(connection, read=metered_links.tcp_info):
+        return read(connection)._replace(busy_us=10**6, receiver_limited_us=0)
+
+    monkeypatch.setattr(metered_links, "tcp_info", in_a_second)
+    assert run_on_mesh(work, [4], transport="tcp") == [(flows, 1e6) for flows in (1, 4, 4, 1)]
+
+
+def test_the_rates_of_pairs_with_more_flows_set_no_standard():
+    survey = LinkSurvey()
+    survey.slow_peers = [0, 1]
+    assert named(survey, "a moment", "a moment", *["a second"] * 5) == []
 
 
 @pytest.mark.parametrize("machines", [[1] * 7, [3, 1, 3]], ids=str)

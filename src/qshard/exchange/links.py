@@ -124,7 +124,7 @@ class Links:
         with self._arrival:
             for key, link in list(self._links.items()):
                 if addresses[link.peer] != self._addresses[link.peer]:
-                    self._retire(self._links.pop(key))
+                    self._retire(*key)
             self._addresses, self.credentials = addresses, credentials
 
     def close(self) -> None:
@@ -135,8 +135,8 @@ class Links:
             for link in list(self._links.values()):
                 link.socket.close()
 
-    def _retire(self, link: Link) -> None:
-        link.socket.close()
+    def _retire(self, peer: int, connection_number: int) -> None:
+        self._links.pop((peer, connection_number)).socket.close()
 
     def _credentials_for(self, listening_rank: int) -> Credentials:
         purpose = f"{self.credentials.purpose} rank {listening_rank}"

@@ -6,8 +6,12 @@ from functools import cached_property
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.exchange.links import Link, Links
+from qshard.exchange.links import Links
+from qshard.placement.costs import MOST_LINKS
 from qshard.wire.tcp_info import TcpInfo, tcp_info
+
+FIRST_EXTRA_CONNECTION = MOST_LINKS
+"""From this number on, connections are those that a pair has only because it was found slow."""
 
 
 class MeteredLinks(Links):
@@ -16,11 +20,12 @@ class MeteredLinks(Links):
     def traffic(self) -> Ints:
         """A row for each link: the peer, bytes sent, bytes received and microseconds of sending.
 
-        The time leaves out most of the waiting for a peer that is late, or slow to read.
+        The time leaves out most of the waiting for a peer that is late, or slow to read. It also
+        leaves out extra connections: they run beside the others, and would multiply a pair's time.
         Any thread may ask.
         """
         with self._arrival:
-            rows = [(peer, *_traffic_in(counters)) for peer, counters in self._read_counters()]
+            rows = [(key[0], *self._traffic_on(*key)) for key in list(self._links)]
             rows += [(peer, *traffic) for peer, traffic in self._closed_traffic.items()]
         return np.array(rows, np.int64).reshape(-1, 4)
 
@@ -43,11 +48,12 @@ class MeteredLinks(Links):
         """By peer, so that no total falls when a peer moves."""
         return defaultdict(lambda: np.zeros(3, np.int64))
 
-    def _retire(self, link: Link) -> None:
-        self._closed_traffic[link.peer] += _traffic_in(tcp_info(link.socket))
-        super()._retire(link)
+    def _retire(self, peer: int, connection_number: int) -> None:
+        self._closed_traffic[peer] += self._traffic_on(peer, connection_number)
+        super()._retire(peer, connection_number)
 
-
-def _traffic_in(counters: TcpInfo) -> tuple[int, ...]:
-    sending_us = counters.busy_us - counters.receiver_limited_us
-    return counters.bytes_acknowledged, counters.bytes_received, sending_us
+    def _traffic_on(self, peer: int, connection_number: int) -> tuple[int, ...]:
+        counters = tcp_info(self._links[peer, connection_number].socket)
+        sending_us = counters.busy_us - counters.receiver_limited_us
+        is_timed = connection_number < FIRST_EXTRA_CONNECTION
+        return counters.bytes_acknowledged, counters.bytes_received, sending_us * is_timed

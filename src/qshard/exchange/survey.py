@@ -37,12 +37,11 @@ class LinkSurvey:
     def report(self, threads: int, traffic: Ints, steps: int) -> bytes:
         """Name the peers that have turned out slow, from each rank's bytes and sending time."""
         sent, sending_us = traffic.T
-        peers = np.flatnonzero(sent >= _LEAST_BYTES)
+        peers = np.setdiff1d(np.flatnonzero(sent >= _LEAST_BYTES), np.array(self.slow_peers, int))
         rates = sent[peers] / np.maximum(sending_us[peers], 1)
         usual = np.quantile(rates, 0.75) if len(peers) else 0
         is_slow = (rates < _SLOW_SHARE * usual) & (sending_us[peers] >= _LEAST_US * steps)
-        slowest_first = peers[is_slow][rates[is_slow].argsort()]
-        new = slowest_first[~np.isin(slowest_first, self.slow_peers)]
+        new = peers[is_slow][rates[is_slow].argsort()]
         room = max(0, -(-len(traffic) // 3) - len(self.slow_peers))
         return np.array([threads, *new[:room]], np.int32).tobytes()
 

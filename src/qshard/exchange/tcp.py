@@ -17,7 +17,7 @@ from qshard.arrays import Bytes, Ints
 from qshard.errors import AttemptError
 from qshard.exchange.fault_hook import FaultHook
 from qshard.exchange.link_worker import Lead, LinkWorker
-from qshard.exchange.metered_links import MeteredLinks
+from qshard.exchange.metered_links import FIRST_EXTRA_CONNECTION, MeteredLinks
 from qshard.exchange.monitor import WaitMonitor
 from qshard.exchange.primitive import Exchange
 from qshard.placement.costs import USUAL_LINKS
@@ -85,13 +85,15 @@ def _jobs_of(exchange: Exchange, rank: int, slow_peers: Container[int]) -> Itera
     most_rows = max(sent_rows // exchange.links_in_flight, _FEWEST_CONNECTION_ROWS)
     for peer, first, stop in sorted(exchange.jobs.tolist(), key=lambda job: _turn_of(rank, job[0])):
         connections = min((stop - first + most_rows // 2) // most_rows, exchange.links_in_flight)
+        plain = max(1, connections)
         if is_slow := peer in slow_peers and stop - first >= _FEWEST_SLOW_ROWS:
-            usual = max(1, connections, exchange.links_in_flight // exchange.most_peers)
+            usual = max(plain, exchange.links_in_flight // exchange.most_peers)
             wanted = min(_FLOWS_OF_A_SLOW_PAIR * usual, max(USUAL_LINKS, connections))
             connections = min(wanted, (stop - first) // _FEWEST_SLOW_ROWS)
         bounds = even_bounds(stop - first, connections) if connections > 1 else (0, stop - first)
         for number, (start, end) in enumerate(pairwise(bounds)):
-            yield _Job(peer, number, range(first + start, first + end), is_slow)
+            named = number if number < plain else FIRST_EXTRA_CONNECTION + number
+            yield _Job(peer, named, range(first + start, first + end), is_slow)
 
 
 class TcpTransport:

@@ -25,7 +25,7 @@ MOST_CORE_SHARE = 0.75
 idle time, and lose their cores to the links' threads (journal/busy-links.md)."""
 USUAL_LINKS = 16
 """What any rank can serve at once."""
-_MOST_LINKS = 64
+MOST_LINKS = 64
 
 WorkCounts: TypeAlias = Iterable[tuple[str, Floats]]
 """Kinds of work, each with the number of doubles that it is done for on each rank."""
@@ -46,7 +46,7 @@ def most_links(threads: int) -> int:
 
     A link's thread reaches about 1 GB/s, and some clouds cap a flow at 5 Gbit/s.
     """
-    return min(max(USUAL_LINKS, 1 << (2 * threads).bit_length() - 1), _MOST_LINKS)
+    return min(max(USUAL_LINKS, 1 << (2 * threads).bit_length() - 1), MOST_LINKS)
 
 
 class Costs(Struct, frozen=True):
