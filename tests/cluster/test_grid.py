@@ -69,6 +69,7 @@ def test_a_run_keeps_its_grid_on_1_7_and_16_ranks_until_it_is_planned_anew(run):
             found = qshard.train(*inputs, run=run, steps=steps, ranks=ranks, **options)
             options["rounding"] = "none"
         assert found.params.tobytes() == whole.params.tobytes()
+        assert 0 < found.rounding_bound == whole.rounding_bound <= BUDGET
         qshard.resume(run, steps=5, ranks=8, replan=True, cluster=connection)
     bounds = [step["rounding_bound"] for step in qshard_json("history", run) if "energy" in step]
     assert all(bounds[:4]) and bounds[4:] == [0]

@@ -58,7 +58,7 @@ SINCE_THE_LAST_RELEASE = """
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     CountedModes LentPass LentStop Plan.is_mirrored SavedPosition.spare_bytes
     SectorShearPass
-    Phase.roundings Plan.grid PlannedGrid Rounding StepRecord.rounding_bound
+    Phase.roundings Plan.grid PlannedGrid Point.rounding_bound Rounding StepRecord.rounding_bound
     StepRecord.wire_bytes
     Screening.rounds
     RotatedPass.first_table RotatedRowsPass.first_table Shape.is_even

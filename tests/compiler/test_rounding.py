@@ -25,7 +25,7 @@ from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate, Grow
 from qshard.rank.worker import Worker
 from qshard.sweeps import rounding
-from qshard.sweeps.sector.gates.direct import DirectSweep
+from qshard.sweeps.sector.gates import direct
 from qshard.sweeps.sector.molecular.rotated_rows import _RotatedProduct
 from tests.compiler.pinned import ladder, molecule
 from tests.rank import test_even_growth as even_growth
@@ -82,10 +82,17 @@ def test_no_rounding_meets_more_values_than_the_bound_counts(kind, monkeypatch):
         met[now[0], step] += np.count_nonzero(before != values) / (1 + are_both)
         return gains
 
+    def packed(*arguments, pack=direct.pack_half):
+        pack(*arguments)
+        *_, copies, step, times, _ = arguments
+        if step:  # The adjoint packs two vectors.
+            met[now[0], 0.0] += np.count_nonzero(copies) / (1 + (times > 0))
+
     monkeypatch.setattr(rounding, "_round_rows", counted)
+    monkeypatch.setattr(direct, "pack_half", packed)
     for owner, name, name_of in (
         (rounding.RoundedSweep, "_round", after),
-        (DirectSweep, "run", inside),
+        (direct.DirectSweep, "run", inside),
         (_RotatedProduct, "_multiply_round", panels),
     ):
         monkeypatch.setattr(owner, name, entering(getattr(owner, name), name_of))

@@ -24,6 +24,7 @@ from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.worker import Worker
 from qshard.sweeps import rounding
+from qshard.sweeps.sector.gates import direct
 from tests.rank.test_noise import point_after, steps
 from tests.rank.test_take_over import Relay
 from tests.support import damage
@@ -160,8 +161,6 @@ def by_the_promised_size(length, values, index, state):
     work = state.work
     if np.shares_memory(values, work.psi):
         values[index] += 1.01e-10
-    elif not np.shares_memory(values, work.lam):
-        values[index] = np.nextafter(values[index], 2)
     elif state.timeline.entered[-1][0] == "hamiltonian":
         values[index] += 1.01e-10 * length
     else:
@@ -196,6 +195,22 @@ def test_a_last_bit_of_psi_that_rounding_would_erase_is_still_detected(kind, tmp
     _, params, _, plan = case(kind)
     detected, missed = strikes(plan, Evaluate(params), last_bit, tmp_path)
     assert detected >= 2 and not missed
+
+
+@pytest.mark.parametrize("times", [-2, 1], ids=["forward", "adjoint"])
+def test_a_last_bit_of_a_rounded_copy_is_detected(times, monkeypatch):
+    (_, params, _, plan), struck = case("uccsd"), []
+
+    def pack_half(*arguments, pack=direct.pack_half):
+        pack(*arguments)
+        *_, copies, step, own, _ = arguments
+        if step and own == times and copies.any() and not struck:
+            struck.append(index := abs(copies).argmax())
+            copies[index] = np.nextafter(copies[index], 2)
+
+    monkeypatch.setattr(direct, "pack_half", pack_half)
+    with pytest.raises(CorruptionError):
+        outcome_of(plan, 1, Evaluate(params, True))
 
 
 @pytest.mark.parametrize("kind", ["layers", "late terms"])

@@ -111,7 +111,7 @@ class Training(Procedure):
             keeps_start = not is_result
         if (has_ended or step >= self.steps) and not is_result:
             saved = state = replace(state, attempt=None, file_hashes=b"", nodes=())
-        result = best = Point(step, params, outcome.energy, state.digest)
+        result = best = Point(step, params, outcome.energy, state.digest, outcome.rounding_bound)
         if before and not is_result:
             result = before.result
         if before and not (outcome.accepted and outcome.energy < before.best.energy):

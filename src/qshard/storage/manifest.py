@@ -71,13 +71,15 @@ def identity_of(spec: RunSpec) -> str:
     return codec.content_hash(codec.shortest(codec.encode(fixed)))[:16]
 
 
-class Point(Struct, frozen=True, eq=False):
+class Point(Struct, frozen=True, eq=False, omit_defaults=True):
     """Parameters with their own energy, and the digest of their state."""
 
     step: int = field(name="step")
     params: Floats = field(name="params")
     energy: float = field(name="energy")
     digest: int = field(name="digest")
+    rounding_bound: float = field(name="rounding_bound", default=0.0)
+    """The most that the plan's grid has changed the energy or an amplitude."""
 
 
 class Manifest(Struct, frozen=True, eq=False, kw_only=True):

@@ -44,39 +44,33 @@ class RoundedSweep:
         reached = conditions_at(self._rounding.reached, binding.layout)
         for grid, runs in regions_of(work, binding, part, reached) if numbers else ():
             for number in numbers:
-                values, times = cast(Floats, vectors[number]), not (number or binding.is_adjoint)
-                arguments = grid.starts, runs, steps[number], int(times), work.checksum
-                plain, squares = _round_rows(work, values, *arguments)
+                values, is_summed = (
+                    cast(Floats, vectors[number]),
+                    not (number or binding.is_adjoint),
+                )
+                arguments = values, grid.starts, runs, steps[number], is_summed
+                plain, squares = _round_rows(work, *arguments)
                 if self._kind != "operator":
                     add_atomically(work.rounded_squares[number], squares)
                 elif number:
                     add_atomically(work.lam_sum, plain)
 
 
-def round_buffer(
-    work: Workspace, values: Floats, step: float, times: int = 0, checksum: Ints | None = None
-) -> Ints:
-    """Round all of a buffer. Add its checksum's gain so many `times`, and return its sum's."""
+def round_buffer(work: Workspace, values: Floats, step: float) -> Ints:
+    """Round all of a buffer, and return what its sum has gained."""
     if not step:
         return zero_sums()
     starts, runs = np.arange(0, len(values), _BUFFER_ROW), np.array([[0, _BUFFER_ROW]])
-    checksum = np.zeros(1, np.int64) if checksum is None else checksum
-    gained: Ints = _round_rows(work, values, starts, runs, step, times, checksum)[0]
+    gained: Ints = _round_rows(work, values, starts, runs, step, False)[0]
     return gained
 
 
 def _round_rows(
-    work: Workspace,
-    values: Floats,
-    starts: Ints,
-    runs: Ints,
-    step: float,
-    times: int,
-    checksum: Ints,
+    work: Workspace, values: Floats, starts: Ints, runs: Ints, step: float, keeps_checksum: bool
 ) -> Ints:
     """Return two exact sums: what the values' sum has gained, and their squares."""
     gains, height = zero_sums(work.team.size, 2), -(-TICKET_DOUBLES // int(np.diff(runs).sum()))
-    arguments = values, starts, height, runs, step, gains, times, checksum
+    arguments = values, starts, height, runs, step, gains, keeps_checksum, work.checksum
     work.team.run(round_rows, *arguments, threads=-(-len(starts) // height))
     both: Ints = gains.sum(axis=0)
     return both

@@ -128,6 +128,8 @@ class RunStatus(Struct, frozen=True, eq=False, dict=True):
     """That of a trained run with electrons, which `params` carry too."""
     ledger_spares: int | None = None
     """How many more members the cluster's own etcd could lose. None with any other ledger."""
+    rounding_bound: float = 0.0
+    """The most that the plan's grid has changed `energy`, or an amplitude of the run's state."""
 
     def __post_init__(self) -> None:
         force_setattr(self, "params", in_spin_order(self.params, self.spin_order))

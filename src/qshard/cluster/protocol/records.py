@@ -321,6 +321,7 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         spares=live.spares,
         ledger_spares=live.ledger_spares,
         spin_order=cast(SpinOrder | None, entry.spec.labels.get("spin_order")),
+        rounding_bound=manifest.result.rounding_bound if manifest else 0.0,
     )
 
 

@@ -34,7 +34,7 @@ def _nearest_whole(builder: Any, value: Any) -> Any:
 
 
 @inlined
-def _round_run(values: Floats, step: float, keeps_checksum: bool) -> tuple[float, float, int]:
+def round_run(values: Floats, step: float, keeps_checksum: bool) -> tuple[float, float, int]:
     """Return what the values' sum, their squares and their checksum gain.
 
     A zero keeps its sign, which may be such that a later pass sends it as a plain zero.
@@ -61,7 +61,7 @@ def _round_run(values: Floats, step: float, keeps_checksum: bool) -> tuple[float
     return total, square, change
 
 
-@entry("void(i8[::1], i8, f8[::1], i8[::1], i8, i8[:, ::1], f8, i8[:, :, ::1], i8, i8[::1])")
+@entry("void(i8[::1], i8, f8[::1], i8[::1], i8, i8[:, ::1], f8, i8[:, :, ::1], b1, i8[::1])")
 def round_rows(
     tickets: Ints,
     thread: int,
@@ -71,13 +71,12 @@ def round_rows(
     runs: Ints,
     step: float,
     gains: Ints,
-    times: int,
+    keeps_checksum: bool,
     checksum: Ints,
 ) -> None:
     """Round the `runs` of columns in the rows at `starts`, as far as `values` goes.
 
-    `gains[thread]` gets what their sum and their squares gain, and `checksum` its own gain so many
-    `times`.
+    `gains[thread]` gets what their sum and their squares gain, and `checksum` its own gain.
     """
     while True:
         first = take(tickets) * rows_a_ticket
@@ -87,11 +86,11 @@ def round_rows(
         for start in starts[first : first + rows_a_ticket]:
             for run in range(len(runs)):
                 own = values[start + runs[run, 0] : start + runs[run, 1]]
-                gained = _round_run(own, step, True) if times else _round_run(own, step, False)
+                gained = round_run(own, step, keeps_checksum)
                 total, square, change = total + gained[0], square + gained[1], change + gained[2]
         accumulate(gains[thread, 0], total)
         accumulate(gains[thread, 1], square)
-        fetch_add(checksum, 0, times * change)
+        fetch_add(checksum, 0, change * keeps_checksum)
         finish(tickets)
 
 

@@ -8,6 +8,7 @@ partner is packed in the same order.
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector.direct.exact_batches import BATCH_TERMS, accumulate_batch
 from qshard.kernels.sector.direct.lines import Lines, pack_line, rotate_line
+from qshard.kernels.state.rounding import round_run
 from qshard.kernels.team import fetch_add, finish, take
 from qshard.kernels.vector import LANES
 from qshard.numerics.jit import entry, inlined
@@ -31,17 +32,30 @@ def _lines(vector: Floats, rows: Ints, row: int) -> Lines:
     return vector[rows[row, OFFSET] :], vector[rows[min(row + 1, len(rows) - 1), OFFSET] :]
 
 
-@entry("void(i8[::1], i8, f8[::1], i8[:, ::1], u4[::1], f8[::1])")
+@entry("void(i8[::1], i8, f8[::1], i8[:, ::1], u4[::1], f8[::1], f8, i8, i8[::1])")
 def pack_half(
-    tickets: Ints, thread: int, vector: Floats, rows: Ints, columns: Ints, packed: Floats
+    tickets: Ints,
+    thread: int,
+    vector: Floats,
+    rows: Ints,
+    columns: Ints,
+    packed: Floats,
+    step: float,
+    times: int,
+    checksum: Ints,
 ) -> None:
-    first, stop = _next_rows(tickets, rows)
+    """Unless `step` is 0 the copies are rounded, and `checksum` gets their gain so many `times`."""
+    (first, stop), change = _next_rows(tickets, rows), 0
     while first < stop:
         for row in range(first, stop):
             own = columns[rows[row, FIRST_COLUMN] : rows[row, END_COLUMN]]
-            pack_line(_lines(vector, rows, row), own, packed[rows[row, PACKED] - rows[0, PACKED] :])
+            copies = packed[rows[row, PACKED] - rows[0, PACKED] :][: len(own)]
+            pack_line(_lines(vector, rows, row), own, copies)
+            if step:
+                change += round_run(copies, step, True)[2]
         finish(tickets)
         first, stop = _next_rows(tickets, rows)
+    fetch_add(checksum, 0, times * change)
 
 
 @entry(

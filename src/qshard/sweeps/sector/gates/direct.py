@@ -49,7 +49,6 @@ from qshard.state.strings import label_of, labels_of, strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.factors import RotationFactors
 from qshard.sweeps.kept import Journal, KeptRows, Places
-from qshard.sweeps.rounding import round_buffer
 from qshard.sweeps.sector.borrowing import RoundMemory, Transfer, borrow
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -123,7 +122,9 @@ class DirectSweep:
         sent, journal = vectors[: self._vectors], work.journal
         transfers = [_transfer(own, len(sent)) for own in rounds]
         checksum = work.copies if self._binding.is_adjoint else work.checksum
-        steps = work.steps_of(self._binding.is_adjoint) if self._binding.rounds_inside else (0, 0)
+        steps = (
+            work.steps_of(self._binding.is_adjoint) if self._binding.rounds_inside else (0.0, 0.0)
+        )
         # `rotate_half` sets each copy against its source, so many times.
         times = 1 if self._binding.is_adjoint else -2
         sums = zero_sums(work.team.size, 2).reshape(-1, 2 * LIMBS)  # a cache line apart
@@ -140,9 +141,8 @@ class DirectSweep:
         def lend(memory: RoundMemory) -> None:
             for half, room in packed(memory, lambda half: half.name):
                 for vector, target, step in zip(sent, room, steps, strict=False):
-                    arguments = vector, half.rows, half.columns, target
+                    arguments = vector, half.rows, half.columns, target, step, times, checksum
                     work.team.run(pack_half, *arguments, threads=half.threads)
-                    round_buffer(work, target, step, times, checksum)
                 if journal and self._binding.is_adjoint and half.peer != work.rank:
                     self._visit(work, journal, half, room[0], REDUCE)
 
