@@ -16,6 +16,9 @@ from qshard.optimizers.state import OptimizerState
 _MARGIN = 2.0
 """A product may be so many times coarser than the tolerance alone would allow. A stencil's stated
 error is a bound that holds when all gates' effects add up, which they hardly ever do."""
+_LEAST_NEW = 2.0**-10
+"""With exact products no direction is shorter than 1. One as short as this comes from a residual
+that is made of their errors, and lies along the earlier directions."""
 
 
 def move_natural(settings: OptimizerSettings, state: OptimizerState, seen: Observation) -> Move:
@@ -40,6 +43,8 @@ def _solved(settings: OptimizerSettings, seen: Observation) -> Floats:
             overlaps = seen.dots([(image, direction) for _, image, _ in earlier])
             for overlap, (other, _, curvature) in zip(overlaps, earlier, strict=True):
                 direction = direction - (overlap / curvature) * other
+        if length_of(direction, seen.total) < _LEAST_NEW:
+            break
         metric.keep((unit, residual, solution, wanted, size, direction))
         image = metric.times(direction, _MARGIN * wanted / size) + shift * direction
         curvature, slope = seen.dots([(direction, image), (direction, residual)])
