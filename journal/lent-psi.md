@@ -19,7 +19,7 @@ Seconds at full size are forecasts, for 16 vCPUs of speed 0.67 a rank. Vectors a
 
 These are without [kept states](../docs/internals/kept-states.md). `su2-linear` then takes 1.16 of its link's time, and the rest is the sweeps, during which the link is idle. On 511 ranks it takes 80 s, with the plan for 512.
 
-With kept states, and with the gathers at their measured rates, `qshard plan --ranks 512 --threads 16 --network-gbit 7.5 --core-speed 0.67 --memory-gib M` gives:
+With marks, and with the gathers at their measured rates, `qshard plan --ranks 512 --threads 16 --network-gbit 7.5 --core-speed 0.67 --memory-gib M` gives:
 
 | | Before | 18 GiB | 24 GiB | 64 GiB | Wanted |
 | --- | --- | --- | --- | --- | --- |
@@ -103,19 +103,52 @@ One rank's rounds of `su2-linear-38` at full size, on four threads of a busy Eme
 We had guessed 1.8 and 2.4 for the last two columns. On a smaller shard, tickets that stay in L1 and prefetching two rows ahead took them from 4.7 and 5.8 to 3.2 and 3.8, which the forecast now has. A trip through memory takes about 1.
 Building the tables takes 5 s and 180 MiB on each machine.
 
-## What it costs: a floor under the memory
+## In two vectors
 
-A block is turned in place, so its copy and its result must both be on one rank. No round can be smaller than the largest block, which is 15% of a complex shard at full size and 30% of a real one. **A plan that lends therefore needs two such blocks for good.**
-We looked for the same bits in two vectors alone, and found no way that is both simple and usable.
+A block is turned in place, so its copy and its result must both be on one rank. The largest is 15% of a complex shard at full size, and 30% of a real one.
+At first a plan that lent psi needed two such blocks for good, and the machines' size decided whether it lent. So a run was refused on smaller machines, and equal commands gave other bits on other machines.
 
-| Way | Why not |
+| Way to the same bits in two vectors | Verdict |
 | --- | --- |
-| Spread a block over all ranks, and [borrow its columns](rotated-tours.md#room-for-more-ranks) | About 10,000 blocks one after another, with three rows a rank |
-| Keep lam packed by counts, and use its end until it is filled | The last step is a general permutation of a shard in place |
-| Use half of psi as the buffers, and run the circuit again | It needs a conserved address bit on top, and a real block of 30% does not fit twice |
+| Give the tour in place the same bits | A stop leaves its rounding in psi, and the next one must not see it. That takes a forward sweep for each stop, and a third vector for each result |
+| Keep lam packed by counts, and use its end until it is filled | The last blocks find no room. They shrink only with one spin's count, so at 38 qubits the last 12% of a complex state would not fit, and more of a real one |
+| Let lending round as the tour does | Both vectors go from stop to stop, and rounds in place need an uneven exchange. It sends a vector more |
+| Spread every block over all ranks | About 10,000 blocks one after another, with three rows a rank |
+| **Lend from lam, use psi's memory, and run the circuit again** | Built. We had turned it down for want of a conserved address bit, and because half a vector is too small |
 
-So the machines' size decides the plan, as it does for half storage. With less than five blocks to spare they get the tour in place, and a run that later loses even two needs `resume --replan`.
-For the same reason one stop is not taken beyond 0.36 of a shard, although `ladder-28` on 16 ranks would send 1.9 vectors for 6.8.
+The two spins' parities cut every stop into the same four classes. So one class's results need only a quarter of psi's memory until they replace its amplitudes, and three quarters are left for the buffers.
+No address bit is needed: the class fixes one bit of each spin, so dropping those two from the offsets packs it. The rarest counts had shared blocks across parities, and now share them by parity.
+
+On twice the ranks a block can exceed a rank's whole vector. It is then spread over a team that borrows columns, as a sector's stop does on too many ranks. Each team has one block in a round, so all make the same number of exchanges.
+
+### Which plans lend
+
+Forecasts in seconds for 16 vCPUs and 7.5 Gbit/s, without a grid or kept states.
+
+| Workload, ranks | Tour | Lent in two vectors | Lent with ample memory | Lends by default |
+| --- | --- | --- | --- | --- |
+| `su2-linear-38`, 512 | 99 | 85 | 72 | Yes |
+| `su2-linear-34`, 64 | 43 | 43 | 35 | Yes |
+| `su2-linear-32`, 16 | 34 | 25 | 17 | Yes |
+| `ladder-38`, 512 | 89 | 110 | 75 | With a grid |
+| `ladder-32`, 8 | 56 | 57 | 41 | No |
+| `scramble-32`, 8 | 336 | 424 | 324 | No |
+
+**For a dear forward sweep, one plan cannot be best on both kinds of machine.** Of `ladder-38`'s 110 s, 17 are the second forward sweep, and 18 come from having room for only one pair. The last block is computed when both vectors are full, so something must be computed again.
+Small machines must not get slower than in 0.4.1, so such a plan lends only under `--spare-memory-gib`, which `plan` advises.
+
+A grid leaves some slack. So from 2^35 doubles on, where a state lies on many machines, only 40% of the loss counts. With grid and kept states:
+
+| On 512 ranks | 0.4.1 | Tour: two vectors, 64 GiB | Lent: two vectors, 64 GiB | Default |
+| --- | --- | --- | --- | --- |
+| `su2-linear-38` | 115 | | 72, 61 | Lent |
+| `ladder-38` | 90 | 74, 69 | 91, 56 | Lent |
+| `scramble-38` | 513 | 398, 375 | 504, 359 | Tour |
+
+That share was chosen so that `ladder-38` is about the dearest that lends. In two vectors it is then level with 0.4.1, whose forecast had rates that have since proved too low.
+
+The tables of the stops take 220 MiB a rank more than a tour's at 38 qubits, which is 1.3% of the need. The tour makes its own as it goes, and these take 5 s to build.
+One stop is not taken beyond 0.36 of a shard, since two blocks and a class must fit in psi. `ladder-28` on 16 ranks would otherwise send 1.9 vectors for 6.8.
 
 ## A second home: not built
 

@@ -32,7 +32,7 @@ OPERATOR = PauliSum.from_terms([(1 + k / 7, f"Z{k} Z{k + 3}") for k in range(17)
 
 def problem_of(storage):
     """Each vector has just the size from which states are kept."""
-    circuit = scrambled(20, 8) if storage == "full" else excitations(13, 6, 90).circuit
+    circuit = scrambled(20, 8) if storage == "full" else excitations(13, 6, 260).circuit
     params = np.random.default_rng(0).uniform(-1, 1, len(circuit.parameters))
     return Problem(circuit, OPERATOR), params
 
@@ -58,7 +58,7 @@ def need_of(problem):
     return Memory(plan, place(plan, 2).ownership, 1).fullest_machine(1) + (1 << 16)
 
 
-@pytest.mark.parametrize("storage", ["full"])
+@pytest.mark.parametrize("storage", ["full", pytest.param("sector", marks=pytest.mark.slow)])
 def test_a_handover_a_position_and_machines_without_room_change_no_bit(storage, standing, arm):
     """The run to compare with has one machine, and keeps nothing."""
     spot, problem = on_slow_links(Spot(standing)), problem_of(storage)

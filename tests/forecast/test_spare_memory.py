@@ -6,6 +6,7 @@ import pytest
 
 import qshard
 from qshard import codec
+from qshard.compiler.operators import lent_stops
 from qshard.compiler.planner import Planner, make_plan
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machine_counts import forecast_within_memory, with_ample_memory
@@ -16,7 +17,7 @@ from qshard.model.problem import Problem
 from qshard.placement.costs import PLANNED
 from qshard.placement.placement import place
 from qshard.placement.spare import useful_spare_bytes
-from tests.compiler.pinned import coupled_cluster, molecule
+from tests.compiler.pinned import coupled_cluster, ladder, molecule
 from tests.support.kept_states import layers, scrambled
 
 GIB, RANKS = 1 << 30, 16
@@ -93,6 +94,16 @@ def test_plan_advises_to_state_spare_memory_where_that_lets_psi_be_lent():
     )
     assert stated.step_seconds == offer.step_seconds < usual.step_seconds
     assert stated.exchanged_shards["hamiltonian"] < 2 < usual.exchanged_shards["hamiltonian"]
+
+
+def test_a_grid_lets_only_a_large_state_risk_a_second_forward_sweep(monkeypatch):
+    def lends(rounding, fewest_axes):
+        monkeypatch.setattr(lent_stops, "_FEWEST_FAR_AXES", fewest_axes)
+        own = Planner(Problem(ladder(28, 12).build(), molecule(14)))
+        own.rounding = rounding
+        return own.plan(8).lends_psi
+
+    assert [lends("auto", 28), lends("none", 28), lends("auto", 29)] == [True, False, False]
 
 
 @pytest.mark.parametrize("stated", [-1, "much", float("nan"), float("inf")])

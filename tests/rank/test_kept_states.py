@@ -6,16 +6,21 @@ import numpy as np
 import pytest
 
 from qshard import codec
+from qshard.compiler.gates.mirroring import with_mirrored_sweeps
 from qshard.errors import CorruptionError
 from qshard.model import reference
+from qshard.placement.keeping import with_kept_states
 from qshard.placement.passes import sector_gates
+from qshard.placement.placement import place
 from qshard.rank import keeping
 from qshard.rank.executor import Executor
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
 from qshard.rank.worker import Worker
 from qshard.sweeps.kept import KeptValues
+from tests.rank import test_even_growth as even_growth
 from tests.rank.test_take_over import Relay
+from tests.support import grids
 from tests.support.grids import rounded
 from tests.support.kept_states import RANKS, case, count, count_widenings, keep_small_states, placed
 from tests.support.meshes import run_on_mesh
@@ -83,6 +88,28 @@ def test_answers_are_right_and_have_the_bits_of_ranks_that_keep_nothing(
         (7, 0.7, {"transport": "auto", "machines": [4, 3]}),
     ][: 2 if has_grid else None]:
         assert evaluated(plan, params, ranks, share, **options).tobytes() == plain.tobytes()
+    assert restorings.value and not widenings.value
+
+
+@pytest.mark.parametrize("kind", ["half", "doubled", "visits", "lent"])
+def test_states_are_kept_beside_other_ways_to_apply_the_hamiltonian(kind, widenings, restorings):
+    """Lent psi is displaced here, so the forward sweep keeps its states a second time."""
+    problem, params, plan, _ = grids.case(kind)
+    plan = rounded(problem, plan if plan.shape.sector else with_mirrored_sweeps(plan))
+    placement = with_kept_states(plan, place(plan, RANKS), 1 << 30)
+    found = evaluated(plan, params, RANKS, 1, placement=placement)
+    assert found.tobytes() == evaluated(plan, params, 1, 0).tobytes()
+    assert restorings.value and not widenings.value
+
+
+def test_a_round_of_adapt_keeps_its_bits(widenings, restorings):
+    (plan, _), request = even_growth.planned()
+    requests, found = [Evaluate(request.params, True), request], []
+    for ranks in 1, RANKS:
+        options = {"transport": "tcp", "placement": placed(plan, ranks, 1)}
+        step, screened = (own[0].outcome for own in run_ranks(plan, ranks, requests, **options))
+        found.append((numbers_in(step).tobytes(), screened.energy, screened.grown.pool_gradient))
+    assert found[0] == found[1]
     assert restorings.value and not widenings.value
 
 

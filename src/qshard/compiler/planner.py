@@ -118,7 +118,7 @@ class Planner:
         self._layout, self._gradient = layout, gradient
         self._spare_doubles = 0
         self.rounding: RoundingChoice = "none"
-        """What a job will choose for its finished plan. Forecasts follow that."""
+        """What a job will choose for its finished plan. Forecasts and lending follow that."""
         self._forget_plans()
         self._real = self.circuit.real and all(map(is_real, problem.operators))
 
@@ -298,7 +298,7 @@ class Planner:
         return splits[:1] if self.storage == "half" else splits  # It is often the third to plan.
 
     def _lending_plan(self, shape: Shape, ranks: int) -> Plan:
-        lender = lender_for(shape, ranks, self._spare_doubles)
+        lender = lender_for(shape, ranks, self._spare_doubles, self.rounding != "none")
         is_more = self.problem.loss or self.problem.space or self.problem.evolution
         return self._lent(shape, lender) if lender and not is_more else self._plan(shape)
 

@@ -160,6 +160,7 @@ class PlanMaker:
                 planner = planner_for(
                     problem, layout, gradient=gradient, storage=storage, strict=strict
                 )
+                planner.rounding = options.rounding
                 planned = plan_by(planner, advise=advise)
                 plan = codec.encode(as_chosen(planned, planner.problem, options.rounding))
             if key:

@@ -66,7 +66,7 @@ class JobOptions(Struct, frozen=True):
     spare_memory_gib: float | None = field(name="spare_memory_gib", default=None)
     """Of each rank. A plan counts on it, and so lends psi also where that is slow without it.
 
-    That gains up to a sixth where a molecule's full vector has a dear forward sweep. It is off
+    That gains 4 to 27% where a molecule's full vector has a dear forward sweep. It is off
     because small machines would lose a quarter. State it on roomy ones (journal/lent-psi.md).
     """
     rounding: RoundingChoice = field(name="rounding", default="none")

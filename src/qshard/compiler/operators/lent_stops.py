@@ -37,6 +37,9 @@ _FURTHER_HIDDEN = 0.4
 """Of the shorter of computing and sending, what rounds hide beyond what a tour in place does."""
 _LEAST_GAIN = 1.02
 """In a tie the tour is better, since a second forward sweep also slows a single machine."""
+_FEWEST_FAR_AXES, _SHARE_WITHOUT_MEMORY = 35, 0.4
+"""So large a state lies on many machines, where a grid saves about what a second forward sweep
+costs. What it loses without spare memory then counts only by this share."""
 _FEWEST_MODES = 6
 
 
@@ -47,6 +50,8 @@ class Lender(NamedTuple):
     """Of a rank's vector. Blocks go by the ranks, however many more shards the plan has."""
     spare_doubles: int
     """What the user has stated that each rank has to spare."""
+    has_slack: bool
+    """Whether a grid will make up for some time that is lost without spare memory."""
     forward_nanoseconds: float = 0.0
     """For one double. Without spare memory, the forward sweep runs twice."""
 
@@ -61,12 +66,13 @@ class Lending(NamedTuple):
     """So much more of that time is hidden by overlap than on a tour."""
 
     def price(self, lender: Lender) -> float:
-        """Return the time to compare with a tour's: with the stated spare memory, or with none."""
+        """Return the time to compare with a tour's, by how much spare memory is counted on."""
+        roomy = self.nanoseconds - self.hidden
         if stated_doubles_for(self.stops) <= lender.spare_doubles:
-            return self.nanoseconds - self.hidden
+            return roomy
         has_two_pairs = _largest_block(self.stops) <= _SHARE_OF_TWO_PAIRS * lender.doubles
-        unhidden = -self.hidden if has_two_pairs else self.hidden
-        return _LEAST_GAIN * (self.nanoseconds + unhidden + lender.forward_nanoseconds)
+        lost = lender.forward_nanoseconds + (0.0 if has_two_pairs else 2 * self.hidden)
+        return _LEAST_GAIN * (roomy + lost * (_SHARE_WITHOUT_MEMORY if lender.has_slack else 1))
 
 
 def stated_doubles_for(stops: Sequence[LentStop]) -> int:
@@ -78,12 +84,14 @@ def _largest_block(stops: Sequence[LentStop]) -> int:
     return max(largest_block(stop.rows, stop.columns) for stop in stops)
 
 
-def lender_for(shape: Shape, ranks: int, spare_doubles: int) -> Lender | None:
+def lender_for(shape: Shape, ranks: int, spare_doubles: int, may_round: bool) -> Lender | None:
     """Describe the ranks of a full vector, unless it is too small for rotated bases."""
     shape = replace(shape, global_bits=min(shape.global_bits, (ranks - 1).bit_length()))
     if shape.sector or not (shape.global_bits and rotated_tours.is_large_enough(shape)):
         return None
-    return Lender(1 << shape.shard_bits, spare_doubles)
+    return Lender(
+        1 << shape.shard_bits, spare_doubles, may_round and shape.axes >= _FEWEST_FAR_AXES
+    )
 
 
 def choose_lending(found: Excitations, shape: Shape, home: int, lender: Lender) -> Lending | None:

@@ -32,5 +32,7 @@ def with_larger_loan(plan: Plan, placement: Placement, spare_bytes: int) -> Plac
         return roomy
     links = [placement.costs]
     return min(
-        roomy, placement, key=lambda own: step_nanoseconds(plan, own, 1, links, PLANNED_RATES)
+        roomy,
+        placement,
+        key=lambda own: step_nanoseconds(plan, own, own.ranks_per_machine, links, PLANNED_RATES),
     )

@@ -48,7 +48,7 @@ from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of, labels_of, strings
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.factors import RotationFactors
-from qshard.sweeps.kept import Journal, KeptRows, Places
+from qshard.sweeps.kept import KeptRows, Places
 from qshard.sweeps.sector.borrowing import RoundMemory, Transfer, borrow
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -120,6 +120,7 @@ class DirectSweep:
         ]
         vectors = work.psi, work.psi if work.lam is None else work.lam
         sent, journal = vectors[: self._vectors], work.journal
+        visit = self._visitor(work, halves)
         transfers = [_transfer(own, len(sent)) for own in rounds]
         checksum = work.copies if self._binding.is_adjoint else work.checksum
         steps = (
@@ -144,16 +145,16 @@ class DirectSweep:
                     arguments = vector, half.rows, half.columns, target, step, times, checksum
                     work.team.run(pack_half, *arguments, threads=half.threads)
                 if journal and self._binding.is_adjoint and half.peer != work.rank:
-                    self._visit(work, journal, half, room[0], REDUCE)
+                    visit(half, room[0], REDUCE)
 
         def turn(half: _Half, partners: Floats, scratches: Floats) -> None:
             if journal and self._binding.is_adjoint and half.peer != work.rank:
-                self._visit(work, journal, half, partners[0], RESTORE)
+                visit(half, partners[0], RESTORE)
             elif journal and half.peer != work.rank:
                 turned = np.empty(half.doubles)
                 before = work.psi, *half[3:7], factors, partners[0]
                 work.team.run(turn_partners, *before, turned, threads=half.threads)
-                self._visit(work, journal, half, turned, KEEP)
+                visit(half, turned, KEEP)
             arguments = *vectors, *half[3:7], factors, partners, scratches, sums
             work.team.run(rotate_half, *arguments, checksum, threads=half.threads)
 
@@ -173,21 +174,30 @@ class DirectSweep:
             borrow(work, transfers, SCRATCH_DOUBLES, lend, rotate)
             fault_context(direct=0)
 
-    def _visit(
-        self, work: Workspace, journal: Journal, half: _Half, packed: Floats, mode: int
-    ) -> None:
-        """Reduce a packed half, or keep or restore its packed partners."""
-        starts, stored, places = _journal_places(self, work.rank, journal.reached)[half.key]
-        by_row, by_column = places.rows[starts.searchsorted(half.rows[:, OFFSET])], places.columns
-        if len(half.columns) < len(stored):  # Only columns without labels are sliced.
-            by_column = by_column[:, stored.searchsorted(half.columns)]
-        row_indices, column_indices = half.indices
-        first, bounds = half.rows[:, PACKED], half.rows[:, [FIRST_COLUMN, END_COLUMN]]
-        flip = 0 if mode == REDUCE else self._x
-        rows = np.column_stack([first - first[0], bounds, by_row, row_indices ^ flip])
-        columns, runs = np.vstack([by_column, column_indices]), np.array([[0, len(half.columns)]])
-        tables = KeptRows(rows, runs, columns, half.key, places.doubles)
-        journal.values.visit(work.team, packed, tables, mode)
+    def _visitor(
+        self, work: Workspace, halves: list[_Half]
+    ) -> Callable[[_Half, Floats, int], None]:
+        """Return what reduces a round of a packed half, or keeps or restores its partners."""
+        journal, columns = work.journal, dict[Hashable, Ints]()
+        whole = _journal_places(self, work.rank, journal.reached) if journal else {}
+        for half in (half for half in halves if half.key in whole):
+            _, stored, places = whole[half.key]
+            is_sliced = len(half.columns) < len(stored)  # Only columns without labels ever are.
+            own = places.columns[:, stored.searchsorted(half.columns) if is_sliced else slice(None)]
+            columns[half.key] = np.ascontiguousarray(np.vstack([own, half.indices[1]]))
+
+        def visit(half: _Half, packed: Floats, mode: int) -> None:
+            assert journal
+            starts, _, places = whole[half.key]
+            first, bounds = half.rows[:, PACKED], half.rows[:, [FIRST_COLUMN, END_COLUMN]]
+            by_row = places.rows[starts.searchsorted(half.rows[:, OFFSET])]
+            indices = half.indices[0] ^ (0 if mode == REDUCE else self._x)
+            rows = np.column_stack([first - first[0], bounds, by_row, indices])
+            runs = np.array([[0, len(half.columns)]])
+            tables = KeptRows(rows, runs, columns[half.key], half.key, places.doubles)
+            journal.values.visit(work.team, packed, tables, mode)
+
+        return visit
 
     def journal_places(self, rank: int, reached: Parities) -> dict[Hashable, _WholeHalf]:
         """Find the places of each half, by its key, if psi is zero outside `reached`."""
