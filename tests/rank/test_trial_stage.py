@@ -5,6 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 
+from qshard.compiler.gates import tile_steps
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
@@ -23,6 +24,7 @@ DIGESTS = {
     "wide rotation": 0x6FA16E5A21A9AACC,
     "tapered": 0x25AAD20459E328EB,
     "complex ladder": 0xF7C1C7B747D635B9,
+    "merged": 0x7CE3FCAA2E2774AF,
     "complex sector": 0x61C73782DF41018A,
     "irrep": 0xD3027994178CC36D,
 }
@@ -31,8 +33,12 @@ DIGESTS = {
 
 @cache
 def planned(name):
-    make, _, storage = PROBLEMS[name]
-    return make_plan(Problem(make().circuit), 4, storage=storage)
+    """Plan as the release that made the digests did, with no rotations merged, but for "merged"."""
+    make, _, storage = PROBLEMS["complex ladder" if name == "merged" else name]
+    with pytest.MonkeyPatch.context() as patch:
+        if name != "merged":
+            patch.setattr(tile_steps, "with_merged", lambda _: None)
+        return make_plan(Problem(make().circuit), 4, storage=storage)
 
 
 def digests(name, machines, folder, spoil=None, rank=0, moves=False):

@@ -55,7 +55,19 @@ class DenseBlock(Struct, frozen=True, array_like=True, tag="Mix"):
         return tuple(x for _, x, _ in self.strings)
 
 
+class MergedRotations(Struct, frozen=True, array_like=True, tag="Merged"):
+    """Plain rotations with one flip. They commute, and run as one by their signed angles' sum."""
+
+    rotations: tuple[RealRotation, ...]
+    is_plain_rotation: ClassVar[bool] = False
+
+    @property
+    def flips(self) -> tuple[int, ...]:
+        return self.rotations[0].flips
+
+
 RealGate: TypeAlias = RealRotation | DenseBlock
+TileGate: TypeAlias = RealGate | MergedRotations
 
 
 class RegisterGroup(Struct, frozen=True, array_like=True, tag="Group"):
@@ -81,7 +93,7 @@ class ChangeCoordinates(Struct, frozen=True, array_like=True, tag="Recast"):
     places: tuple[int, ...]
 
 
-TileStep: TypeAlias = RealRotation | DenseBlock | RegisterGroup | SubtileGroups | ChangeCoordinates
+TileStep: TypeAlias = TileGate | RegisterGroup | SubtileGroups | ChangeCoordinates
 
 
 class TilePass(Pass, frozen=True, kw_only=True, tag="TilePass"):
@@ -170,7 +182,7 @@ class DropPass(Pass, frozen=True, kw_only=True, tag="DropPass"):
 GatePass: TypeAlias = TilePass | StreamPass
 
 
-def flips_of(gates: Iterable[RealGate]) -> list[int]:
+def flips_of(gates: Iterable[TileGate]) -> list[int]:
     return [flip for gate in gates for flip in gate.flips]
 
 

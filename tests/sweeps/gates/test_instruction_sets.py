@@ -12,6 +12,7 @@ from qshard.kernels.registers import WIDE
 from qshard.state.layout import Shape
 from tests.support.gate_sweeps import conserving_operation, random_operations, run_passes
 from tests.support.instruction_sets import output_with_avx2
+from tests.support.layers import diagonal_layers
 
 
 def fingerprint():
@@ -23,6 +24,7 @@ def fingerprint():
         (Shape(12, False, 0), random_operations(rng, 12, 20, False, ["large unitary", "rotation"])),
         (Shape(12, False, 2), random_operations(rng, 12, 150, False)),
         (Shape(12, True, 0), random_operations(rng, 12, 150, True)),
+        (Shape(12, False, 0), diagonal_layers(rng, 12, 3, 30)),
         (
             Shape(12, True, 0),
             [conserving_operation(rng, [0x555, 0xAAA], 12, True, place) for place in range(100)],

@@ -5,9 +5,11 @@ from qshard.arithmetic.operations import Flip, Rotation, Sign
 from qshard.compiler.gates import tiles
 from qshard.compiler.gates.framing import framed
 from qshard.compiler.gates.stages import plan_stages
+from qshard.compiler.gates.subspace_search import WINDOW
 from qshard.compiler.gates.tile_search import TileSizes
 from qshard.state.layout import Shape
 from tests.support.gate_sweeps import random_operations
+from tests.support.layers import staircase
 from tests.sweeps.gates.test_sweeps import check
 
 
@@ -38,7 +40,17 @@ def test_a_circuit_with_its_light_cone_split_off_matches_numpy(real, global_bits
     rng = np.random.default_rng([real, global_bits])
     operations = ladder(16, 6) + random_operations(rng, 16, 12, real, ["flip", "unitary"])
     check(rng, Shape(16, real, global_bits), operations, rng.uniform(-7, 7, 96), 77)
-    assert [len(each) for each in splits] == [2, 2]
+    assert [len(each) for each in splits] == [2 if real and global_bits else 3] * 2
+
+
+def test_a_cone_goes_on_beyond_the_window_of_the_search():
+    """In a staircase, qubit q of layer k needs only the first q + k + 1 qubits."""
+    shape, layers = Shape(26, False, 0), 24
+    circuit = framed(plan_stages(staircase(26, layers), shape), shape, 0)
+    parts = tiles.split_off_light_cone(circuit.stages[-1], shape.axes, TileSizes(15, 6, 4, 1))
+    reached = [sum(2 * max(0, qubits - k) for k in range(layers)) for qubits in (24, 21)]
+    assert reached[0] > WINDOW
+    assert [len(part.gates) for part in parts[1:]] == [reached[0] - reached[1], reached[1]]
 
 
 @pytest.mark.parametrize("layers", [4, 30])

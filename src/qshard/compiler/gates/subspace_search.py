@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qshard.arithmetic.gate_passes import RealGate, RealRotation
+from qshard.arithmetic.gate_passes import MergedRotations, RealRotation, TileGate
 from qshard.arrays import Ints
 from qshard.kernels.bits import bit_count, parity, trailing_zeros
 from qshard.kernels.gates.tables import MOST_BLOCK_BITS
@@ -53,12 +53,14 @@ class SubspaceLimits(NamedTuple):
     """The span may touch so many of the axes in `rows`, and so many others."""
 
 
-def string_table(gates: Sequence[RealGate]) -> Ints:
+def string_table(gates: Sequence[TileGate]) -> Ints:
     """A row for each gate, with the Pauli strings that decide what it commutes with."""
     rows = []
     for gate in gates:
         if isinstance(gate, RealRotation):
             strings = [(gate.x, gate.z), *((0, mask) for mask, _ in gate.conditions)]
+        elif isinstance(gate, MergedRotations):
+            strings = [(rotation.x, rotation.z) for rotation in gate.rotations]
         else:
             strings = [(x, z) for _, x, z in gate.strings] + [(0, mask) for mask, _ in gate.zeros]
             if gate.is_complex:
@@ -124,6 +126,18 @@ def commute(table: Ints, one: int, other: int) -> bool:
             if parity((one_x & table[other, b + 1]) ^ (one_z & table[other, b])):
                 return False
     return True
+
+
+@compiled
+def depths_behind(table: Ints, counts: Ints) -> Ints:
+    """For each gate, the largest sum of `counts` over a chain of gates that must run before it."""
+    depths = np.zeros(len(table), np.int64)
+    for gate in range(len(table)):
+        for earlier in range(gate - 1, -1, -1):
+            depth = depths[earlier] + counts[earlier]
+            if depth > depths[gate] and not commute(table, earlier, gate):
+                depths[gate] = depth
+    return depths
 
 
 @kernel

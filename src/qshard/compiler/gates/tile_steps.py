@@ -11,13 +11,15 @@ from typing import cast
 import numpy as np
 
 from qshard.arithmetic import gate_passes as stored
-from qshard.arithmetic.gate_passes import RealGate, RealRotation, TileStep, flips_of
+from qshard.arithmetic.gate_passes import RealGate, RealRotation, TileGate, TileStep, flips_of
+from qshard.compiler.gates.merging import with_merged
 from qshard.compiler.gates.subspace_search import SubspaceLimits, best_batches, string_table
 from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.numerics.gf2 import Basis, combine, intersection, restrict, units
+from qshard.placement.passes.full_gates import turns_of
 
-_MOST_IN_GROUP = {3: 6, 4: 14}
-"""By register bits. So many tangents cannot overflow, even multiplied together in the adjoint."""
+_MOST_IN_GROUP = {3: 3, 4: 14}
+"""By register bits. The adjoint's quickest loops take three, and 14 tangents cannot overflow."""
 _GROUP_WINDOW = 96
 _BEAM = 4
 _SUBTILE_RANK = {3: 7, 4: 8}
@@ -32,6 +34,14 @@ def make_steps(
     gates: list[RealGate], tile: list[int], outside: list[int], register_bits: int
 ) -> tuple[list[TileStep], Basis, Basis]:
     """The steps, and the pass's coordinates before and after them. `tile` starts with its lanes."""
+    orders: list[list[TileGate]] = [[*gates], *filter(None, [with_merged(gates)])]
+    options = (_in_segments(order, tile, outside, register_bits) for order in orders)
+    return min(options, key=lambda option: sum(map(turns_of, option[0])))
+
+
+def _in_segments(
+    gates: list[TileGate], tile: list[int], outside: list[int], register_bits: int
+) -> tuple[list[TileStep], Basis, Basis]:
     steps: list[TileStep] = []
     first = own = None
     for segment in _segments(gates, len(tile) - LANE_BITS):
@@ -59,19 +69,22 @@ def regrouped(steps: Sequence[TileStep], tile_bits: int, register_bits: int) -> 
     return found
 
 
-def _gates_in(steps: Iterable[TileStep]) -> Iterator[RealGate]:
+def _gates_in(steps: Iterable[TileStep]) -> Iterator[TileGate]:
     for step in steps:
         if isinstance(step, stored.SubtileGroups):
             yield from _gates_in(step.groups)
         elif isinstance(step, stored.RegisterGroup):
             yield from step.rotations
         else:
-            yield cast(RealGate, step)
+            yield cast(TileGate, step)
 
 
-def in_basis(gate: RealGate, basis: Basis) -> RealGate:
+def in_basis(gate: TileGate, basis: Basis) -> TileGate:
     """The same gate, with its masks written in the coordinates of `basis`."""
     vectors = basis.vectors
+    if isinstance(gate, stored.MergedRotations):
+        rotations = (cast(RealRotation, in_basis(each, basis)) for each in gate.rotations)
+        return stored.MergedRotations(tuple(rotations))
     if isinstance(gate, stored.DenseBlock):
         strings = tuple((s, basis.coordinates(x), restrict(z, vectors)) for s, x, z in gate.strings)
         zeros = tuple((restrict(mask, vectors), value) for mask, value in gate.zeros)
@@ -81,7 +94,7 @@ def in_basis(gate: RealGate, basis: Basis) -> RealGate:
     return RealRotation(x, z, conditions, gate.cos, gate.sin, gate.angle)
 
 
-def _segments(gates: list[RealGate], rank: int) -> Iterator[list[RealGate]]:
+def _segments(gates: list[TileGate], rank: int) -> Iterator[list[TileGate]]:
     """One or more runs of gates, each with flips that span at most `rank` dimensions."""
     table, pending = string_table(gates), np.arange(len(gates))
     allowed = np.ones_like(pending)
@@ -109,7 +122,14 @@ def _new_coordinates(old: Basis, lanes: list[int], rest: list[int]) -> list[int]
     return lanes + [combine(exchanged + stay, places.coordinates(unit)) for unit in above]
 
 
-def _steps(gates: list[RealGate], tile_bits: int, register_bits: int) -> Iterator[TileStep]:
+def _steps(gates: list[TileGate], tile_bits: int, register_bits: int) -> Iterator[TileStep]:
+    """The gates as steps. A merged one takes the whole tile, so no subtile lasts beyond it."""
+    for is_merged, run in groupby(gates, lambda gate: isinstance(gate, stored.MergedRotations)):
+        own = list(run)
+        yield from own if is_merged else _in_subtiles(own, tile_bits, register_bits)
+
+
+def _in_subtiles(gates: list[TileGate], tile_bits: int, register_bits: int) -> Iterator[TileStep]:
     """The gates as steps. In a large tile, runs of groups share subtiles."""
     rank = _SUBTILE_RANK[register_bits]
     vectors = units((1 << max(tile_bits, LANE_BITS + register_bits)) - LANES)
@@ -127,7 +147,7 @@ def _steps(gates: list[RealGate], tile_bits: int, register_bits: int) -> Iterato
                 yield from steps
 
 
-def _grouped(gates: Sequence[RealGate], spare: list[int], register_bits: int) -> Iterator[TileStep]:
+def _grouped(gates: Sequence[TileGate], spare: list[int], register_bits: int) -> Iterator[TileStep]:
     """The gates as steps, with plain rotations gathered into register groups."""
     table, pending = string_table(gates), np.arange(len(gates))
     plain = np.array([gate.is_plain_rotation for gate in gates], np.int64)

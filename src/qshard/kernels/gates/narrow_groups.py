@@ -1,4 +1,4 @@
-"""Register groups without AVX-512: up to three rotations at a time go through a whole subtile.
+"""Register groups in loops: up to three rotations at a time go through a whole subtile.
 
 With 16 registers, a switch for every block would cost more than the rotation that it picks. So a
 group is cut into *sequences*, and each has a loop of its own. With the flips as the basis, a
@@ -37,25 +37,25 @@ _IN_TURN = [[each for each in _ROTATIONS if each[0] == 1 << bit] for bit in rang
 _FORWARD: list[_Masks] = [each for size in (1, 2, 3) for each in product(*_IN_TURN[:size])]
 _ADJOINT: list[_Masks] = _FORWARD + [(each,) for each in _ROTATIONS if each[0] > 1]
 """The basis orders the gradient's sums, so the adjoint keeps the plan's and needs other flips."""
-_CODES = {masks: code for code, masks in enumerate(_ADJOINT)}
+CODES = {masks: code for code, masks in enumerate(_ADJOINT, t.FIRST_SEQUENCE)}
 
 
 def parts(
     registers: Sequence[int], masks: Sequence[tuple[int, int]], adjoint: bool
 ) -> Iterator[tuple[Sequence[int], list[int]]]:
-    """As in `wide_groups`. Each rotation of a sequence has the sequence's code."""
+    """Cut a group into sequences. Each rotation of a sequence has the sequence's code."""
     while masks:
         own, basis = masks[:_BITS], Basis(units(ADJOINT_ROWS - 1))
         if not adjoint:
             basis = Basis()
             basis.extend([x for x, _ in own] + units((1 << len(registers)) - 1), _BITS)
         sequence = tuple((basis.coordinates(x), restrict(z, basis.vectors)) for x, z in own)
-        while sequence not in _CODES:
+        while sequence not in CODES:
             sequence = sequence[:-1]
         masks = masks[len(sequence) :]
         yield (
             [combine(registers, each) for each in basis.vectors],
-            [_CODES[sequence]] * len(sequence),
+            [CODES[sequence]] * len(sequence),
         )
 
 
@@ -129,7 +129,7 @@ def _sequence_loops(sequences: list[_Masks], vectors: int) -> Any:
         switch = builder.switch(
             entry_of(builder, own, t.CODE), done := builder.append_basic_block()
         )
-        for code, masks in enumerate(sequences):
+        for code, masks in enumerate(sequences, t.FIRST_SEQUENCE):
             switch.add_case(code, case := builder.append_basic_block())
             builder.position_at_end(case)
             _emit_loop(builder, masks, vectors, (step, own, label, base, data, slot))

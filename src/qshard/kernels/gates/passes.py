@@ -9,6 +9,7 @@ from qshard.kernels.gates.claims import claim, is_late
 from qshard.kernels.gates.copies import copy_tile
 from qshard.kernels.gates.dense_blocks import run_dense_block
 from qshard.kernels.gates.groups import run_group, undo_group
+from qshard.kernels.gates.merged import run_merged
 from qshard.kernels.gates.steps import odd_lanes, run_pairs
 from qshard.kernels.team import fetch_add, finish, wait_until
 from qshard.kernels.vector import LANES, lane_sum, load, negate_lanes, splat, store
@@ -73,6 +74,9 @@ def _run_steps(
         elif step[t.KIND] == t.SUBTILES:
             tables = steps, rotations, conditions, entries
             _run_subtiles(*tables, number, label, scratch, slots, vectors)
+        elif step[t.KIND] == t.MERGED:
+            slot = slots + t.SLOT * step[t.STEP_ROTATION]
+            run_merged(step, rotations, label, scratch, slot, vectors)
         elif step[t.KIND] == t.PAIRS:
             slot = slots + t.SLOT * step[t.STEP_ROTATION]
             if scratch[slot + t.RESCALE]:

@@ -4,7 +4,7 @@ An *index* is a number in a pass's coordinates: a place in the tile, with the ti
 it. With two vectors, each 8 doubles of psi in scratch are followed by those of lam.
 """
 
-MOST_TILE_BITS, MOST_BLOCK_BITS = 20, 5
+MOST_TILE_BITS, MOST_BLOCK_BITS, MOST_MERGED = 20, 5, 12
 
 # A pass. Its steps, rotations and live conditions are ranges of rows in other tables.
 TILE_BITS, OUTER_MASK, SIGN = range(3)
@@ -24,7 +24,7 @@ OFFSETS, LANE_ORDERS, STRIDES = 0, 8, 72
 FROM, TO, COPY_COLUMNS = 24, 112, 200
 
 # A step.
-GROUP, PAIRS, CHANGE_COORDINATES, DENSE_BLOCK, SUBTILES = range(5)
+GROUP, PAIRS, CHANGE_COORDINATES, DENSE_BLOCK, SUBTILES, MERGED = range(6)
 KIND, STEP_ROTATION, STEP_END_ROTATION, FIRST_CONDITION, END_CONDITION = range(5)
 OUTER_BITS = COPY = ENTRIES = 5
 INNER_BITS = 6
@@ -39,6 +39,8 @@ STEP_COLUMNS = SIGNS + MOST_BLOCK_BITS
 # A rotation. Its cosine and sine are in a table of floats.
 X, Z, CODE, ANGLE, LEADS, ROTATION_COLUMNS = range(6)
 """A rotation LEADS if it is the first of one of the plan's steps. Only there is a tile scaled."""
+FIRST_SEQUENCE = 256
+"""A lower CODE is a case of `wide_groups`, and the others are loops of `narrow_groups`."""
 
 # A condition. Flipping FIX changes it and no other. FIX is 0 if the label decides it.
 MASK, VALUE, FIX = range(3)

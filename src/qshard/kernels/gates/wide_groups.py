@@ -48,10 +48,7 @@ class _BlockModel(models.PrimitiveModel):  # type: ignore[misc]
 def parts(
     registers: Sequence[int], masks: Sequence[tuple[int, int]], adjoint: bool
 ) -> Iterator[tuple[Sequence[int], list[int]]]:
-    """The registers of each step that a group becomes, and the codes of the step's rotations.
-
-    `masks` are the rotations' x and z in the coordinates of `registers`.
-    """
+    """Keep a group whole. Each rotation's code is its case of the switch."""
     yield registers, [x * _ROWS + z for x, z in masks]
 
 

@@ -5,6 +5,7 @@ from typing import Any
 
 from qshard.arithmetic.gate_passes import (
     DenseBlock,
+    MergedRotations,
     RealRotation,
     RegisterGroup,
     StreamPass,
@@ -36,7 +37,7 @@ def sent_to_partner(each: Pass, site: Site, routes: Routes) -> Iterator[Transmis
 def _tile_work(each: TilePass, site: Site) -> WorkCounts:
     vectors, live = site.phase.vectors, _live_doubles(each, site)
     yield "gate trips", vectors * live
-    yield "adjoint turns" if vectors == 2 else "turns", sum(map(_rotations, each.steps)) * live
+    yield "adjoint turns" if vectors == 2 else "turns", sum(map(turns_of, each.steps)) * live
 
 
 def _live_doubles(each: TilePass, site: Site) -> Floats:
@@ -48,13 +49,17 @@ def _live_doubles(each: TilePass, site: Site) -> Floats:
     return site.holdings.reached(tuple((restrict(m, by_bit), value) for m, value in each.live))
 
 
-def _rotations(step: object) -> float:
-    """In units of one rotation that shares its trip through the registers."""
+def turns_of(step: object) -> float:
+    """Price a step in units of one rotation that shares its trip through the registers."""
     match step:
+        case RegisterGroup(registers, rotations) if len(rotations) <= len(registers) == 3:
+            return 1.25 + len(rotations)  # In the adjoint it has a loop of its own.
         case RegisterGroup():
             return 2 + len(step.rotations)
         case SubtileGroups():
-            return sum(map(_rotations, step.groups))
+            return sum(map(turns_of, step.groups))
+        case MergedRotations():
+            return max(3.5, 0.7 * len(step.rotations) - 2)
         case RealRotation():
             return 4 / (1 << len(step.conditions))
         case DenseBlock():

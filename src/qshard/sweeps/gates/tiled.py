@@ -10,6 +10,7 @@ from qshard.arithmetic.gate_passes import RealRotation, RegisterGroup, TilePass
 from qshard.arrays import Floats, Ints
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.groups import parts
+from qshard.kernels.gates.merged import TABLE_DOUBLES
 from qshard.kernels.gates.passes import run_passes
 from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.numerics import gf2
@@ -50,7 +51,7 @@ class TiledSweep(GateSweep):
         super().__init__(run_passes, tables, factors, tile_bits, shard_bits, vectors)
         self._slots = vectors << max(tile_bits, LANE_BITS + _MOST_REGISTER_BITS)
         most_rotations = int((rows[:, t.END_ROTATION] - rows[:, t.FIRST_ROTATION]).max())
-        self.scratch_doubles = self._slots + t.SLOT * most_rotations
+        self.scratch_doubles = self._slots + t.SLOT * most_rotations + TABLE_DOUBLES
 
     def _last_arguments(self, work: Workspace) -> tuple[int, Ints, Ints]:
         return self._slots, work.angle_sums, work.checksum
@@ -91,6 +92,8 @@ class _TileTables:
                     self._add_subtiles(span.vectors, step, whole)
                 case stored.ChangeCoordinates():
                     self._add_coordinate_change(step)
+                case stored.MergedRotations():
+                    self._add_merged(step.rotations, whole)
                 case RealRotation():
                     self._add_pairs(step, each.tile_bits)
         row[t.END_STEP], row[t.END_ROTATION] = len(self.steps), len(self.rotations)
@@ -175,6 +178,19 @@ class _TileTables:
         entries = _by_lane(dense)
         # The kernel goes column by column, and the adjoint wants the transpose.
         self.entries.frombytes(entries.transpose(2 - self._vectors, self._vectors - 1, 2).tobytes())
+
+    def _add_merged(self, rotations: Sequence[RealRotation], whole: Sequence[int]) -> None:
+        signs, first = [rotation.z for rotation in rotations], len(self.rotations)
+        pairs = gf2.null_space(whole, [1 << rotations[0].x.bit_length() - 1])
+        inner = gf2.null_space(pairs, signs)
+        classes = [
+            each | sum(dot(each, z) << bit for bit, z in enumerate(signs)) << t.MOST_TILE_BITS
+            for each in Basis(inner).extend(pairs)
+        ]
+        for rotation in rotations:
+            self._add_rotation(rotation, leads=False)
+        row = [t.MERGED, first, len(self.rotations), 0, 0, len(classes), len(inner), 0]
+        self.steps.append(row + strides(inner) + strides(classes))
 
     def _add_pairs(self, rotation: RealRotation, tile_bits: int) -> None:
         vector_mask, first = (1 << tile_bits) - LANES, len(self.conditions)
