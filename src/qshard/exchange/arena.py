@@ -14,10 +14,9 @@ from functools import cache
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.kernels.numa import HUGE_PAGE_BYTES
 from qshard.memory_file import open_memory_file
 from qshard.state.ownership import Ownership
-
-HUGE_PAGE_BYTES = 2 << 20
 
 _PIECE_DOUBLES = 1 << 24
 _MAP_FIXED = 0x10

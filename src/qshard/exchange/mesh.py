@@ -7,7 +7,7 @@ from typing import Literal
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.exchange.arena import HUGE_PAGE_BYTES, Arena
+from qshard.exchange.arena import Arena
 from qshard.exchange.buffers import exchange_buffers
 from qshard.exchange.collectives import Hypercube
 from qshard.exchange.exchanger import OPENING_ROWS, Exchanger
@@ -15,13 +15,13 @@ from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.fault_hook import FaultHook
 from qshard.exchange.metered_links import MeteredLinks
 from qshard.exchange.monitor import WaitMonitor
-from qshard.exchange.numa import pin_rank
 from qshard.exchange.remap import start_remap
 from qshard.exchange.replay import Replay
 from qshard.exchange.shared import SharedTransport
 from qshard.exchange.stream import Streamer
 from qshard.exchange.tcp import CHUNK_ROWS, TcpTransport
 from qshard.kernels.movement.chunks import REMAP, STEP
+from qshard.kernels.numa import HUGE_PAGE_BYTES, pin_rank
 from qshard.kernels.team import Team, allocate
 from qshard.state.ownership import Ownership
 from qshard.state.slices import EVERYTHING, Piece

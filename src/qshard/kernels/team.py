@@ -6,23 +6,27 @@ until n tickets are finished. No thread is ever waited for unless it holds a tic
 """
 
 import mmap
+import os
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import cycle
 from queue import SimpleQueue
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from llvmlite import ir
 from numba import types
 
 from qshard.arrays import Floats, Ints
+from qshard.kernels.numa import HUGE_PAGE_BYTES, nodes_for_threads, prefer_node
 from qshard.kernels.vector import ARRAY, call_llvm, instruction
 from qshard.numerics.jit import inlined
 
 _TAKEN, _FINISHED = 0, 16  # in different cache lines
 _SPINS_BEFORE_YIELD = 200
-_HUGE_PAGE_BYTES = 2 << 20
+
+_Calls: TypeAlias = SimpleQueue[tuple[Callable[..., None], tuple[Any, ...]]]
 
 
 @instruction(types.int64, ARRAY, types.intp, types.int64)
@@ -76,17 +80,21 @@ def wait_for(counters: Ints, index: int, least: int) -> None:
 
 def allocate(doubles: int) -> Floats:
     """Zeroed private memory, aligned to huge pages and backed by them where that pays."""
-    memory = mmap.mmap(-1, 8 * doubles + _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
-    if 8 * doubles >= _HUGE_PAGE_BYTES // 2:
+    memory = mmap.mmap(-1, 8 * doubles + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+    if 8 * doubles >= HUGE_PAGE_BYTES // 2:
         with suppress(OSError):  # a kernel built without huge pages
             memory.madvise(mmap.MADV_HUGEPAGE)
     whole = np.frombuffer(memory, np.float64)
-    start = -whole.ctypes.data % _HUGE_PAGE_BYTES // 8
+    start = -whole.ctypes.data % HUGE_PAGE_BYTES // 8
     return whole[start : start + doubles]
 
 
 class Team:
-    """`size` threads, the caller's included. Create it after forking."""
+    """`size` threads, the caller's included. Create it after forking.
+
+    Several NUMA nodes take the thread numbers in turn, each with its scratch. The caller is left
+    free, since the threads that it starts would inherit its cores.
+    """
 
     def __init__(self, size: int) -> None:
         self.size = size
@@ -95,10 +103,12 @@ class Team:
         self._tickets = np.zeros(2 * _FINISHED, np.int64)
         self._finished_before = 0
         self._scratch = allocate(0).reshape(size, 0)
-        self._calls: SimpleQueue[tuple[Callable[..., None], tuple[Any, ...]]] = SimpleQueue()
+        self._nodes = nodes_for_threads()
+        self._calls: list[_Calls] = [SimpleQueue() for _ in range(len(self._nodes) or 1)]
         self._returns: SimpleQueue[BaseException | None] = SimpleQueue()
-        for _ in range(size - 1):
-            threading.Thread(target=self._serve, daemon=True).start()
+        for thread in range(1, size):
+            place = thread % len(self._calls)
+            threading.Thread(target=self._serve, args=(place,), daemon=True).start()
 
     @property
     def progress(self) -> int:
@@ -110,6 +120,8 @@ class Team:
         if self._scratch.shape[1] < doubles:
             width = -(-doubles // 512) * 512
             self._scratch = allocate(self.size * width).reshape(self.size, width)
+            for row, (node, _) in zip(self._scratch, cycle(self._nodes)):
+                prefer_node(row, node)
         return self._scratch
 
     def run(self, kernel: Callable[..., None], *arguments: Any, threads: int | None = None) -> None:
@@ -118,19 +130,24 @@ class Team:
         self._tickets[:] = 0
         others = range(1, min(threads or self.size, self.size, int(self.limit[0]) or self.size))
         for thread in others:
-            self._calls.put((kernel, (self._tickets, thread, *arguments)))
+            self._calls[thread % len(self._calls)].put(
+                (kernel, (self._tickets, thread, *arguments))
+            )
         kernel(self._tickets, 0, *arguments)
         for error in [self._returns.get() for _ in others]:
             if error:
                 raise error
 
-    def _serve(self) -> None:
+    def _serve(self, place: int) -> None:
+        if self._nodes:
+            with suppress(OSError):  # Its cores may have been taken from the container since.
+                os.sched_setaffinity(0, self._nodes[place][1])
         while True:
-            self._returns.put(self._serve_call())
+            self._returns.put(self._serve_call(self._calls[place]))
 
-    def _serve_call(self) -> BaseException | None:
+    def _serve_call(self, calls: _Calls) -> BaseException | None:
         """Run the next call. An idle thread must not keep its vectors in memory."""
-        kernel, arguments = self._calls.get()
+        kernel, arguments = calls.get()
         try:
             kernel(*arguments)
         except BaseException as error:
