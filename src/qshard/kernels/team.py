@@ -23,6 +23,7 @@ from qshard.kernels.numa import HUGE_PAGE_BYTES, nodes_for_threads, prefer_node
 from qshard.kernels.vector import ARRAY, call_llvm, instruction
 from qshard.numerics.jit import inlined
 
+MOST_AT_ONCE, _TURNS_LEFT = 16, 16
 _TAKEN, _FINISHED = 0, 16  # in different cache lines
 _SPINS_BEFORE_YIELD = 200
 
@@ -58,8 +59,23 @@ def take(tickets: Ints) -> int:
 
 
 @inlined
-def finish(tickets: Ints) -> None:
-    fetch_add(tickets, _FINISHED, 1)
+def take_next(tickets: Ints, ticket: int, last: int, end: int, threads: int) -> tuple[int, int]:
+    """Go on to a thread's next ticket, and return the `last` one that it then holds too.
+
+    It takes several at once while many are left before `end`. That is for short tickets, since all
+    threads share one counter.
+    """
+    if ticket < last:
+        return ticket + 1, last
+    left = end - load_acquire(tickets, _TAKEN)
+    count = max(1, min(MOST_AT_ONCE, left // (_TURNS_LEFT * threads)))
+    ticket = fetch_add(tickets, _TAKEN, count)
+    return ticket, ticket + count - 1
+
+
+@inlined
+def finish(tickets: Ints, count: int = 1) -> None:
+    fetch_add(tickets, _FINISHED, count)
 
 
 @inlined

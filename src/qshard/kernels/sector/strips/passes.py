@@ -14,7 +14,7 @@ from qshard.kernels.sector.strips.ranges import (
 from qshard.kernels.sector.strips.rotations import rotate_tile
 from qshard.kernels.sector.strips.tiles import failed_conditions, list_strips, permute_strips
 from qshard.kernels.sector.strips.windows import list_windows
-from qshard.kernels.team import fetch_add, finish, take, wait_until
+from qshard.kernels.team import MOST_AT_ONCE, fetch_add, finish, take, take_next, wait_until
 from qshard.numerics.exact import LIMBS, accumulate
 from qshard.numerics.jit import entry, inlined
 
@@ -103,6 +103,7 @@ def run_strip_passes(
         finish(tickets)
         ticket = take(tickets)
     shard_bits, sums = sizes[t.SHARD_BITS], words[sizes[t.SUMS] :]
+    last, threads = ticket, len(scratch)
     coming, places = words[sizes[t.TILE_WORDS] :], (shards, row_table, column_table)
     local = (1 << shard_bits) - (1 << sizes[t.INNER_BITS])
     for number in range(len(passes)):
@@ -119,14 +120,17 @@ def run_strip_passes(
         for limb in range(limbs):
             sums[limb] = 0
         wait_until(tickets, first_ticket)
-        has_tile = False
+        has_tile, done = False, 0
         while has_tile or ticket < end_ticket:
+            if done >= MOST_AT_ONCE:  # A tile of few gates takes only microseconds.
+                finish(tickets, done)
+                done = 0
             has_next = 0 <= ticket < end_ticket and _list_tile(
                 sizes, row, corners, ticket - first_ticket, places, rotations[own], lists, coming
             )
             if 0 <= ticket < end_ticket and not has_next:
-                finish(tickets)
-                ticket = take(tickets)
+                done += 1
+                ticket, last = take_next(tickets, ticket, last, end_ticket, threads)
                 continue
             if has_tile and has_next:
                 queue_ranges(sizes, coming, words)
@@ -138,13 +142,15 @@ def run_strip_passes(
                 for vector in range(sizes[t.VECTORS] if row[step] >= 0 else 0):
                     permute_strips(sizes, row, step, lists, lam if vector else psi, words)
             if has_tile:
-                finish(tickets)
+                done += 1
                 hand_over(sizes, words, coming)
             has_tile, words, coming = has_next, coming, words
-            if has_tile and end_ticket - ticket <= _TICKETS_LEFT_A_THREAD * len(scratch):
-                ticket = _NO_TICKET
+            is_near_end = end_ticket - ticket <= _TICKETS_LEFT_A_THREAD * threads
+            if has_tile and ticket == last and is_near_end:
+                ticket = last = _NO_TICKET
             elif ticket < end_ticket:
-                ticket = take(tickets)
+                ticket, last = take_next(tickets, ticket, last, end_ticket, threads)
+        finish(tickets, done)
         for limb in range(limbs):
             angle = rotations[own.start + limb // LIMBS, t.ANGLE]
             if sums[limb] and angle >= 0:
