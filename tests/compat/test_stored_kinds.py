@@ -57,7 +57,7 @@ SINCE_THE_LAST_RELEASE = """
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional
     CountedModes LentPass LentStop Plan.is_mirrored SavedPosition.spare_bytes
-    SectorShearPass
+    MergedRotations SectorShearPass
     Phase.roundings Plan.grid PlannedGrid Point.rounding_bound Rounding StepRecord.rounding_bound
     StepRecord.wire_bytes
     Screening.rounds
