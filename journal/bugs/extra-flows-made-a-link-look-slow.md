@@ -12,6 +12,8 @@ A survey had named them, since overload makes rates waver. Each then had up to 1
 
 **Fix.** Extra flows have connection numbers of their own, and their bytes count but not their time. A survey also leaves pairs with extra flows out of its standard, since they now look quick.
 
+Four runs then named no link, and 0.6% of the samples were over three times slow, for 8.8%.
+
 **Left.** Under overload a survey still names sound pairs. That costs them only threads.
 
 **Test.** `tests/exchange/test_survey.py::test_the_flows_that_a_pair_is_given_do_not_make_its_link_look_slow`
