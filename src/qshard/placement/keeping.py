@@ -6,7 +6,7 @@ That changes no bit of a result. See docs/internals/kept-states.md.
 
 import math
 from collections.abc import Iterator
-from itertools import groupby, pairwise
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -43,6 +43,14 @@ _MARGIN, _MARGIN_WITH_LABELS = 1.02, 1.5
 """The count of the amplitudes that meet a parity is an estimate. A journal's rows are padded."""
 _DEVIATIONS = 20
 """In a modulus. Half as many are exceeded by one Gaussian value in 10^22."""
+
+
+class _Leg(NamedTuple):
+    """Consecutive moves of a phase, with the layout before them and the passes after them."""
+
+    moves: range
+    layout: Layout
+    run: PassRange
 
 
 class _Keepable(NamedTuple):
@@ -117,52 +125,39 @@ class _Finder:
         before = [one.layout for one in _passes(forward, self._plan.phases["forward"])]
         passes = self._plan.phases["forward"].passes
         after = [own.layout_after(layout) for own, layout in zip(passes, before, strict=True)]
-        for moves, run, earlier in self._legs("backward"):
-            if (position := positions.get(run.start)) and self._are_alike(
-                run.layout, after[position - 1]
-            ):
-                yield self._copy(
-                    "backward", moves, run, earlier, ("forward", position), after[position - 1]
-                )
+        for leg in self._legs("backward"):
+            position = positions.get(leg.run.start)
+            if position and self._are_alike(leg.run.layout, order := after[position - 1]):
+                yield self._copy("backward", leg, ("forward", position), order)
         for one in _passes(adjoint, phase):
             own, position = phase.passes[one.start], positions.get(one.start)
-            if not (own.halves and position and self._are_alike(one.layout, before[position - 1])):
-                continue
-            if own == replace(
-                passes[position - 1], reached=own.reached, global_axes=own.global_axes
-            ):
-                yield self._journal(one, position)
+            if own.halves and position and self._are_alike(one.layout, before[position - 1]):
+                done = passes[position - 1]
+                if own == replace(done, reached=own.reached, global_axes=own.global_axes):
+                    yield self._journal(one, position)
 
     def _on_the_way_home(self) -> Iterator[_Keepable]:
         """A sector's psi returns from H's tour as it left. A full vector's frames may differ."""
         if not self._ownership.sector:
             return
-        phases = self._placement.phases
-        home = (
-            phases["singles"].layout_after
-            if "singles" in phases
-            else self._placement.resting_layout
-        )
-        for moves, run, earlier in self._legs("hamiltonian"):
-            if run.start and self._are_alike(run.layout, home):
-                yield self._copy("hamiltonian", moves, run, earlier, ("hamiltonian", 0), home)
+        singles = self._placement.phases.get("singles")
+        home = singles.layout_after if singles else self._placement.resting_layout
+        for leg in self._legs("hamiltonian"):
+            if leg.run.start and self._are_alike(leg.run.layout, home):
+                yield self._copy("hamiltonian", leg, ("hamiltonian", 0), home)
                 return
 
-    def _legs(self, name: str) -> Iterator[tuple[range, PassRange, Layout]]:
-        """Yield each run of moves, with the passes after it and the layout before it."""
-        actions = self._placement.in_a_step(self._plan)[name].actions
-        for is_pass, group in groupby(
-            range(len(actions)), lambda at: isinstance(actions[at], PassRange)
-        ):
-            own = list(group)
-            if not is_pass and own[-1] + 1 < len(actions):
-                run = actions[own[-1] + 1]
-                assert isinstance(run, PassRange)
-                layout = run.layout
-                for move in reversed(actions[own[0] : own[-1] + 1]):
-                    assert isinstance(move, Remap | Shuffle)
-                    layout = move.layout_after(layout) if isinstance(move, Remap) else move.before
-                yield range(own[0], own[-1] + 1), run, layout
+    def _legs(self, name: str) -> Iterator[_Leg]:
+        actions, first = self._placement.in_a_step(self._plan)[name].actions, 0
+        for at, run in enumerate(actions):
+            if not isinstance(run, PassRange):
+                continue
+            layout = run.layout
+            for move in reversed(actions[first:at]):
+                assert isinstance(move, Remap | Shuffle)
+                layout = move.layout_after(layout) if isinstance(move, Remap) else move.before
+            yield from [_Leg(range(first, at), layout, run)] * (first < at)
+            first = at + 1
 
     def _are_alike(self, one: Layout, other: Layout) -> bool:
         """Tell whether each rank has the same amplitudes in both, and a sector the same columns."""
@@ -170,15 +165,8 @@ class _Finder:
         columns = stored.column_bits if stored else 0
         return one[bits:] == other[bits:] and set(one[:columns]) == set(other[:columns])
 
-    def _copy(
-        self,
-        name: str,
-        moves: range,
-        run: PassRange,
-        earlier: Layout,
-        source: tuple[str, int],
-        order: Layout,
-    ) -> _Keepable:
+    def _copy(self, name: str, leg: _Leg, source: tuple[str, int], order: Layout) -> _Keepable:
+        moves, earlier, run = leg
         phase, kept = self._plan.phases[name], KeptName(name, run.start)
         actions, reached = self._placement.phases[name].actions, phase.passes[run.start].reached
         remaps = [own for own in actions[moves.start : moves.stop] if isinstance(own, Remap)]
@@ -190,16 +178,12 @@ class _Finder:
 
     def _journal(self, one: PassRange, position: int) -> _Keepable:
         phase, stored = self._plan.phases["backward"], self._ownership.sector
-        own, margin = (
-            phase.passes[one.start],
-            _MARGIN_WITH_LABELS if stored and stored.labels else _MARGIN,
-        )
+        own, name = phase.passes[one.start], KeptName("backward", one.start, is_journal=True)
+        margin = _MARGIN_WITH_LABELS if stored and stored.labels else _MARGIN
         halves = (conditions_at(half + own.reached, one.layout) for half in own.halves)
         doubles = margin * np.sum([*map(self._holdings.reached, halves)], axis=0)
         sent = float(self._traffic.sent(one, phase).max()) / phase.vectors
-        return _Keepable(
-            KeptName("backward", one.start, True), doubles, sent, ("forward", position)
-        )
+        return _Keepable(name, doubles, sent, ("forward", position))
 
 
 def _passes(placed: PlacedPhase, phase: Phase) -> list[PassRange]:
@@ -225,9 +209,8 @@ def _with_upkeep(
     for at, action in enumerate(placed.actions):
         if isinstance(action, PassRange):
             ones = {one.start: one for one in single_passes(action, plan.phases[name])}
-            for start, stop in pairwise(
-                sorted({*(ones.keys() & keeps), action.start, action.stop})
-            ):
+            bounds = {action.start, *(ones.keys() & keeps), action.stop}
+            for start, stop in pairwise(sorted(bounds)):
                 found[at].append(replace(ones[start], stop=stop, journals=tuple(sorted(journals))))
                 found[at] += keeps.get(stop, ())
             continue

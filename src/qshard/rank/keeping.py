@@ -15,7 +15,7 @@ from qshard.faults import memory_fault_point
 from qshard.kernels.state.residues import KEEP, REDUCE, RESTORE
 from qshard.numerics.seals import sealed_cache
 from qshard.placement.keeping import least_modulus
-from qshard.placement.moves import Keep, KeptName, PassRange, Reduce, Upkeep
+from qshard.placement.moves import Keep, KeptName, PassRange, Reduce, Restore, Upkeep
 from qshard.rank.health import MissedError
 from qshard.state.layout import Layout, Parities
 from qshard.state.ownership import Ownership
@@ -33,6 +33,7 @@ _FIRST_EXPONENT, _LAST_EXPONENT, _LEAST_EXPONENT = -46, -32, -100
 _MARGIN_BITS = 3
 """A modulus is so far above the largest distance of the last evaluation."""
 _FALLING_BITS, _WIDENING_BITS = 1, 5
+_MODES = {Keep: KEEP, Reduce: REDUCE, Restore: RESTORE}
 _LARGEST_VALUES = 256
 """Times the root mean square. At most one value in its square is larger."""
 
@@ -100,9 +101,7 @@ class Keeper:
         if not self._is_in_use:
             return
         state, kept = self._state, self._values(upkeep.name)
-        mode = (
-            KEEP if isinstance(upkeep, Keep) else REDUCE if isinstance(upkeep, Reduce) else RESTORE
-        )
+        mode = _MODES[type(upkeep)]
         for values in filter(len, kept.arrays.values()) if mode == RESTORE else ():
             memory_fault_point("memory.kept", values)
         arguments = state.ownership, state.mesh.rank, upkeep.layout, upkeep.reached, upkeep.order

@@ -205,10 +205,8 @@ class DirectSweep:
         flips = self._x & ~stored.column_mask, self._x & stored.column_mask
         found: dict[Hashable, _WholeHalf] = {}
         for half in (half for half in self._halves(rank, WHOLE) if half.peer != rank):
-            rising, (rows, columns) = (
-                np.argsort(half.rows[:, OFFSET]),
-                map(xor, half.indices, flips),
-            )
+            rising = np.argsort(half.rows[:, OFFSET])
+            rows, columns = map(xor, half.indices, flips)
             partners = Grid(half.rows[rising, OFFSET], rows[rising], columns)
             labels = labels_of(columns, stored.labelling(layout).columns)
             places = Places.in_sector(partners, layout, reached, labels)
