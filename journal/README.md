@@ -62,6 +62,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [gate-memory.md](gate-memory.md) | Tile sizes, copies and registers |
 | | [dense-kernels.md](dense-kernels.md) | How near the peak the dense kernels are, and what helped AVX2, matrices and Pauli sums |
 | | [dense-work.md](dense-work.md) | The search for less work in a dense step: light cones, tile sizes, and H psi with fewer products |
+| | [merged-rotations.md](merged-rotations.md) | Merging rotations with one flip, nested light cones, and loops for the adjoint |
 | | [sector-gates.md](sector-gates.md) | Gates on a stored sector: phases, ancillas and small states |
 | | [small-sectors.md](small-sectors.md) | Why threads lose on small sectors, rotating in place, lopsided sides, and slow variances |
 | | [sector-sweeps.md](sector-sweeps.md) | A sector's stages, priced by their bytes, with direct exchanges |
@@ -177,6 +178,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [audit.md](audit.md) | The independent audit, and what it found |
 | | [differential-tests.md](differential-tests.md) | Fuzzing sectors, pools and converters against other simulators |
 | | [odd-circuits.md](odd-circuits.md) | A budget for rounding, and fuzzing the circuit planners |
+| | [true-rates.md](true-rates.md) | Refitting the forecast to real shards, and release 0.4.1 at the same rates |
 | | [forecast.md](forecast.md) | Predicting the time and memory of a step, probing a cluster, dealing shards after a loss, and progress |
 | | [release-0.1-figures.md](release-0.1-figures.md) | Speeds before sector storage, and the gain over the first working version |
 | | [manual.md](manual.md) | The manual's structure, and the tool that builds it |

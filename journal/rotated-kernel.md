@@ -220,10 +220,10 @@ With AVX-512 we timed only the stops of `uccsd-40` on 64 ranks, with their full 
 | Blocks' copies | 17 | 14 | 5, memory | 2.8 |
 | All | 440 | 358 | 134 | 2.7 |
 
-### The rates are still too low
+### The rates were too low
 
 The planner's rates give 239 for the shard of `uccsd-40` on 32 ranks, and 330 for that of `su2-linear-38`. On the Emerald Rapids, release 0.4.1 took 488 where they give 254, for `uccsd-40` on 64 ranks.
-Dividing each kind of step's time by its count gives the rates of 0.4.1, and the table above scales them to the present kernel. They are not yet in use, since they would change which plans are chosen.
+Dividing each kind of step's time by its count gives the rates of 0.4.1, and the table above scales them to the present kernel. Most of that gap was this machine's core, as [the later fit](true-rates.md) shows.
 
 | Kind of work | Planned | Release 0.4.1 | Now |
 | --- | --- | --- | --- |
