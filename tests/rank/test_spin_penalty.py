@@ -52,6 +52,12 @@ def problem_of(orbitals, electrons, order="interleaved", is_paired=True):
     return Problem(circuit, penalised(molecule, order)), rng.normal(size=len(circuit.parameters))
 
 
+@cache
+def planned_evenly():
+    problem, params = problem_of(7, (3, 3))
+    return problem, even_plan(problem, 2, 3), params
+
+
 def has_exchange(plan):
     return any(isinstance(own, SectorPauliPass) for own in plan.phases["hamiltonian"].passes)
 
@@ -106,7 +112,7 @@ def test_a_damaged_energy_of_the_exchange_is_detected(monkeypatch):
         (values := to_floats(sums))[-1] += 1e-6
         return values
 
-    problem, params = problem_of(7, (3, 3))
+    _, plan, params = planned_evenly()
     monkeypatch.setattr(last_singles, "to_floats", spoiled)
     with pytest.raises(CorruptionError, match="density matrices"):
-        outcome_of(even_plan(problem, 2, 3), 1, Evaluate(params, True))
+        outcome_of(plan, 1, Evaluate(params, True))

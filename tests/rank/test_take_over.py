@@ -32,6 +32,7 @@ from tests.rank import test_overlap as overlapping
 from tests.rank import test_product_start as product_start
 from tests.rank import test_rotated_sectors as rotated_sectors
 from tests.rank import test_rotated_vector as rotated_vector
+from tests.rank import test_spin_penalty as spin_penalty
 from tests.rank.test_averaging import averaged_problem
 from tests.rank.test_half_storage import problem_of
 from tests.support.meshes import run_on_mesh
@@ -90,6 +91,8 @@ def planned(name):
         return None, plan, request.params
     if name == "even":
         return None, even_tour.planned("closed", 2), even_tour.problem_of("closed")[1]
+    if name == "spin penalty":
+        return spin_penalty.planned_evenly()
     if name == "late terms":
         return None, late_terms.planned("uccsd", True), late_terms.problem_of("uccsd")[1]
     if name == "product":
@@ -164,7 +167,7 @@ def operations(_, params):
         ("bridged", variances),
         ("direct", gradients),
         ("tapered", steps),
-        *itertools.product(["half", "even"], [steps]),
+        *itertools.product(["half", "even", "spin penalty"], [steps]),
         ("grown sector", growth),
         ("grown evenly", lambda *_: [even_growth.planned()[1]]),
         *itertools.product(["several starts"], [steps, energies, growth]),

@@ -19,6 +19,7 @@ from tests.rank import test_half_storage as half_storage
 from tests.rank import test_late_terms as late_terms
 from tests.rank import test_product_start as product_start
 from tests.rank import test_sector_sweeps as sector_sweeps
+from tests.rank import test_spin_penalty as spin_penalty
 from tests.support import random_problems as random
 from tests.support.kept_states import layers
 from tests.support.lending import lent_plan
@@ -85,6 +86,7 @@ PLANS = {
     "irrep": _made("irrep", lambda _: excitations(8, 4, 40, irreps=2)),
     "half": _made("half", lambda _: half_storage.problem_of(7, (3, 3))[0]),
     "even": lambda: (even_tour.problem_of("closed")[0], even_tour.planned("closed", 2)),
+    "spin penalty": lambda: spin_penalty.planned_evenly()[:2],
     "late terms": lambda: (late_terms.problem_of("lucj")[0], late_terms.planned("lucj", True)),
     "doubled": lambda: (
         doubled_terms.problem_of()[0],
