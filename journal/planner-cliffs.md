@@ -92,6 +92,33 @@ One gradient of `lucj-28` at random angles, on 64 ranks of one machine, over TCP
 
 The energies differ by 9e-16, and the 642 derivatives by at most 3e-14. The machine was too busy to time the steps.
 
+## Planning time, again
+
+A whole run of `uccsd-mp2-28` on 16 machines took 130 s, against 90 with 0.4.1. Planning had doubled, since both an even plan and one that splits both spins are made, each after an estimate by the same search.
+Processor seconds, in single runs on a crowded machine. Only the third change alters plans.
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| The beam for idle axes is compiled, and a scan leaves a gate at its first blocked predecessor | `uccsd-mp2-28` on 16, which 0.4.1 plans in 5.6 | 11.1 | 7.4 |
+| Searches are remembered, and so are counts of reached amplitudes, which most direct exchanges share | The same, with the next row | 7.4 | 4.7 |
+| The searches with and without spin swaps share one budget | `uccsd-mp2-44` on 1,024, with its marks and with the row above | 42 | 31 |
+| The search for bases multiplies only the pairs within a stop | Those bases for `uccsd-44` on 1,024 | About 13 | About 3 |
+| Spin swaps are counted only for prefixes that hold strings, and a test of one axis is looked up | Marks for water on 1,024 | 25 | 15 |
+
+On 16 namespaces the first step of that run now began after 59 s, and with 0.4.1 after 65, when all shared two cores.
+SURVEY
+## A longer search does not shorten the sweeps of `uccsd-mp2`
+
+Vectors of its 1,000 doubles at 40 qubits, in one sweep on 32 ranks:
+
+| Gates looked at, in 2^30 | 0 | 1/4 | 1 | 4 |
+| --- | --- | --- | --- | --- |
+| Five global rows, with spin swaps allowed | 13.3 | 13.0 | 12.8 | 12.9 |
+| Three rows and two columns | 11.0 | 10.9 | 10.6 | 10.5 |
+
+Doubles that share an orbital do not commute, and the graph already knows that all others do. Either split takes about 20 stages, and the rows alone take 100 direct exchanges for 55.
+So the 17% lie in the split. To use it, the sweeps would need another split than the tour, and so other shards within a step. That was not built.
+
 ## What remains
 
 The figures for `uccsd` are from before [even storage](even-tour.md#forecasts).

@@ -19,7 +19,7 @@ Each lever's own file has its gain alone. This one has them together.
 The first five gain 1.09 in the geometric mean, where we wanted 1.25. The new release always ran second, which the host's drift favours.
 
 **[Even storage](even-tour.md) gives the kernels' gain away here.** The sweeps of `uccsd-34` fell from 6.6 to 3.9 s, but H psi rose from 7.6 to 10.1, since it now measures the densities. The planner chooses it from rates that are [too low for rotated passes](rotated-kernel.md).
-We did not time the same step with `--storage sector`. Refitting those rates comes next.
+We did not time the same step with `--storage sector`. Its tour has since become [one pass](even-tour.md#on-one-machine).
 
 ## Limited links
 
@@ -36,6 +36,6 @@ We did not time the same step with `--storage sector`. Refitting those rates com
 
 The first five gain only 1.06. Their bytes show that most levers were not taken: [states are kept](kept-states.md) only from 256 MiB a vector, which `lucj-28`, `uccsd-mp2-28` and `ladder-24` do not reach. So these sizes do not stand for the full one, and a user with such a problem on slow links gains nothing yet.
 
-A whole run of `uccsd-mp2-28`, with its start and three steps, took 129 to 134 s, against 87 to 96. We suspect the planning, and have not timed it.
+A whole run of `uccsd-mp2-28`, with its start and three steps, took 129 to 134 s, against 87 to 96. Planning took twice as long, [which is mended](planner-cliffs.md#planning-time-again).
 
     python -m benchmarks.limited_links WORKLOAD --machines 16 --mbit RATE --steps 1 --python OLD_OR_NEW

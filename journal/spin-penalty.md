@@ -33,6 +33,7 @@ Seconds of H psi, in three steps on two busy cores, with a weight of 0.1. The en
 | | Release 0.4.1 | Now | Now, without a penalty |
 | --- | --- | --- | --- |
 | `uccsd-28` on two ranks | 1.62, 1.51, 1.52 | 1.01, 0.94, 0.96 | 0.67, 0.64, 0.75 |
+| `uccsd-32` on one rank | 38.8, 37.5, 38.4 | 19.4, 21.4, 23.7 | 15.6, 13.2, 13.9 |
 
 ## What remains
 
