@@ -38,9 +38,11 @@ def allows_even_tour(shape: Shape) -> bool:
 
 
 def is_all_rotated(passes: Sequence[Pass]) -> bool:
-    """Tell whether an operator has passes, and all but the spins' exchange go through bases."""
-    rotated = [stored for stored in passes if not isinstance(stored, SectorPauliPass)]
-    return bool(rotated) and all(stored.is_rotated for stored in rotated)
+    """Tell whether an operator goes through rotated bases, and each spin's own terms do too."""
+    others = [stored for stored in passes if not stored.is_rotated]
+    return len(others) < len(passes) and not any(
+        stored.with_own_terms_times(1, on_rows=side) for stored in others for side in (False, True)
+    )
 
 
 class TourIntegrals(NamedTuple):
