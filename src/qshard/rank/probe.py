@@ -181,6 +181,7 @@ class _AllToAll:
         self._buffers = allocate(piece * (1 + max(1, most // piece))).reshape(-1, piece)
         self._buffers[:] = 1 / 3  # Zeros would not be sent.
         self._buffers[:, ::2] = 1e-30  # Round values, and values of one size, would be packed.
+        assert state.work.exchange_rectangles
         self._exchange_rectangles, self._rank = state.work.exchange_rectangles, mesh.rank
         self._ranks = mesh.ranks
 
