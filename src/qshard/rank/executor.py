@@ -93,12 +93,11 @@ class Executor:
     def _send(
         self, action: Action, phase: str, piece: Piece, is_middle: bool
     ) -> Callable[[], None]:
-        state = self.state
         if isinstance(action, LentRound):
             return self._start_round(action, phase)
         if isinstance(action, PassRange):
-            work_for = partial(state.keeper.workspace, action)
-            return self._background.start(state.sweeps[phase], work_for, action, piece)
+            work_for = partial(self.state.keeper.workspace, action)
+            return self._background.start(self.state.sweeps[phase], work_for, action, piece)
         assert isinstance(action, Remap)
         return self._start_remap(action, phase, piece, is_middle, may_block=False)
 
@@ -111,7 +110,7 @@ class Executor:
     ) -> Callable[[], None]:
         state, is_excursion = self.state, remap.scope == "overflow"
         return state.mesh.start_remap(
-            self._moved(remap),
+            self._vectors(remap.scope, remap.vectors),
             remap.swaps,
             state.ownership.of_overflow if is_excursion else state.ownership,
             state.team,
@@ -138,56 +137,41 @@ class Executor:
                 state.keeper.carry_out(action, part)
             case _ if action.scope == "overflow" and not state.work.overflow:
                 pass
-            case Shuffle() if ownership.sector:
-                vectors = self._moved(action)
-                shuffle_columns(vectors, action, ownership, state.mesh.rank, state.team, part)
             case Shuffle(before, after, scope=scope):
-                bits = (ownership.of_home_groups if scope == "home" else ownership).shard_bits
-                shuffle(self._moved(action), before, after, bits, state.team, part)
+                vectors = self._vectors(scope, action.vectors)
+                if ownership.sector:
+                    shuffle_columns(vectors, action, ownership, state.mesh.rank, state.team, part)
+                else:
+                    bits = (ownership.of_home_groups if scope == "home" else ownership).shard_bits
+                    shuffle(vectors, before, after, bits, state.team, part)
             case PassRange(start, stop) if state.program.plan.phases[phase].kind == "density":
                 count = len(state.program.plan.phases[phase].passes)
                 for first in range(start, stop, length := -(-count // _DENSITY_PARTS)):
-                    self._run_passes(phase, first, last := min(first + length, stop), part)
+                    last = min(first + length, stop)
+                    self._run_passes(phase, first, last, part, "all", state.work)
                     state.timeline.mark(last / count)
             case PassRange(start, stop, scope=scope):
                 with state.timeline.computing(phase, action, part):
                     for first, end, work in state.keeper.stretches(action):
                         self._run_passes(phase, first, end, part, scope, work)
 
-    def _moved(self, move: Remap | Shuffle) -> list[Floats]:
-        return self._vectors(move.scope)[: move.vectors]
-
     def _run_passes(
-        self,
-        phase: str,
-        start: int,
-        stop: int,
-        part: Slice,
-        scope: Scope = "all",
-        work: Workspace | None = None,
+        self, phase: str, start: int, stop: int, part: Slice, scope: Scope, work: Workspace
     ) -> None:
-        program, whole, sweep = (
-            self.state.program,
-            work or self.state.work,
-            self.state.sweeps[phase],
-        )
-        if not whole.overflow:
-            sweep.run(whole, slice(start, stop), part)
-        elif program.placement.phases[phase].excursions:
-            home, overflow = whole.ranges()
-            sweep.run(overflow if scope == "overflow" else home, slice(start, stop), part)
-        else:
-            passes = program.plan.phases[phase].passes[start:stop]
-            for has_partner, group in groupby(each.partner > 0 for each in passes):
-                stop = start + len(list(group))
-                for view in [whole] if has_partner else whole.ranges():
-                    sweep.run(view, slice(start, stop), part)
-                start = stop
+        """Run passes on the scope's shards. Only a streamed one needs them all in one call."""
+        if work.overflow and self.state.program.placement.phases[phase].excursions:
+            work = list(work.ranges())[scope == "overflow"]
+        passes = self.state.program.plan.phases[phase].passes[start:stop]
+        for is_whole, group in groupby(not work.overflow or own.partner > 0 for own in passes):
+            stop = start + len(list(group))
+            for view in [work] if is_whole else work.ranges():
+                self.state.sweeps[phase].run(view, slice(start, stop), part)
+            start = stop
 
-    def _vectors(self, scope: Scope) -> list[Floats]:
-        """Return the scope's part of psi, and of lam if it is in use."""
+    def _vectors(self, scope: Scope, count: int) -> list[Floats]:
+        """Return the scope's part of psi, and of lam if it is in use, up to `count` vectors."""
         work, ownership = self.state.work, self.state.ownership
-        vectors = [vector for vector in (work.psi, work.lam) if vector is not None]
+        vectors = [vector for vector in (work.psi, work.lam)[:count] if vector is not None]
         if scope == "all":
             return vectors  # No views of them, since the arena knows its vectors by identity.
         home = ownership.home << ownership.shard_bits
@@ -202,5 +186,5 @@ class Executor:
         if isinstance(action, PassRange) and action.scope != "overflow":
             with_data = self.state.program.plan.phases[phase].vectors_before(action.stop)
             padding = self.state.ownership.format.padded(0)
-            for name, vector in zip(("psi", "lam")[:with_data], self._vectors("all"), strict=False):
+            for name, vector in zip(("psi", "lam"), self._vectors("all", with_data), strict=False):
                 memory_fault_point("memory.amplitude", vector[: len(vector) - padding], vector=name)

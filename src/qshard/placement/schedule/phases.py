@@ -2,20 +2,19 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property, partial, reduce
+from functools import cached_property
 from itertools import chain, groupby
-from operator import or_
 
 import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.numerics.gf2 import union
 from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs, Rates
 from qshard.placement.hops import HopChooser
 from qshard.placement.moves import (
     Action,
     Keep,
-    LentRound,
     PassRange,
     Reduce,
     Remap,
@@ -23,7 +22,6 @@ from qshard.placement.moves import (
     Scope,
     Shuffle,
     SpinSwap,
-    Upkeep,
 )
 from qshard.placement.passes.row import Site, single_passes
 from qshard.placement.passes.table import row_of
@@ -107,23 +105,17 @@ class PhaseScheduler:
 
     def _tasks(self, actions: Iterable[Action], phase: Phase) -> Iterator[Task[Action]]:
         for action in actions:
-            assert not isinstance(action, LentRound)
-            if isinstance(action, Upkeep):
-                yield self._upkeep(action, phase)
-                continue
-            if not isinstance(action, PassRange):
-                yield self._move(action, phase)
-                continue
-            if phase.lent_stops:
-                yield from lent_tasks(action, phase, self.workload, self._costs)
-                continue
-            every = single_passes(action, phase)
-            for run in (list(run) for _, run in groupby(every, partial(_is_direct, phase=phase))):
-                flips = [_flips(one, phase) for one in run]
-                if flips[0] and self._hops.leaves_a_machine(reduce(or_, flips)):
-                    yield self._direct_run(replace(run[0], stop=run[-1].stop), phase, flips)
-                else:
-                    yield from (self._pass(one, phase) for one in run)
+            match action:
+                case PassRange() if phase.lent_stops:
+                    yield from lent_tasks(action, phase, self.workload, self._costs)
+                case PassRange():
+                    every = single_passes(action, phase)
+                    for _, run in groupby(every, lambda one: _flips(one, phase) > 0):
+                        yield from self._run(list(run), phase)
+                case Remap() | Shuffle():
+                    yield self._move(action, phase)
+                case Keep() | Reduce() | Restore():
+                    yield self._upkeep(action, phase)
 
     def _task(
         self, action: Remap | Shuffle | PassRange, phase: Phase, touched: int, depth: int
@@ -177,14 +169,17 @@ class PhaseScheduler:
         free = mask_of(range(first, end)) << sector.column_bits
         return replace(task, free=free, finest=max(1, pieces))
 
-    def _direct_run(self, run: PassRange, phase: Phase, flips: list[int]) -> Task[Action]:
-        """Make one exchange of consecutive direct passes, which flip these bits."""
-        flipped, passes = reduce(or_, flips), phase.passes[run.start : run.stop]
+    def _run(self, run: list[PassRange], phase: Phase) -> list[Task[Action]]:
+        """Make a task of each pass, or one exchange of direct passes that leave a machine."""
+        flips, whole = [_flips(one, phase) for one in run], replace(run[0], stop=run[-1].stop)
+        if not (flips[0] and self._hops.leaves_a_machine(flipped := union(flips))):
+            return [self._pass(one, phase) for one in run]
+        passes = phase.passes[whole.start : whole.stop]
         halvings = (own.bit_count() + len(k.reached) for own, k in zip(flips, passes, strict=True))
         sent = phase.vectors * math.fsum(2 / (1 << count) for count in halvings)
-        task = self._task(run, phase, flipped, _MOST_DIRECT_DEPTH)
+        task = self._task(whole, phase, flipped, _MOST_DIRECT_DEPTH)
         task = replace(task, writes=(*task.writes, _LINKS))
-        return self._sent(task, sent, self._pieces(phase.vectors, flipped.bit_count()))
+        return [self._sent(task, sent, self._pieces(phase.vectors, flipped.bit_count()))]
 
     def _sent(self, task: Task[Action], vectors: float, pieces: int) -> Task[Action]:
         """Give a task to the link, which sends about so many vectors in at most so many pieces."""
@@ -249,45 +244,26 @@ def _with_safe_pauses(found: WorkSchedule[Action]) -> WorkSchedule[Action]:
     return replace(found, stretches=stretches)
 
 
-def _is_direct(one: PassRange, phase: Phase) -> bool:
-    return bool(_flips(one, phase))
-
-
 def _flips(one: PassRange, phase: Phase) -> int:
     """Return the bits that a direct pass flips, or 0 for any other."""
     return bits_of(phase.passes[one.start].exchanged_axes, one.layout)
 
 
-def _follows(action: Action, last: Action) -> bool:
-    """Tell whether both are passes that can be one range."""
-    if not (isinstance(action, PassRange) and isinstance(last, PassRange)):
-        return False
-    return (action.start, action.scope) == (last.stop, last.scope)
-
-
 def _joined(tasks: list[Task[Action]], most_nanoseconds: float) -> list[Task[Action]]:
     """Join consecutive passes that are cut alike, unless an excursion may need the cores."""
-    joined, last_fixed = list[Task[Action]](), None
+    joined, end = list[Task[Action]](), None
     for task, cut in zip(tasks, cuts_of(tasks), strict=True):
-        action, last = task.action, joined[-1] if joined else task
-        joins = isinstance(action, PassRange) and action.scope != "home" and not task.is_exchange
-        fixed = cut.fixed if joins else None
-        is_alike = (
-            fixed is not None
-            and fixed == last_fixed
-            and last.writes == task.writes
-            and _follows(action, last.action)
-        )
-        if is_alike and last.nanoseconds < most_nanoseconds:
-            assert isinstance(action, PassRange)
-            joined[-1] = replace(
-                last,
-                action=replace(last.action, stop=action.stop),
-                nanoseconds=last.nanoseconds + task.nanoseconds,
-                free=last.free & task.free,
-                depth=min(last.depth, task.depth),
-            )
-        else:
-            joined.append(task)
-        last_fixed = fixed
+        run, last_end, end = task.action, end, None
+        if isinstance(run, PassRange) and run.scope != "home" and not task.is_exchange:
+            start, end = ((at, cut.fixed, task.writes) for at in (run.start, run.stop))
+            if start == last_end and joined[-1].nanoseconds < most_nanoseconds:
+                last = joined.pop()
+                task = replace(
+                    last,
+                    action=replace(last.action, stop=run.stop),
+                    nanoseconds=last.nanoseconds + task.nanoseconds,
+                    free=last.free & task.free,
+                    depth=min(last.depth, task.depth),
+                )
+        joined.append(task)
     return joined
