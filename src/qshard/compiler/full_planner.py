@@ -1,7 +1,8 @@
 """The phases of a plan that stores the full vector."""
 
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from functools import cache, partial
+from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
@@ -25,6 +26,7 @@ from qshard.compiler.gates.stages import (
     stages_with_opening,
 )
 from qshard.compiler.gates.tiles import plan_passes, plan_sweep
+from qshard.compiler.lending_choice import USUAL_SPARE_VECTORS, lending_pays
 from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.operators.density import DensityElements
 from qshard.compiler.operators.excitations import noise_unit
@@ -39,6 +41,12 @@ from qshard.state.layout import Shape, mask_of
 _HEADROOM_BITS = 2
 _LEAST_MIRRORED_COST = 0.5
 """Sweeps that send fewer vectors gain less from kept states than mirroring them costs."""
+_MOST_REPEATED_COST = 6
+"""Sweeps that send more vectors lose too much if lent psi makes them run twice."""
+_ANY_END = (0,)
+
+_Circuits: TypeAlias = Callable[[tuple[int, ...]], list[FramedCircuit]]
+"""`_circuits_by_cost` of one circuit."""
 
 
 class _Wishes(NamedTuple):
@@ -58,12 +66,25 @@ def with_full_phases(
 ) -> Plan:
     """Give the plan its phases. With a `lender`, psi may be lent to H's stops for a gradient."""
     is_plain = gradient and not (problem.adaptation or problem.is_transition or problem.bra)
-    options, usual = [], _circuits_by_cost(plan, circuit)
-    if lender:
-        lender = lender._replace(forward_nanoseconds=_forward_nanoseconds(circuit, usual[0]))
-    wishes = _Wishes(gradient, _fills(circuit), lender if is_plain else None)
+    circuits = cache(partial(_circuits_by_cost, plan, circuit))
+    usual, wishes = circuits(_ANY_END)[0], _Wishes(gradient, _fills(circuit))
+    if not (lender and is_plain):
+        return _best_plan(plan, problem, circuits, wishes)
+    lender = lender._replace(forward_nanoseconds=_forward_nanoseconds(circuit, usual))
+    safe = _best_plan(plan, problem, circuits, wishes._replace(lender=lender))
+    if safe.lends_psi or lender.spare_doubles or sweep_cost(usual) > _MOST_REPEATED_COST:
+        return safe
+    roomy = lender._replace(spare_doubles=USUAL_SPARE_VECTORS * lender.doubles)
+    lent = _best_plan(plan, problem, circuits, wishes._replace(lender=roomy))
+    ranks = plan.shape.stored_doubles // lender.doubles
+    return lent if lent.lends_psi and lending_pays(lent, safe, ranks) else safe
+
+
+def _best_plan(plan: Plan, problem: Problem, circuits: _Circuits, wishes: _Wishes) -> Plan:
+    """Plan with the cheapest stages that leave room for more ranks."""
+    options, usual = [], circuits(_ANY_END)
     # Only the finished passes show on how many axes their tiles lie.
-    for gates in *_ending_at_a_stop(plan, problem, circuit, usual[0], wishes), *usual:
+    for gates in *_ending_at_a_stop(plan, problem, circuits, wishes), *usual:
         options.append(_with_phases(plan, problem, gates, wishes))
         if _headroom(options[-1]) >= _HEADROOM_BITS:
             break
@@ -104,7 +125,7 @@ def _fills(circuit: LoweredCircuit) -> bool:
 
 
 def _circuits_by_cost(
-    plan: Plan, circuit: LoweredCircuit, kept_local: Sequence[int] = (0,)
+    plan: Plan, circuit: LoweredCircuit, kept_local: Sequence[int]
 ) -> list[FramedCircuit]:
     """List stages that end with one of the masks `kept_local` local, the cheapest first.
 
@@ -135,20 +156,20 @@ def _stagings(plan: Plan, circuit: LoweredCircuit, kept_local: int) -> list[tupl
 
 
 def _ending_at_a_stop(
-    plan: Plan, problem: Problem, circuit: LoweredCircuit, usual: FramedCircuit, wishes: _Wishes
+    plan: Plan, problem: Problem, circuits: _Circuits, wishes: _Wishes
 ) -> list[FramedCircuit]:
     """Return stages that end with a whole spin local, if H gains more by that than the sweeps lose.
 
     An energy alone has a third of the sweeps' bytes, and about half of the tour's.
     """
-    shape, operator = plan.shape, problem.hamiltonian
+    shape, operator, usual = plan.shape, problem.hamiltonian, circuits(_ANY_END)[0]
     if operator is None or not wishes.is_filled:
         return []
     unit = noise_unit(operator) * operator_share(plan, wishes.gradient)
     gain = home_gain(operator, shape, usual.last.global_mask, unit, wishes.lender)
     if not gain.kept_local:
         return []
-    best = _circuits_by_cost(plan, circuit, gain.kept_local)[0]
+    best = circuits(gain.kept_local)[0]
     lost = (sweep_cost(best) - sweep_cost(usual)) * SWEPT_VECTOR_NANOSECONDS
     return [best] if lost * (1 if wishes.gradient else 2 / 3) < gain.nanoseconds else []
 
