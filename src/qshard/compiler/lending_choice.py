@@ -15,20 +15,25 @@ USUAL_SPARE_VECTORS = 4
 """Cores of 4 GiB have that where a step takes about a minute."""
 _SUSTAINED = Costs.of_machine(cores=16, bytes_per_s=PLANNED_BYTES_PER_S / 2)
 """The link that a cloud sustains."""
-_MOST_LOSS = 1.3
-"""In two vectors. The grid gains about as much."""
+_ONE_MACHINE = Costs.of_machine(cores=1, bytes_per_s=PLANNED_BYTES_PER_S)
+"""About as quick as copying."""
+_MOST_LOSS, _MOST_LOSS_ON_ONE_MACHINE = 1.3, 1.1
+"""In two vectors. On links, the grid gains about as much."""
 
 
 def lending_pays(lent: Plan, toured: Plan, ranks: int) -> bool:
     """Say whether it gains, on usual machines, at least half of what it loses on the smallest."""
-    (own_tight, own_roomy), (tight, roomy) = (_prices(plan, ranks) for plan in (lent, toured))
-    gain, loss = roomy / own_roomy, own_tight / tight
-    return loss < min(gain * gain, _MOST_LOSS) and gain > 1
+    prices = zip(_prices(lent, ranks), _prices(toured, ranks), strict=True)
+    roomy, tight, on_one_machine = (own / other for own, other in prices)
+    is_bearable = tight < _MOST_LOSS and on_one_machine < _MOST_LOSS_ON_ONE_MACHINE
+    return is_bearable and roomy < 1 and roomy * roomy * tight < 1
 
 
 def _prices(plan: Plan, ranks: int) -> list[float]:
-    """Return a step's nanoseconds without spare memory, and with the usual amount."""
-    placement = place(plan, ranks, costs=_SUSTAINED, rates=PLANNED_RATES)
-    spare_bytes = 8 * USUAL_SPARE_VECTORS * placement.ownership.most_doubles
-    placements = placement, with_spare(plan, placement, spare_bytes)
-    return [step_nanoseconds(plan, own, 1, [_SUSTAINED], PLANNED_RATES)[0] for own in placements]
+    """List a step's nanoseconds with the usual spare memory, with none, and also with no links."""
+    tight = place(plan, ranks, costs=_SUSTAINED, rates=PLANNED_RATES)
+    roomy = with_spare(plan, tight, 8 * USUAL_SPARE_VECTORS * tight.ownership.most_doubles)
+    return [
+        *step_nanoseconds(plan, roomy, 1, [_SUSTAINED], PLANNED_RATES),
+        *step_nanoseconds(plan, tight, 1, [_SUSTAINED, _ONE_MACHINE], PLANNED_RATES),
+    ]
