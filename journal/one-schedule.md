@@ -91,9 +91,11 @@ So we timed it again on a quiet EPYC of 32 cores, in turn, three times each. Eac
 
 **Steps were 2.7% slower,** and the ranges do not overlap. The time is in the computing phases, also on one rank, which has nothing to schedule. We have not found the cause. The new code always ran second, and the order was not reversed.
 
-## Pricing plans by their schedules: not adopted
+## Pricing plans by their schedules
 
-The forecast prices schedules, but the planner still adds up work and bytes. We tried it on up to 66 plans ([the patch](one-schedule/planner_prices.patch)), and forecast each choice on one machine and on three networks.
+### For every choice: not adopted
+
+The forecast prices schedules, but for most choices the planner adds up work and bytes. We tried schedules on up to 66 plans ([the patch](one-schedule/planner_prices.patch)), and forecast each choice on one machine and on three networks.
 
 | The planner counts | Best | Worst |
 | --- | --- | --- |
@@ -105,6 +107,34 @@ The forecast prices schedules, but the planner still adds up work and bytes. We 
 We had expected a better price to choose better. But a plan must serve any network, and hidden time makes uneven shards look free, which on one machine they are not. Most choices did not change at all.
 The last row is the patch. It still breaks the bound on the busiest link of 60 ranks out of 64, divides by zero for plans without work, and lets calibrated rates reach the planner through the choice of hops.
 
+### For lending psi: adopted
+
+We forced all four plans of a full vector, and forecast each at 38 qubits on 512 ranks of 16 vCPUs and 7.5 Gbit/s, with the grid. Seconds with no spare memory, and with 4.4 vectors of it:
+
+| Plan | `su2-linear` | `ladder` | `scramble` | CZ on all pairs |
+| --- | --- | --- | --- | --- |
+| A tour | 94, 94 | **74, 69** | 411, 388 | 274, 254 |
+| A tour with home as a stop | 83, 83 | 79, 77 | **398, 376** | **262, 242** |
+| Lent | 87, 73 | 91, 56 | 519, 377 | 330, 241 |
+| Lent with home as a stop | **72, 61** | 95, 56 | 504, 364 | 317, 229 |
+
+The estimates chose the bold ones. They were right about the stop every time, so that choice keeps them. But they priced lending in two vectors alone, and cost `ladder` a fifth on any machine with room.
+So where they refuse to lend, and a sweep sends under six vectors, both plans are now finished and priced by their schedules. That takes about 5 s at this size.
+
+Lending is taken if it gains, with four spare vectors, at least half of what it loses with none. **That is a trade:** `ladder` in exactly two vectors goes from 74 to 91 s, where 0.4.1 took 90. One spare vector makes it 76.
+The loss may be 30% on links, and 10% on one machine. The second limit refused 24 and 26 qubits on 8 ranks, where links would have gained 17% and one machine without room lost 19%.
+
+The table also found a fault. After a short last stage, the placement could end the circuit with other global qubits than lent psi's stops were made for. `scramble` then paid for a stop at home, and H still sent 7.7 vectors for 6.
+
+### Why 24 qubits gained nothing
+
+`ladder-24` on 16 ranks sent the same bytes as in 0.4.1. Its vector of 128 MiB was too small for kept states, which now start at 16 MiB. Its shards of 8 MiB are too small for rotated bases, and so for lending and for home as a stop.
+Forced, that stop gains 3% there. For `su2-linear-24` lending loses 9%, since it takes four stops. So only the first was mended.
+
+### A second home: still not built
+
+With the grid, `su2-linear-38` is forecast at 61 s, of which its cores compute for 42 and also carry the transport. A second home adds 11 to 13 s of sweeps to them, so it [could reach](lent-psi.md#a-second-home-not-built) about 62 s, and loses.
+
 ## What keeps an order of its own
 
 | What | Why |
@@ -112,4 +142,7 @@ The last row is the patch. It still breaks the bound on the busiest link of 60 r
 | Direct passes, on a second team | A round is far shorter than a slice of the passes beside it. One thread would starve the link, or need much larger buffers |
 | Streams | Ranks have unequal numbers of blocks, and rounds would add a copy on one machine |
 
-Neither alternative was built. The schedule and its executor are about as long as the code that they replace.
+Neither alternative was built.
+
+**Length.** The schedule and its executor came as 856 lines, and took 823 out of other files. Simpler rules for joining passes, for direct runs and for overflow shards later removed 40 of the 856.
+They have since gained about 200 for rounds, lent psi and kept states.
