@@ -137,7 +137,7 @@ Forecasts in seconds for 16 vCPUs and 7.5 Gbit/s, without a grid or kept states.
 **For a dear forward sweep, one plan cannot be best on both kinds of machine.** Of `ladder-38`'s 110 s, 17 are the second forward sweep, and 18 come from having room for only one pair. The last block is computed when both vectors are full, so something must be computed again.
 Small machines must not get slower than in 0.4.1, so such a plan lends only under `--spare-memory-gib`, which `plan` advises.
 
-A grid leaves some slack. So from 2^35 doubles on, where a state lies on many machines, only 40% of the loss counts. With grid and kept states:
+A grid leaves some slack. At first only 40% of the loss then counted, from 2^35 doubles on. Now [both plans' schedules](one-schedule.md#for-lending-psi-adopted) decide, with the same choices. With grid and kept states:
 
 | On 512 ranks | 0.4.1 | Tour: two vectors, 64 GiB | Lent: two vectors, 64 GiB | Default |
 | --- | --- | --- | --- | --- |
@@ -145,7 +145,7 @@ A grid leaves some slack. So from 2^35 doubles on, where a state lies on many ma
 | `ladder-38` | 90 | 74, 69 | 91, 56 | Lent |
 | `scramble-38` | 513 | 398, 375 | 504, 359 | Tour |
 
-That share was chosen so that `ladder-38` is about the dearest that lends. In two vectors it is then level with 0.4.1, whose forecast had rates that have since proved too low.
+`ladder-38` is about the dearest that lends. In two vectors it is level with 0.4.1, whose forecast had rates that have since proved too low.
 
 The tables of the stops take 220 MiB a rank more than a tour's at 38 qubits, which is 1.3% of the need. The tour makes its own as it goes, and these take 5 s to build.
 One stop is not taken beyond 0.36 of a shard, since two blocks and a class must fit in psi. `ladder-28` on 16 ranks would otherwise send 1.9 vectors for 6.8.

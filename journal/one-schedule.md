@@ -119,7 +119,7 @@ We forced all four plans of a full vector, and forecast each at 38 qubits on 512
 | Lent with home as a stop | **72, 61** | 95, 56 | 504, 364 | 317, 229 |
 
 The estimates chose the bold ones. They were right about the stop every time, so that choice keeps them. But they priced lending in two vectors alone, and cost `ladder` a fifth on any machine with room.
-So where they refuse to lend, and a sweep sends under six vectors, both plans are now finished and priced by their schedules. That takes about 5 s at this size.
+So where they refuse to lend, the plan has a grid, and a sweep sends under six vectors, both plans are now finished and priced by their schedules. That takes about 5 s at this size.
 
 Lending is taken if it gains, with four spare vectors, at least half of what it loses with none. **That is a trade:** `ladder` in exactly two vectors goes from 74 to 91 s, where 0.4.1 took 90. One spare vector makes it 76.
 The loss may be 30% on links, and 10% on one machine. The second limit refused 24 and 26 qubits on 8 ranks, where links would have gained 17% and one machine without room lost 19%.

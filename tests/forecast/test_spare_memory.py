@@ -6,7 +6,7 @@ import pytest
 
 import qshard
 from qshard import codec
-from qshard.compiler.operators import lent_stops
+from qshard.compiler import lending_choice
 from qshard.compiler.planner import Planner, make_plan
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machine_counts import forecast_within_memory, with_ample_memory
@@ -96,14 +96,17 @@ def test_plan_advises_to_state_spare_memory_where_that_lets_psi_be_lent():
     assert stated.exchanged_shards["hamiltonian"] < 2 < usual.exchanged_shards["hamiltonian"]
 
 
-def test_a_grid_lets_only_a_large_state_risk_a_second_forward_sweep(monkeypatch):
-    def lends(rounding, fewest_axes):
-        monkeypatch.setattr(lent_stops, "_FEWEST_FAR_AXES", fewest_axes)
+def test_a_second_forward_sweep_is_risked_with_a_grid_and_within_its_price(monkeypatch):
+    def lends(rounding, **limits):
+        for name, limit in limits.items():
+            monkeypatch.setattr(lending_choice, name, limit)
         own = Planner(Problem(ladder(28, 12).build(), molecule(14)))
         own.rounding = rounding
         return own.plan(8).lends_psi
 
-    assert [lends("auto", 28), lends("none", 28), lends("auto", 29)] == [True, False, False]
+    assert not lends("auto"), "one machine without room would lose too much"
+    assert lends("auto", _MOST_LOSS_ON_ONE_MACHINE=2.0)
+    assert not lends("none") and not lends("auto", _MOST_LOSS=1.0)
 
 
 @pytest.mark.parametrize("stated", [-1, "much", float("nan"), float("inf")])

@@ -18,20 +18,11 @@ def step_on(plan, ranks):
 
 @pytest.mark.parametrize(("family", "sent"), [("ladder", 2.2), ("scramble", 15), ("excite", 15.5)])
 def test_38_qubits_on_512_ranks(family, sent):
-    step = step_on(plan := plan_of(family, 38, 512), 512)
-    # Without spare memory, lending psi runs the forward sweep twice.
-    assert step.exchanged_shards["forward"] <= sent * (1 + plan.lends_psi)
+    step = step_on(plan_of(family, 38, 512), 512)
+    assert step.exchanged_shards["forward"] <= sent
     assert step.busiest_exchanged_shards <= 1.3 * sum(step.exchanged_shards.values())
     assert step.exchanged_shards["hamiltonian"] <= 15
     assert family != "ladder" or step.busiest_exchanged_shards <= 27
-
-
-def test_psi_is_lent_where_spare_memory_gains_more_than_its_lack_loses():
-    """By the price in two vectors alone, neither would lend."""
-    assert [plan_of(family, 38, 512).lends_psi for family in ("ladder", "scramble")] == [
-        True,
-        False,
-    ]
 
 
 @pytest.mark.parametrize(

@@ -72,7 +72,8 @@ def with_full_phases(
         return _best_plan(plan, problem, circuits, wishes)
     lender = lender._replace(forward_nanoseconds=_forward_nanoseconds(circuit, usual))
     safe = _best_plan(plan, problem, circuits, wishes._replace(lender=lender))
-    if safe.lends_psi or lender.spare_doubles or sweep_cost(usual) > _MOST_REPEATED_COST:
+    may_risk = lender.has_slack and sweep_cost(usual) < _MOST_REPEATED_COST
+    if safe.lends_psi or lender.spare_doubles or not may_risk:
         return safe
     roomy = lender._replace(spare_doubles=USUAL_SPARE_VECTORS * lender.doubles)
     lent = _best_plan(plan, problem, circuits, wishes._replace(lender=roomy))

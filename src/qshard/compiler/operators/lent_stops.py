@@ -37,9 +37,6 @@ _FURTHER_HIDDEN = 0.4
 """Of the shorter of computing and sending, what rounds hide beyond what a tour in place does."""
 _LEAST_GAIN = 1.02
 """In a tie the tour is better, since a second forward sweep also slows a single machine."""
-_FEWEST_FAR_AXES, _SHARE_WITHOUT_MEMORY = 35, 0.4
-"""So large a state lies on many machines, where a grid saves about what a second forward sweep
-costs. What it loses without spare memory then counts only by this share."""
 _FEWEST_MODES = 6
 
 
@@ -66,13 +63,13 @@ class Lending(NamedTuple):
     """So much more of that time is hidden by overlap than on a tour."""
 
     def price(self, lender: Lender) -> float:
-        """Return the time to compare with a tour's, by how much spare memory is counted on."""
+        """Return the time to compare with a tour's, with the stated spare memory or with none."""
         roomy = self.nanoseconds - self.hidden
         if stated_doubles_for(self.stops) <= lender.spare_doubles:
             return roomy
         has_two_pairs = _largest_block(self.stops) <= _SHARE_OF_TWO_PAIRS * lender.doubles
         lost = lender.forward_nanoseconds + (0.0 if has_two_pairs else 2 * self.hidden)
-        return _LEAST_GAIN * (roomy + lost * (_SHARE_WITHOUT_MEMORY if lender.has_slack else 1))
+        return _LEAST_GAIN * (roomy + lost)
 
 
 def stated_doubles_for(stops: Sequence[LentStop]) -> int:
@@ -89,9 +86,7 @@ def lender_for(shape: Shape, ranks: int, spare_doubles: int, may_round: bool) ->
     shape = replace(shape, global_bits=min(shape.global_bits, (ranks - 1).bit_length()))
     if shape.sector or not (shape.global_bits and rotated_tours.is_large_enough(shape)):
         return None
-    return Lender(
-        1 << shape.shard_bits, spare_doubles, may_round and shape.axes >= _FEWEST_FAR_AXES
-    )
+    return Lender(1 << shape.shard_bits, spare_doubles, may_round)
 
 
 def choose_lending(found: Excitations, shape: Shape, home: int, lender: Lender) -> Lending | None:
