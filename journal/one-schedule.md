@@ -122,7 +122,7 @@ The estimates chose the bold ones. They were right about the stop every time, so
 So where they refuse to lend, the plan has a grid, and a sweep sends under six vectors, both plans are now finished and priced by their schedules. That takes about 5 s at this size.
 
 Lending is taken if it gains, with four spare vectors, at least half of what it loses with none. **That is a trade:** `ladder` in exactly two vectors goes from 74 to 91 s, where 0.4.1 took 90. One spare vector makes it 76.
-The loss may be 30% on links, and 10% on one machine. The second limit refused 24 and 26 qubits on 8 ranks, where links would have gained 17% and one machine without room lost 19%.
+The loss may be 30% on links. A state that one machine could hold may lose nothing there, which refused 24 and 26 qubits on 8 ranks, where links would have gained 17% and one machine without room lost 19%.
 
 The table also found a fault. After a short last stage, the placement could end the circuit with other global qubits than lent psi's stops were made for. `scramble` then paid for a stop at home, and H still sent 7.7 vectors for 6.
 

@@ -17,16 +17,19 @@ _SUSTAINED = Costs.of_machine(cores=16, bytes_per_s=PLANNED_BYTES_PER_S / 2)
 """The link that a cloud sustains."""
 _ONE_MACHINE = Costs.of_machine(cores=1, bytes_per_s=PLANNED_BYTES_PER_S)
 """About as quick as copying."""
-_MOST_LOSS, _MOST_LOSS_ON_ONE_MACHINE = 1.3, 1.1
+_MOST_LOSS, _MOST_LOSS_ON_ONE_MACHINE = 1.3, 1.0
 """In two vectors. On links, the grid gains about as much."""
+_MOST_AXES_ON_ONE_MACHINE = 36
+"""Two such vectors take 1 TiB."""
 
 
 def lending_pays(lent: Plan, toured: Plan, ranks: int) -> bool:
     """Say whether it gains, on usual machines, at least half of what it loses on the smallest."""
     prices = zip(_prices(lent, ranks), _prices(toured, ranks), strict=True)
     roomy, tight, on_one_machine = (own / other for own, other in prices)
-    is_bearable = tight < _MOST_LOSS and on_one_machine < _MOST_LOSS_ON_ONE_MACHINE
-    return is_bearable and roomy < 1 and roomy * roomy * tight < 1
+    if lent.shape.axes <= _MOST_AXES_ON_ONE_MACHINE and on_one_machine > _MOST_LOSS_ON_ONE_MACHINE:
+        return False
+    return tight < _MOST_LOSS and roomy < 1 and roomy * roomy * tight < 1
 
 
 def _prices(plan: Plan, ranks: int) -> list[float]:
