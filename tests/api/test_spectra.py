@@ -9,6 +9,9 @@ from numpy.testing import assert_allclose
 import qshard
 from qshard import InputError
 from qshard.formats import write_fcidump, write_operator
+from qshard.procedures.response_records import ResponseRecord
+from qshard.storage.containment import RunCopy
+from qshard.storage.directory import RunFolder
 from tests.support import commands
 from tests.support.commands import qshard_json
 from tests.support.evolutions import neel, spin_on
@@ -87,6 +90,20 @@ def test_a_run_goes_on_without_its_files(replans, ground, green, cluster, tmp_pa
     twin = qshard.greens_function(ground, [0, 2], steps=50, cluster=cluster)
     assert_allclose(found.at(Z + 3j), twin.at(Z + 3j), rtol=0, atol=1e-10)
     assert replans or bits(found) == bits(twin)
+
+
+def test_the_plan_that_holds_the_others_is_verified_and_backed_up(green, cluster, tmp_path):
+    shutil.copytree(green.run, run := tmp_path / "r")
+    copy = RunCopy(RunFolder(run))
+    root = ResponseRecord.of(copy.entry).root
+    assert root != copy.spec.plan and root in copy.blob_names
+    for path in run.rglob(f"*{root}*"):
+        path.unlink()
+    assert any(root in each for each in qshard.verify(run, cluster=cluster).problems)
+    with pytest.raises(qshard.QshardError, match="--replan"):
+        qshard.resume(run, steps=50, cluster=cluster)
+    qshard.resume(run, steps=50, replan=True, cluster=cluster)
+    assert not qshard.verify(run, cluster=cluster).problems
 
 
 def test_a_recurrence_that_ends_early_has_its_exact_poles(cluster, tmp_path):

@@ -1,11 +1,16 @@
 """A Green's function keeps its bits when its ranks and its leader die."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 import qshard
 from tests.api.test_spectra import CHAIN, bits
 from tests.cluster.test_own_training import two_machines  # noqa: F401
+from tests.cluster.test_replacing import Spot
+from tests.cluster.test_saved_positions import ForcedSave, lose_with_its_disk, went_on
 from tests.support.clusters import said
+from tests.support.losses import CIRCUIT, HUBBARD, START
 
 
 @pytest.mark.parametrize("save_state", [None, 2])
@@ -42,3 +47,16 @@ def test_a_step_that_unseen_damage_has_changed_is_computed_again(two_machines, a
     hit = qshard.structure_factor(state, [1.0], steps=40, run="hit", **where)
     assert all(each.firings for each in faults) and said(cluster.client.history("hit"), "repaired")
     assert bits(hit) == bits(twin)
+
+
+def test_a_recurrence_goes_on_from_a_position_inside_its_step(standing, arm):
+    spot = Spot(standing)
+    where = {"ranks": 2, "min_ranks": 2, "threads": 1, "cluster": spot.cluster.path}
+    given = {"hamiltonian": HUBBARD, "orbitals": [0, 1], "steps": 30, **where}
+    twin = qshard.greens_function((CIRCUIT, START), run="twin", **given)
+    save = ForcedSave(arm, step=8)
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(qshard.greens_function, (CIRCUIT, START), run="a", **given)
+        lose_with_its_disk(spot.cluster, save.make().where["node"])
+        assert bits(running.result()) == bits(twin)
+    assert went_on(spot.client) == [True] and not spot.client.verify("a").problems

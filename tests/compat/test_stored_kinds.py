@@ -52,7 +52,7 @@ SINCE_THE_LAST_RELEASE = """
     EvolutionForm EvolutionRecord EvolutionSettings Plan.evolution PlannedEvolution
     Problem.evolution Problem.observables Reached
     Image ImageRoute ChainLink Plan.response PlannedResponse Problem.response ResponsePart
-    ResponseRecord ResponseSettings Origin Plan.origin Problem.origin
+    ResponseRecord ResponseSettings RunEntry.other_plans Origin Plan.origin Problem.origin
     EigenSearch.weights PastMoves SearchRound SearchProgress.round Start.kept
     Audit.doubt Audit.is_owed Audit.snapshot Audit.step Manifest.keeps_start OptimizerState.start
     RunEntry.audit SavedPosition.earlier_seconds SearchRecord.is_provisional

@@ -19,7 +19,7 @@ from qshard.procedures.procedure import (
     Read,
 )
 from qshard.procedures.repetition import repeated
-from qshard.procedures.response_records import ResponseRecord, ResponseSettings
+from qshard.procedures.response_records import ResponseRecord, ResponseSettings, end_name
 from qshard.rank.loss_terms import TargetState
 from qshard.rank.requests import Operate, Outcome
 from qshard.rank.response_legs import (
@@ -34,6 +34,7 @@ from qshard.rank.response_legs import (
 )
 from qshard.storage.advance import Advance
 from qshard.storage.history import StoredAnswer, StoredEvent
+from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
@@ -171,13 +172,17 @@ class Response(Procedure):
 
     def _change_plan(self, part: int) -> Actions:
         def read(run: RunView, root: str = self._record.root) -> bytes:
-            first = run.blob(root)
+            try:
+                first = run.blob(root)
+            except DamagedError as error:
+                raise DamagedError(f"{error}. qshard resume --replan makes new plans") from error
             return codec.decode(first, _RootPlan).response.others[part - 1] if part else first
 
         plan: bytes = yield Read(read)
         kept = {name: each for name, each in self.entry.vectors.items() if self._is_needed(name)}
         commit = self._commit(kept, plan=codec.content_hash(plan), part=part)
-        yield Commit(replace(commit.advance, plan=plan))
+        needed = self._record.root, *(own for own, _ in self._record.proofs.values())
+        yield Commit(replace(commit.advance, plan=plan, other_plans=needed))
 
     def _is_needed(self, name: str) -> bool:
         """Tell whether a vector is other than an image of a part that has reached the goal."""
@@ -262,7 +267,7 @@ class Response(Procedure):
 
     def _repeat(self, number: int, length: int) -> Generator[ProcedureAction, Any, ChainLink]:
         if link := self._record.saved.get(number):
-            files = {name: self.entry.vectors[_end(number, name)].state for name in (PSI, _LAM)}
+            files = {name: self.entry.vectors[end_name(number, name)].state for name in (PSI, _LAM)}
             yield self._ask_about(link, files)
         else:
             yield from self._fetch_image(number)
@@ -280,7 +285,7 @@ class Response(Procedure):
 
     def _save(self, number: int, link: ChainLink) -> Actions:
         answer: JointAnswer = yield self._ask_about(link)._replace(saves=(PSI, _LAM))
-        ends = {_end(number, name): self._saved(each) for name, each in answer.vectors.items()}
+        ends = {end_name(number, name): self._saved(each) for name, each in answer.vectors.items()}
         kept = {name: each for name, each in self.entry.vectors.items() if self._is_needed(name)}
         yield self._commit(kept | ends, saved=self._record.saved | {number: link})
 
@@ -320,7 +325,3 @@ class Response(Procedure):
 
 def _image(number: int) -> str:
     return f"image {number}"
-
-
-def _end(number: int, vector: str) -> str:
-    return f"{vector} {number}"

@@ -4,12 +4,13 @@ from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
 from qshard.rank.loss_terms import TargetState
 from qshard.rank.response_legs import ChainLink, Image
-from qshard.storage.manifest import RunEntry
+from qshard.storage.manifest import PSI, RunEntry
 
 _HEAD = 3
 
@@ -93,9 +94,9 @@ class ResponseRecord(Struct, frozen=True):
     def of(cls, entry: RunEntry) -> "ResponseRecord":
         plan = entry.spec.plan
         old = codec.decode(entry.data, cls) if entry.data else cls(plan, plan)
-        return (
-            old if old.plan == plan else cls(plan, plan, 0, {}, old.images, old.latest, old.saved)
-        )
+        saved = {k: link for k, link in old.saved.items() if end_name(k, PSI) in entry.vectors}
+        same = old if old.plan == plan else cls(plan, plan, images=old.images, latest=old.latest)
+        return replace(same, saved=saved)  # A new plan takes the vectors away.
 
     def is_zero(self, number: int) -> bool:
         return number in self.images and not self.images[number].norm
@@ -103,3 +104,8 @@ class ResponseRecord(Struct, frozen=True):
     def has_reached(self, number: int, applications: int) -> bool:
         link = self.latest.get(number)
         return self.is_zero(number) or bool(link and (link.is_last or link.length >= applications))
+
+
+def end_name(number: int, vector: str) -> str:
+    """Name one of the two vectors that a start's recurrence has saved."""
+    return f"{vector} {number}"

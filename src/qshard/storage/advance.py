@@ -22,6 +22,7 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
     """All that the run keeps. The files of any other are removed."""
     plan: bytes = b""
     """The plan to go on with."""
+    other_plans: tuple[str, ...] | None = None
     obsolete_plan: str = ""
     """The hash of a plan that no entry needs any more."""
     events: tuple[StoredEvent, ...] = ()
@@ -30,7 +31,7 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
 
     def fields_for(self, entry: RunEntry) -> dict[str, object]:
         """List the fields of `entry` that change, with their new values."""
-        names = "position", "data", "manifest", "growth", "audit"
+        names = "position", "data", "manifest", "growth", "audit", "other_plans"
         given = {name: getattr(self, name) for name in names}
         fields = {name: value for name, value in given.items() if value is not None}
         fields["saved_position"] = None

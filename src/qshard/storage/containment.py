@@ -26,7 +26,8 @@ class RunCopy(RunView):
         """The hashes of the problem, the plans and the snapshots that it needs."""
         previous_plan = self.entry.growth.previous_plan if self.entry.growth else ""
         audit = self.entry.audit
-        names = self.spec.problem, self.spec.plan, previous_plan, audit.snapshot, *audit.deferred
+        plans = *self.entry.plans, previous_plan
+        names = self.spec.problem, *plans, audit.snapshot, *audit.deferred
         return [*filter(None, names)]
 
     def has_blob(self, content_hash: str) -> bool:

@@ -172,6 +172,8 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     audit: Audit = field(name="audit", default=Audit())
     answers: Series[StoredAnswer] = field(name="answers", default_factory=Series)
     """One for each step of an evolution, or if a client owns the optimizer."""
+    other_plans: tuple[str, ...] = field(name="other_plans", default=())
+    """The hashes of further plans that the run may come back to."""
 
     def __post_init__(self) -> None:
         """Work out the position of a run of formats 1 to 4, which do not store it."""
@@ -180,6 +182,11 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
             if self.saved and self.spec.kind == "simulate":
                 position = self.saved.passes_done or CIRCUIT_END
             force_setattr(self, "position", position)
+
+    @property
+    def plans(self) -> tuple[str, ...]:
+        """The hashes of the plans that it needs, first the present one."""
+        return (*dict.fromkeys((self.spec.plan, *self.other_plans)),)
 
     @property
     def vectors(self) -> dict[str, SavedState]:

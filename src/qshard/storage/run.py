@@ -286,7 +286,8 @@ class Run(RunView):
         )
         anew = Advance(position=0, vectors={}, audit=Audit())
         fields = anew.fields_for(self.entry) if restart else {}
-        self._write("replan", activity, [StoredEvent("replan", message)], (), spec=spec, **fields)
+        fields |= {"spec": spec, "other_plans": ()}
+        self._write("replan", activity, [StoredEvent("replan", message)], (), **fields)
 
     def pass_audit(self, is_interim: bool, events: Sequence[StoredEvent] = ()) -> None:
         """Record that other machines have reproduced the last commit."""

@@ -221,7 +221,7 @@ class RunView:
             *map(str, self.gaps),
             *(fault for each in self._bad_copies().items() if (fault := self._as_damage(*each))),
         ]
-        for content_hash in (self.spec.problem, self.spec.plan):
+        for content_hash in self.spec.problem, *self.entry.plans:
             try:
                 self.blob(content_hash)
             except DamagedError as error:
@@ -243,7 +243,7 @@ class RunView:
             for name, series in self.series.items()
             for page in range(series.pages)
         )
-        items = self.spec.problem, self.spec.plan, *pages
+        items = self.spec.problem, *self.entry.plans, *pages
         return {item: fault for item in items if (fault := self.log.damaged_copy(item))}
 
     def _rows(self, name: str, series: Series[Row], kind: Any, after: int) -> list[Row]:
