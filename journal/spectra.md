@@ -36,3 +36,7 @@ Holding each recurrence's last vector in place of its image would make all eleme
 | Case | qshard | Lanczos on PySCF's H psi | Difference |
 | --- | --- | --- | --- |
 | 12 hydrogen atoms, one orbital, 50 steps | 8.9 s, 4.2 s | 64 s, 78 s | 5e-14 |
+
+No figure was taken on 32 cores. Free electrons on 30 qubits and three ranks (`--no-peer`) met their closed form to 3e-16.
+
+**Two faults showed only when runs were moved or planned again.** An entry named just its present plan, so a backup lacked the one that holds the others. And `--replan` drops a run's vectors, which its record still listed.
