@@ -58,6 +58,7 @@ Megabytes of a committed step on 8 namespaces, counted at their interfaces, one 
 | `lucj-28`, trained | 1,549 | 1,078 | 1.44 | 1.4 | 6.3, 6.0 |
 | `ladder-24` | 2,293 | 1,751 | 1.31 | 1.25 | 7.6, 7.4 |
 | `su2-linear-24` | 1,686 | 1,222 | 1.38 | 1.25 | 9.0, 9.1 |
+| `scramble-24` | 9,637 | 7,152 | 1.35 | 1.25 | 26.2, 28.9 |
 
 The interfaces counted 0.2 to 0.8% more than the steps' own `wire_bytes`. The times are single steps at a load of about 100 on 32 cores, and settle nothing about a few percent.
 

@@ -100,6 +100,8 @@ So links in step are now one more size for the trial of links, tried where ranks
 ## The probe's rounds with three peers
 
 `cluster probe` times up to four groupings of four machines, as remaps of two bits would have them. Each runs twice with a survey between, since steps give slow pairs more flows.
+On 8 namespaces at 50 Mbit/s it found 47.5 Mbit/s and a slowdown of 1.0. With each flow of a tenth of the pairs capped at 2 Mbit/s, it first found 12.9 and again 1.0: the all-to-all itself had waited for pairs that steps would have helped.
+Now that round is timed again if a survey finds slow pairs, which gave 44.2 and 1.6. Each is one run, on overloaded cores, and no forecast was compared with steps.
 The forecast slows a remap with three peers by the measured ratio, and one with 15 or with all not at all. The line between them is a guess.
 A job's own probe of a few seconds leaves these rounds out, so they never steer a placement.
 

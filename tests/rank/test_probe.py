@@ -16,6 +16,7 @@ from qshard.rank import probe
 from qshard.rank.program import Program
 from qshard.rank.requests import Probe
 from qshard.rank.state import LocalState
+from tests.exchange.test_survey import find_slow
 from tests.support.clusters import small_problem
 from tests.support.meshes import run_on_mesh
 from tests.support.ranks import outcome_of
@@ -91,3 +92,19 @@ def test_a_clusters_probe_times_rounds_among_four_machines(machines, peers, monk
     assert found[0][0] == peers
     assert all((row.few_peers_s > 0) == bool(peers) for _, row in found)
     assert (found[0][1].few_peers_bytes > 0) == bool(peers)
+
+
+@pytest.mark.parametrize(("slow_pair", "round_s"), [((), 3.0), ((2, 1), 2.0)])
+def test_a_clusters_probe_gives_slow_pairs_the_flows_of_a_step(slow_pair, round_s, monkeypatch):
+    def timed(state, call, seconds, batch=1):
+        call()
+        has_more = any(state.mesh.all_gather(bytes(state.mesh.exchanger.survey.slow_peers)))
+        spent_s = 1e-4 if batch > 1 else 2.0 if has_more else 3.0
+        return probe._Timing(spent_s, spent_s, 0.1, 1e8)
+
+    monkeypatch.setattr(probe, "_repeat", timed)
+    monkeypatch.setattr(probe, "_core_speed", lambda *_: 1.0)
+    find_slow(monkeypatch, lambda *pair: pair == slow_pair)
+    plan = make_plan(small_problem(12)[0], 4)
+    (answer,) = outcome_of(plan, 4, Probe(codec.encode(plan), 0.01), transport="tcp").answers
+    assert [RankProbe(*row).round_s for row in answer.values] == [round_s] * 4

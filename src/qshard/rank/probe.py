@@ -81,7 +81,7 @@ def probe(state: LocalState, request: Probe) -> Floats:
     if mesh.exchanger.tcp:
         major, minor, *_ = ssl.OPENSSL_VERSION_INFO
         row = row._replace(openssl_major=major, openssl_minor=minor)
-        row = _with_network(row, state, request.seconds, times_few_peers=bool(request.plan))
+        row = _with_network(row, state, request.seconds, is_thorough=bool(request.plan))
     return _gathered(mesh, row)
 
 
@@ -219,13 +219,15 @@ def _in_pieces(start: Callable[[], Callable[[], None]], pieces: int) -> None:
 
 
 def _with_network(
-    row: RankProbe, state: LocalState, seconds: float, *, times_few_peers: bool
+    row: RankProbe, state: LocalState, seconds: float, *, is_thorough: bool
 ) -> RankProbe:
     mesh, rounds = state.mesh, _AllToAll(state, math.ceil(_PEERS_PER_SECOND * max(1, seconds)))
     assert mesh.links
     mesh.limit_in_flight(None)  # The limit would hide the losses that call for it.
     rounds.run(0)  # It opens the links.
     large, doubles = _long_round(state, rounds.run, _FIRST_DOUBLES, _LARGE * seconds)
+    if is_thorough and _finds_slow_pairs(state):  # Steps will give those more flows.
+        large = _repeat(state, partial(rounds.run, doubles), 0)
     run_small = partial(rounds.run, is_small=True)
     small, few_doubles = _long_round(state, run_small, doubles / _GROWTH**3, _SMALL * seconds)
     empty = _repeat(state, partial(rounds.run, 0), _EMPTY * seconds, _ROUND_TRIPS)
@@ -240,7 +242,7 @@ def _with_network(
         mesh.limit_in_flight(limit_bytes)  # Steps will have this limit, and lose no packets.
         large = _repeat(state, partial(rounds.run, doubles), 0)
         row = _with_rounds(row, large, _repeat(state, partial(run_small, few_doubles), 0))
-    if times_few_peers:
+    if is_thorough:
         row = _with_few_peers(row, state, rounds, _FEW_PEERS * doubles)
     threads = [RankProbe(*found).threads for found in _gathered(mesh, row).tolist()]
     if min(threads) < (most := max(threads)):
@@ -251,6 +253,14 @@ def _with_network(
     return row
 
 
+def _finds_slow_pairs(state: LocalState) -> bool:
+    """Take a survey of the links, and tell whether any rank has a slow peer."""
+    exchanger = state.mesh.exchanger
+    assert exchanger.tcp
+    exchanger.take_survey(state.team, exchanger.tcp)
+    return any(state.mesh.all_gather(bytes(len(exchanger.survey.slow_peers))))
+
+
 def _with_few_peers(
     row: RankProbe, state: LocalState, rounds: _AllToAll, doubles: float
 ) -> RankProbe:
@@ -258,8 +268,7 @@ def _with_few_peers(
 
     Each grouping runs twice, since a step gives more flows to the pairs that it has found slow.
     """
-    mesh, exchanger = state.mesh, state.mesh.exchanger
-    assert exchanger.tcp
+    mesh = state.mesh
     within = (max(Counter(mesh.machines).values()) - 1).bit_length()
     bits = (mesh.ranks - 1).bit_length()
     if bits - within <= 2:
@@ -269,7 +278,7 @@ def _with_few_peers(
     for low in lows:
         run = partial(rounds.run_with_few, low, doubles / len(lows) / 2)
         _repeat(state, run, 0)
-        exchanger.take_survey(state.team, exchanger.tcp)
+        _finds_slow_pairs(state)
         timings.append(_repeat(state, run, 0))
     total = _Timing(*map(sum, zip(*timings, strict=True)))
     return row._replace(few_peers_bytes=total.tcp_bytes, few_peers_s=total.seconds)
