@@ -62,6 +62,13 @@ Megabytes that TCP carried in the third of three evaluations at nearby angles, o
 | `ladder-22` | Yes | 322 | 247 | 253 |
 | | No | 428 | 344 | 349 |
 
+Committed steps on 4 namespaces of 100 Mbit/s, three runs of one timed step each, in turn. They shared four cores with tests, on a machine that was three times overloaded, so the link's time is the firmer figure.
+
+| Workload | Keeping nothing: link, median step, worst | Keeping all | Processor seconds of a machine |
+| --- | --- | --- | --- |
+| `uccsd-28`, trained | 12.2, 16.4, 19.4 | 10.2, 14.5, 16.1 | 3.17, 3.21 |
+| `ladder-22` | 6.5, 7.7, 8.7 | 5.0, 7.2, 7.6 | 1.49, 1.62 |
+
 On a machine that was twice overloaded, where a plain trip took about 2 ns a double, keeping took 2.1, reducing 2.3 and restoring 4.1. With a row's columns in random order they took 7.1, 2.2 and 8.2.
 Restoring first took 5.4 and 14: the compiler made no vectors of a loop that gathers from one array and writes another. It now gathers 512 values first.
 
