@@ -35,6 +35,7 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.questions import Questions
 from qshard.api.run_states import StateSource, state_of
+from qshard.api.sameness import molecular_hamiltonian
 from qshard.api.sector import SectorAnalysis, sector_from, sector_operators
 from qshard.api.spin_order import DoubtfulOrderError, order_of_states
 from qshard.arrays import Complexes, Floats
@@ -44,7 +45,6 @@ from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import EXCITATIONS
 from qshard.model.numbers import listed, whole_numbers
-from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.numerics.gf2 import Basis
 from qshard.rank.queries import DensityMatrices, Expectations, Matrices, Query, Values
@@ -164,7 +164,7 @@ def analyze(
         kept_qubits += chosen_qubits(kept_orbitals, modes, "orbitals") if kept_orbitals else []
         of_orbitals = bool(correlations and has_orbitals)
         is_asked = notes.restricted or restricted or of_orbitals or density_matrices
-        is_shared = bool(fermionic and is_asked and shares_orbitals(operator, notes, restricted))
+        is_shared = bool(fermionic and is_asked and shares_orbitals(subject, notes, restricted))
         notes = replace(notes, restricted=is_shared and bool(notes.restricted or restricted))
         if of_orbitals and not is_shared:
             raise InputError(
@@ -298,7 +298,7 @@ def _leaves_its_irrep(problem: Problem, options: Options) -> bool:
     return bool(leaving > _MOST_LEAVING * len(flips))
 
 
-def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes, stated: bool | None) -> bool:
+def shares_orbitals(problem: Problem, notes: ChemistryNotes, stated: bool | None) -> bool:
     """Whether both spins have the same orbitals. A field may still act differently on them."""
     if stated not in (None, False, True):
         raise InputError(f"restricted is True, False or None, not {stated!r:.60}")
@@ -306,7 +306,7 @@ def shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes, stated: bo
         raise InputError("this Hamiltonian mixes the spins, so its spinors are not restricted")
     if notes.spinors or stated is not None:
         return bool(stated)
-    if operator is None or (notes.restricted and notes.electrons):
+    if (notes.restricted and notes.electrons) or not (operator := molecular_hamiltonian(problem)):
         return True
     from qshard.compiler.repulsion import is_spin_free, is_unrestricted_molecule  # They need Numba.
 

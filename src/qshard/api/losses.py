@@ -13,10 +13,9 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.api.connection import Connection
 from qshard.api.inputs import OperatorLike
-from qshard.api.named_states import StateLike, check_alike, load_states
-from qshard.api.notes import ChemistryNotes, Penalties
-from qshard.api.orbitals import orbitals_of, with_orbitals
+from qshard.api.named_states import StateLike, acting_on, check_alike, load_states
 from qshard.api.run_states import StateSource
+from qshard.api.sameness import same_orbitals, suits_state
 from qshard.api.spin_order import order_of_state
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
@@ -92,7 +91,9 @@ def with_loss(
         return problem, UNSET
     reading = replace(options, storage=None, layout=None)
     sources = load_states(connection, reading, *(state for _, state in loss.fidelities))
-    for pair in combinations([problem, *(source.problem for source in sources)], 2):
+    for source in sources:
+        check_alike(problem, source.problem, same_orbitals if start else suits_state)
+    for pair in combinations([source.problem for source in sources], 2):
         check_alike(*pair)
     others: dict[bytes, Circuit] = {}
     own, targets = codec.encode(problem.circuit), []
@@ -129,13 +130,10 @@ def started_from(
 def with_origin(problem: Problem, start: StateSource | None) -> Problem:
     """Check a problem against its start, and note one that is stored."""
     if start:
-        check_alike(start.problem, problem)
+        problem = acting_on(problem, start.problem)
     if not (start and (stored := start.stored)):
         return problem
     origin = Origin(span_of_stored(start), stored.state.phase, stored.state.digest)
-    if problem.hamiltonian is None and start.problem.notes:  # Only the start says what qubits mean.
-        notes = replace(ChemistryNotes.of(start.problem), penalties=Penalties())
-        problem = with_orbitals(replace(problem, notes=notes.stored()), orbitals_of(start.problem))
     return replace(problem, origin=origin)
 
 

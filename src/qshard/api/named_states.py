@@ -1,5 +1,6 @@
 """The states that a user names in a call, and whether they can be compared."""
 
+from collections.abc import Callable
 from os import PathLike
 from typing import TypeAlias
 
@@ -17,7 +18,7 @@ from qshard.api.inputs import (
 )
 from qshard.api.notes import ChemistryNotes
 from qshard.api.run_states import RunState, StateSource, snapshots_of, state_of
-from qshard.api.sameness import hamiltonian_of, same_orbitals
+from qshard.api.sameness import hamiltonian_of, inheriting_orbitals, same_orbitals, suits_state
 from qshard.api.spin_order import known_order, molecular_terms, order_of_state, order_of_states
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.cluster.protocol.calls import RunRef
@@ -68,19 +69,26 @@ def problem_on(
         order = order_of_states([source], spin_order, operators=contents)
     given = given if isinstance(given, SpinLattice) else contents[0]
     problem = load_problem(circuit, given, order, checks_fit=False)
-    if hamiltonian is not None:
-        check_alike(source.problem, problem)
+    problem = acting_on(problem, source.problem)
     notes, electrons = ChemistryNotes.of(problem), ChemistryNotes.of(source.problem).electrons
     if notes.electrons or order:  # The state need not have the molecule's own electrons.
         notes = replace(
             notes, electrons=electrons or notes.electrons, spin_order=order or "interleaved"
         )
-        problem = replace(problem, notes=notes.stored())
+        problem = replace(problem, notes=problem.notes | notes.stored())
     measured = tuple(load_operator(each, order or "interleaved") for each in contents[1:])
     return replace(problem, observables=measured)
 
 
-def check_alike(bra: Problem, ket: Problem) -> None:
+def acting_on(problem: Problem, state: Problem) -> Problem:
+    """Check a problem against the state that it starts from, and give it that state's orbitals."""
+    check_alike(problem, state, suits_state)
+    return inheriting_orbitals(problem, state)
+
+
+def check_alike(
+    bra: Problem, ket: Problem, share_orbitals: Callable[[Problem, Problem], bool] = same_orbitals
+) -> None:
     """Refuse two states whose qubits are known to mean different things."""
     if bra.circuit.qubits != ket.circuit.qubits:
         raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
@@ -90,7 +98,7 @@ def check_alike(bra: Problem, ket: Problem) -> None:
             f"one state has {left} spins and the other {right} ones, so their "
             "qubits are different spin orbitals. Compare their ci_matrix instead"
         )
-    if not same_orbitals(bra, ket):
+    if not share_orbitals(bra, ket):
         advice = (
             "Solve both from one mean field or FCIDUMP, or together with --states. For their "
             "bare amplitudes, compare their ci_matrix"

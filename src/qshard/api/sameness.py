@@ -3,6 +3,7 @@
 A run is reused only if all that can be read from it holds for the given problem too.
 """
 
+import base64
 import math
 import os
 import shlex
@@ -10,16 +11,23 @@ from collections.abc import Iterable
 from typing import TypeVar, cast
 
 import numpy as np
+from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
-from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, noted_orbitals, orbitals_of
+from qshard.api.orbitals import ALL_ORBITALS, OWN_TERMS, noted_orbitals, orbitals_of, with_orbitals
 from qshard.api.stored_orbitals import in_stored_orbitals
 from qshard.arrays import Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, qubit_map
 from qshard.chemistry.equivalent_orbitals import in_equivalent_orbitals
-from qshard.chemistry.hamiltonian_parts import bare_hamiltonian, mean_field_of, suit_one_basis
+from qshard.chemistry.hamiltonian_parts import (
+    bare_hamiltonian,
+    mean_field_of,
+    repulsion_of,
+    suit_one_basis,
+)
 from qshard.chemistry.molecule import LARGEST_ROUNDING
 from qshard.chemistry.surroundings import AllOrbitals
 from qshard.errors import InputError
@@ -38,7 +46,17 @@ _DROPPED = 1e-8
 """Bounds the one-electron integrals that are dropped as a point group's noise."""
 _SAME_PLACE = 1e-12
 _SECTOR = "orbitals", "electrons", "spin_order", "restricted", "spinors", "spin_sites", "on_sites"
+_MARKS = "orbital_marks"
 _System = TypeVar("_System")
+
+
+class _Marks(Struct, frozen=True, eq=False):
+    """What tells a state's orbitals from others, besides their coefficients."""
+
+    checksum: int | None = field(name="checksum")
+    """Of optimised ones."""
+    hamiltonian: PauliSum | None = field(name="hamiltonian")
+    """The molecule's. A note leaves out one that is its problem's own."""
 
 
 def in_orbitals_of(stored: Problem | None, system: _System) -> _System:
@@ -135,10 +153,10 @@ def relaxation_differences(stored: Problem, found: AllOrbitals | None) -> list[s
 
 def same_orbitals(bra: Problem, ket: Problem) -> bool:
     """Tell whether two results' qubits stand for the same orbitals, or nothing says otherwise."""
-    first, second = map(hamiltonian_of, (bra, ket))
-    if not (first and second):
+    left, right = map(_marks_of, (bra, ket))
+    if not ((first := left.hamiltonian) and (second := right.hamiltonian)):
         return True
-    if len({problem.orbitals and problem.orbitals.checksum for problem in (bra, ket)}) > 1:
+    if left.checksum != right.checksum:
         return False
     one, other = map(orbitals_of, (bra, ket))
     if one and other:
@@ -148,6 +166,46 @@ def same_orbitals(bra: Problem, ket: Problem) -> bool:
     if not all(each.electrons and not each.on_sites for each in notes):
         return True
     return suit_one_basis(first, second, max(bra.circuit.qubits, ket.circuit.qubits))
+
+
+def inheriting_orbitals(problem: Problem, start: Problem) -> Problem:
+    """Give a problem that acts on the state of `start` what that knows of its qubits."""
+    known, notes = ChemistryNotes.of(start), ChemistryNotes.of(problem)
+    if not (known.electrons or known.spin_sites):
+        return problem
+    if not (notes.electrons or notes.spin_sites):
+        notes = replace(notes, **{name: getattr(known, name) for name in _SECTOR})
+    marks = _marks_of(start)
+    if codec.encode(marks.hamiltonian) == codec.encode(hamiltonian_of(problem)):
+        marks = replace(marks, hamiltonian=None)
+    added = notes.stored() | {_MARKS: base64.b64encode(codec.encode(marks)).decode()}
+    return with_orbitals(replace(problem, notes=problem.notes | added), orbitals_of(start))
+
+
+def suits_state(problem: Problem, state: Problem) -> bool:
+    """Tell whether a problem's Hamiltonian may be in a state's orbitals.
+
+    Optimised ones are known by a checksum, which no operator has, so its repulsion must show them.
+    """
+    marks, given = _marks_of(state), molecular_hamiltonian(problem)
+    if marks.checksum is None or not (marks.hamiltonian and given):
+        return same_orbitals(state, problem)
+    is_field = not len(repulsion_of(given).x)
+    return is_field or suit_one_basis(marks.hamiltonian, given, state.circuit.qubits)
+
+
+def molecular_hamiltonian(problem: Problem) -> PauliSum | None:
+    """Return the Hamiltonian that shows a problem's orbitals, which may be that of its start."""
+    return _marks_of(problem).hamiltonian
+
+
+def _marks_of(problem: Problem) -> _Marks:
+    """A Hamiltonian without terms says nothing of orbitals."""
+    own = hamiltonian_of(problem)
+    marks = _Marks(problem.orbitals.checksum if problem.orbitals else None, None)
+    if _MARKS in problem.notes:
+        marks = codec.decode(base64.b64decode(problem.notes[_MARKS]), _Marks)
+    return replace(marks, hamiltonian=marks.hamiltonian or (own if own and len(own.x) else None))
 
 
 def hamiltonian_of(problem: Problem) -> PauliSum | None:

@@ -16,7 +16,6 @@ from qshard.api.notes import ChemistryNotes
 from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.overlap import across_orbitals, paired
 from qshard.api.run_states import finer_shape
-from qshard.api.sameness import hamiltonian_of
 from qshard.api.spin_order import molecular_terms, order_of_states
 from qshard.arrays import Numbers
 from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder
@@ -108,7 +107,7 @@ def transition(
         found = Transition(complex(overlap), elements, moment if dipole else None)
         if not density_matrices:
             return found
-        by_spin = not shares_orbitals(hamiltonian_of(known), notes, restricted)
+        by_spin = not shares_orbitals(known, notes, restricted)
         matrices = answer(replace(both, density_matrices=order), DensityMatrices(by_spin))
         assert isinstance(matrices, Matrices)
         return replace(found, one_rdm=matrices.one, two_rdm=matrices.two, orbital_basis=basis)
