@@ -4,6 +4,8 @@ Each problem runs with the real budget, and with one so large that ordinary roun
 wrong bound. No check for damage may object to either.
 """
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -15,11 +17,15 @@ from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.placement.placement import place
 from qshard.rank import worker
+from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Evaluate, Prepare
+from qshard.sweeps.rounding import RoundedSweep
 from tests.support import random_problems as random
 from tests.support.grids import PLANS, as_if_large, case, coarsen, rounded
+from tests.support.meshes import run_on_mesh
 from tests.support.ranks import run_ranks
 
 QUBITS = 11
@@ -109,6 +115,26 @@ def test_every_kind_of_plan_is_within_a_coarse_bound(kind, monkeypatch):
     coarsen(monkeypatch)
     of_amplitudes, of_numbers, bound = errors_of(problem, plan, params, monkeypatch)
     assert of_amplitudes <= bound and 1e-12 < of_numbers <= bound
+
+
+@pytest.mark.parametrize("kind", ["visits", "even", "doubled"])
+def test_a_tour_only_rounds_psi_back_to_where_it_was(kind, monkeypatch):
+    """The bound counts nothing for that. A coarse step is far above the turns' rounding."""
+    (_, params, _, plan), moves = case(kind), []
+    coarsen(monkeypatch)
+
+    def measured(sweep, work, part, run=RoundedSweep._round):
+        before = work.psi.copy()
+        run(sweep, work, part)
+        if sweep._kind == "operator" and 0 in sweep._rounding.vectors:
+            moves.append(np.linalg.norm(work.psi - before))
+
+    def serve(mesh):
+        worker.Worker(Program(plan, place(plan, 1)), mesh, 1, Path()).handle(Evaluate(params, True))
+        return moves
+
+    monkeypatch.setattr(RoundedSweep, "_round", measured)
+    assert 0 < max(run_on_mesh(serve, [1])[0]) < 1e-14
 
 
 def test_equal_amplitudes_come_near_the_bound(monkeypatch):

@@ -1,0 +1,74 @@
+# Rounding to a grid
+
+**Problem.** On links that clouds sustain, most of a large step is spent sending doubles. Their low bits are worth nothing: the promise is 1e-10 of a vector of length 1, and an amplitude of 2⁻¹⁹ is stored to 2⁻⁷².
+Lossless coding had already taken what it could, 5 bits of 64 ([narrowing.md](narrowing.md)). A lossy exchange would make results depend on the placement.
+
+So the plan rounds, alike on any ranks, and [the packer](packing.md) only leaves out the zeros that this makes. [The method and its proof](../docs/internals/rounding.md) are in the manual.
+
+## Bytes
+
+These are the bytes that TCP carries in a step on 8 ranks, without a grid over with one (`python -m journal.grid.measure 8 FOLDER`). Neither side keeps states. Trained circuits had 20 steps of L-BFGS, or LUCJ 40.
+
+| Workload | Whole step | Forward | H psi | Adjoint | Forecast for a dense state | Largest change of a result | Bound |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `uccsd-28`, trained | 1.55 | 1.42 | 1.45 | 1.73 | 1.31 | 1.3e-14 | 1.8e-11 |
+| `uccsd-mp2-28`, trained (1) | 1.59 | 1.45 | 1.26 | 1.71 | 1.25 | 3.7e-15 | 2.3e-11 |
+| `lucj-28`, trained | 1.45 | 1.28 | 1.42 | 1.57 | 1.25 | 3.7e-14 | 2.0e-11 |
+| `lucj-28`, random | 1.35 | 1.28 | 1.26 | 1.50 | 1.25 | 2.7e-15 | 2.2e-11 |
+| `ladder-24` | 1.314 | 1.22 | 1.28 | 1.39 | 1.316 | 1.1e-15 | 1.8e-11 |
+| `su2-linear-24` | 1.337 | 1.23 | 1.30 | 1.43 | 1.337 | 1.8e-15 | 1.8e-11 |
+| `scramble-24` | 1.278 | 1.16 | 1.24 | 1.35 | 1.280 | 1.0e-15 | 1.8e-11 |
+
+(1) Before borrowed panels' results were rounded.
+
+The forward psi gains least, since H multiplies its errors: it needs about 7 bits more than the adjoint's vectors.
+
+STEPS
+
+## Decisions
+
+**Where the rounding lives.** A new kind of pass would have renumbered the passes that stops, late terms and mirrored sweeps refer to. A rounding in the exchange would have followed the placement.
+So a phase lists the passes that *end* with one, and the list is made last, from the finished plan. Slices, excursions, handovers and saved stages then needed no change.
+The one exception was a direct pass in the background, whose last round ends after its call returns.
+
+**Direct passes round only their copies.** Rounding both halves in place adds a full error for each of 156 passes. But a rotation multiplies its partner by a sine, and keeps its own value exact.
+So the errors add up to the sum of the sines, and nothing is written back. The trained `uccsd-mp2`, whose angles are small, then gains as much in its sweeps as `uccsd` does.
+
+**H's tour is free.** psi is on the grid when the tour begins, so rounding it again moves it no further than the turns did. Counting those roundings would have cost half a bit or more of the forward psi.
+
+**lam is centred on this step's energy.** The last step's would do as well, but it would be one more number to store and to hand over, and `evaluate` has none. Measuring and subtracting take two trips, under 1% of a step.
+The same exact sum gives ℓ, so the adjoint's steps follow the state, and need no guess.
+
+**The checks' tolerances shrink.** Booking every change exactly fails for a direct pass, whose error is added inside the rotation. Wider tolerances would have let damage of 1e-10 hide.
+So the steps are capped until the grid moves a check by under 2.5e-11, and the tolerance is 7.5e-11. Only checksums, lam's sum and its square are booked.
+
+**The machines play no part in the choice.** "Round on several machines only" was the first plan. Two runs with the same inputs and `--ranks` would then have differed in their last bits, against promise 8.
+One rank, which is the default on one machine and the quickest there, never rounds. Several ranks on one machine pay the processor time below for nothing, unless they are given `--rounding none`.
+
+**A variance is measured without the grid.** Its error would be 2σ times lam's, which passes 1e-10 from σ = 5 on. PennyLane's device does not round by itself either: its chain rule adds up one derivative for each gate, and so their bounds.
+
+## Wrong guesses
+
+| Guess | What happened |
+| --- | --- |
+| A combined angle's weights can simply be added up | LUCJ's commuted Z rotations enter the axes of all earlier gates. S was 594 at 28 qubits and 834 at 38, and the forward psi gained nothing. But those terms telescope, and H's share of the error only meets the true derivative. That gave the two slopes S and T |
+| Zeros may as well be positive | `uccsd-28` then sent 107 MB of panels for 85. A stop leaves its zeros with just the signs that gathering a panel takes away, and a negative zero travels. Now a zero keeps its sign. With the panels' results rounded too, H psi went from 1.30 to 1.45, and the step from 1.48 to 1.55 |
+| Any symmetry shows the noise in a forbidden derivative | One that permutes amplitudes does not, since equal values round alike. The test needed a continuous one |
+| The first tests of damage found a gap | They had scaled the damage by what was left of lam after a drop pass, and not by its length |
+
+## Processor time
+
+A rounding is one trip that reads and writes. In memory it took 1.4 ns a double on a loaded machine, and 0.8 with a prefetch, where NumPy's `v *= 1` took 0.8 to 1.1. In the cache it takes 0.5, or 0.85 with the checksum.
+Before the prefetch, and before direct passes rounded while they pack, all of it was 4 to 7% of a step's processor time on 4 ranks. Over TCP the bytes that are not sent repay most of that: whole steps took 0 to 4% more.
+
+ONEMACHINE
+
+Only rounding inside each kernel's last store would remove the trip. That means a second variant of about ten kernels, and was not tried.
+
+## What the bound is worth
+
+With the budget raised 2²⁰ times, so that ordinary rounding cannot hide anything, twelve kinds of plan and three random families stay within it (`tests/rank/test_grid_bound.py`). In the first table, real errors are 500 to 20,000 times below it.
+A circuit that treats all qubits alike comes within a factor of 100, since equal amplitudes round alike. That is why the steps follow the worst case.
+
+On 4 ranks with and without a grid, L-BFGS took the same number of steps for UCCSD and ADAPT-VQE on LiH and water, and 159 for 161 on a Hubbard model. LUCJ's runs of 300 steps and more drifted apart.
+For water, one converged at step 311, and the one with a grid was 3e-6 higher at step 400.
