@@ -134,6 +134,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [late-terms.md](late-terms.md) | Lowering the floor of a sharded step |
 | | [kept-states.md](kept-states.md) | Keeping psi for the adjoint, and spare memory |
 | | [narrowing.md](narrowing.md) | Exponent bits that need not travel |
+| | [grid.md](grid.md) | Rounding amplitudes to a grid, within a proven bound |
 | | [packing.md](packing.md) | A width for each value on a grid |
 | | [excursions.md](excursions.md) | Excursions: only the overflow pays for a lost rank |
 | | [launch.md](launch.md) | Launching on 512 machines |

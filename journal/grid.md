@@ -23,8 +23,6 @@ These are the bytes that TCP carries in a step on 8 ranks, without a grid over w
 
 The forward psi gains least, since H multiplies its errors: it needs about 7 bits more than the adjoint's vectors.
 
-STEPS
-
 ## Decisions
 
 **Where the rounding lives.** A new kind of pass would have renumbered the passes that stops, late terms and mirrored sweeps refer to. A rounding in the exchange would have followed the placement.
@@ -54,14 +52,13 @@ One rank, which is the default on one machine and the quickest there, never roun
 | A combined angle's weights can simply be added up | LUCJ's commuted Z rotations enter the axes of all earlier gates. S was 594 at 28 qubits and 834 at 38, and the forward psi gained nothing. But those terms telescope, and H's share of the error only meets the true derivative. That gave the two slopes S and T |
 | Zeros may as well be positive | `uccsd-28` then sent 107 MB of panels for 85. A stop leaves its zeros with just the signs that gathering a panel takes away, and a negative zero travels. Now a zero keeps its sign. With the panels' results rounded too, H psi went from 1.30 to 1.45, and the step from 1.48 to 1.55 |
 | Any symmetry shows the noise in a forbidden derivative | One that permutes amplitudes does not, since equal values round alike. The test needed a continuous one |
+| Panels' results can be rounded as soon as they are computed | Their checksum was taken only afterwards, so the time in which damage to them goes unseen grew by a trip. A test that strikes before each rounding found it |
 | The first tests of damage found a gap | They had scaled the damage by what was left of lam after a drop pass, and not by its length |
 
 ## Processor time
 
 A rounding is one trip that reads and writes. In memory it took 1.4 ns a double on a loaded machine, and 0.8 with a prefetch, where NumPy's `v *= 1` took 0.8 to 1.1. In the cache it takes 0.5, or 0.85 with the checksum.
 Before the prefetch, and before direct passes rounded while they pack, all of it was 4 to 7% of a step's processor time on 4 ranks. Over TCP the bytes that are not sent repay most of that: whole steps took 0 to 4% more.
-
-ONEMACHINE
 
 Only rounding inside each kernel's last store would remove the trip. That means a second variant of about ten kernels, and was not tried.
 

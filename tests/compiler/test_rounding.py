@@ -93,7 +93,7 @@ def test_no_rounding_meets_more_values_than_the_bound_counts(kind, monkeypatch):
     for owner, name, name_of in (
         (rounding.RoundedSweep, "_round", after),
         (direct.DirectSweep, "run", inside),
-        (_RotatedProduct, "_multiply_round", panels),
+        (_RotatedProduct, "_finish_results", panels),
     ):
         monkeypatch.setattr(owner, name, entering(getattr(owner, name), name_of))
 

@@ -1,5 +1,6 @@
 """Rounds the vectors to their grids after a pass, and tells the checks for damage what changed."""
 
+from dataclasses import replace
 from functools import partial
 from typing import cast
 
@@ -56,12 +57,13 @@ class RoundedSweep:
                     add_atomically(work.lam_sum, plain)
 
 
-def round_buffer(work: Workspace, values: Floats, step: float) -> Ints:
-    """Round all of a buffer, and return what its sum has gained."""
+def round_buffer(work: Workspace, values: Floats, step: float, is_copy: bool = False) -> Ints:
+    """Round all of a buffer, and return what its sum has gained. A copy keeps up its checksum."""
     if not step:
         return zero_sums()
     starts, runs = np.arange(0, len(values), _BUFFER_ROW), np.array([[0, _BUFFER_ROW]])
-    gained: Ints = _round_rows(work, values, starts, runs, step, False)[0]
+    own = replace(work, checksum=work.copies)
+    gained: Ints = _round_rows(own, values, starts, runs, step, is_copy)[0]
     return gained
 
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from qshard.arithmetic.rotated import RotatedRowsPass
 from qshard.arithmetic.sector_molecular import SameSpinPass
-from qshard.arrays import Ints
+from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
@@ -113,9 +113,11 @@ class _RotatedProduct(PanelProduct):
             items = np.array(vectors).T.copy()
             items[at.PIECE_STARTS] = [own[1:].ctypes.data for own in starts]
             program.run(work, memory.scratches, no_matrix, items, memory.results)
-        if self._rounds_results and work.lam is not None:  # lam's sum takes them as they return.
-            for part in schedule.transfers[memory.number].borrowed.values():
-                round_buffer(work, memory.buffer[memory.results :][part], work.steps.lam)
+
+    def _finish_results(self, work: Workspace, results: Floats) -> None:
+        """Round them once their checksum covers them. lam's sum takes them as they return."""
+        super()._finish_results(work, results)
+        round_buffer(work, results, work.steps.lam * self._rounds_results, is_copy=True)
 
     def _odd_lanes(self, columns: Ints) -> int:
         """Return the mask of the odd ones among these columns, in an even tour."""

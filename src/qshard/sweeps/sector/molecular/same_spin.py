@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.sector_molecular import LocalSpinPass, SameSpinPass
-from qshard.arrays import Ints
+from qshard.arrays import Floats, Ints
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.same_spin import SCRATCH_DOUBLES, apply_same_spin
 from qshard.kernels.state.sums import clear
@@ -196,7 +196,7 @@ class PanelProduct:
             for part in schedule.transfers[each.number].borrowed.values():
                 work.note_copy(each.buffer[part], -1)
                 if work.lam is not None:
-                    work.note_copy(results[part], 1)
+                    self._finish_results(work, results[part])
 
         def take_back(each: RoundMemory) -> None:
             self._call_stage(work, schedule, each, at.SCATTER)
@@ -212,6 +212,9 @@ class PanelProduct:
             Results.APART,
             None if work.lam is None else take_back,
         )
+
+    def _finish_results(self, work: Workspace, results: Floats) -> None:
+        work.note_copy(results, 1)
 
     def _multiply_round(
         self, work: Workspace, schedule: PanelSchedule, memory: RoundMemory
