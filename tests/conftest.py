@@ -8,6 +8,8 @@ import pytest
 
 # Workers run side by side, so the threads of PySCF and BLAS would only wait for each other.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
+# PySCF counts all that a worker has kept from earlier tests against this, and changes its ways.
+os.environ.setdefault("PYSCF_MAX_MEMORY", "16000")
 
 pytest_plugins = (
     "tests.support.early_failures",
