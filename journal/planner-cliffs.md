@@ -106,7 +106,19 @@ Processor seconds, in single runs on a crowded machine. Only the third change al
 | Spin swaps are counted only for prefixes that hold strings, and a test of one axis is looked up | Marks for water on 1,024 | 25 | 15 |
 
 On 16 namespaces the first step of that run now began after 59 s, and with 0.4.1 after 65, when all shared two cores.
-SURVEY
+
+The slowest plans that we then found, in processor seconds for reading, planning and the grid, with three runnable threads a core:
+
+| Case | Ranks | Seconds |
+| --- | --- | --- |
+| `uccsd-44` | 1,024 | 20 |
+| `uccsd-mp2-40` | 512 | 22 |
+| `uccsd-mp2-44` | 1,024 | 29 |
+| Water in 38 qubits | 32, and 1,024 | 28, and 16 |
+| `scramble-38`, which took 38 with 0.4.1 | 512 | **39 and 44** |
+
+`scramble-38` spends about 10 s in each of three searches: for stages, for openings and for names. With a sixteenth of the budget, the first found equally good stages. That is one circuit, so the budget stays.
+
 ## A longer search does not shorten the sweeps of `uccsd-mp2`
 
 Vectors of its 1,000 doubles at 40 qubits, in one sweep on 32 ranks:
