@@ -43,6 +43,19 @@ A sweep's cost in whole remaps, by the planner's estimate, at 38 qubits with 9 g
 
 We had feared more passes. At 24 qubits CZ on all pairs takes 39 for 52, the ring 29 for 31, and the random strings 43 for 40. Qiskit's transpiled forms, in RZ, SX and CZ or ECR, lower to the same rotations.
 
+## Measured
+
+`benchmarks.limited_links` on 16 namespaces of 100 Mbit/s, in turn with 0.4.1, three runs of one timed step each. All ranks shared four cores with other work, so the link's time, from the kernel's counts, is the firmer figure. Energies agreed.
+The new release also has the grid and kept states. Medians, with the worst step in brackets:
+
+| Seconds | 0.4.1: step, link | New: step, link | Gain |
+| --- | --- | --- | --- |
+| RY RZ with CZ on all pairs, 22 qubits | 28.0 (28.2), 24.9 | 12.3 (12.5), 8.1 | 2.3, 3.1 |
+| `ladder-24`, whose stages did not change | 17.7 (18.2), 13.1 | 12.4 (18.9), 8.1 | 1.4, 1.6 |
+
+The names alone cut the first one's vectors from 5.4 to 2.9 GB a step, with H's stop at home. The new steps took 1.5 times their link's time, but their cores were then busy for 7 to 8 s. Quiet cores have not been tried.
+At 38 qubits on 512 ranks the first is forecast at 242 s.
+
 ## Searching harder gains little
 
 One search now proposes stages of both kinds. Its window follows the length of the stages, up to 1,024 gates. We then gave it more, on `scramble-38`. A beam is (plans kept, choices kept within a stage).
@@ -59,5 +72,7 @@ Perhaps 85 gates before the second remap would save one. So **minutes of plannin
 H would have to read its blocks through parities to do without it.
 
 With other names than parities, a beam that only counts gates was worse than one of parities: 15 remaps for 14 in the last row's setting. It spends axes early. Charging one and a half gates for an axis, and crediting half a gate for one that is free but must wait, made them equal.
+
+So both searches now spend less than before. Stages of parities take a beam of about 11 at most, since 8 found `scramble`'s. Stages of qubits take an eighth of their effort at 38 qubits, which cost `ladder` 0.04 of a remap and saved 20 s a search.
 
 A second greedy search took 0.1 to 0.25 s at 16 qubits, which is several steps. So it starts at 20.
