@@ -53,7 +53,7 @@ The new release also has the grid and kept states. Medians, with the worst step 
 | RY RZ with CZ on all pairs, 22 qubits | 28.0 (28.2), 24.9 | 12.3 (12.5), 8.1 | 2.3, 3.1 |
 | `ladder-24`, whose stages did not change | 17.7 (18.2), 13.1 | 12.4 (18.9), 8.1 | 1.4, 1.6 |
 
-The names alone cut the first one's vectors from 5.4 to 2.9 GB a step, with H's stop at home. The new steps took 1.5 times their link's time, but their cores were then busy for 7 to 8 s. Quiet cores have not been tried.
+The names alone cut the first one's vectors from 5.4 to 2.9 GB a step, before packing. The new steps took 1.5 times their link's time, but their cores were then busy for 7 to 8 s. Quiet cores have not been tried.
 At 38 qubits on 512 ranks the first is forecast at 242 s.
 
 ## Searching harder gains little
