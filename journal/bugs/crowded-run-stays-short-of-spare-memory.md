@@ -11,4 +11,5 @@ The ranks have meanwhile started on three machines, with 181 MiB of spare memory
 
 **Fix.** After a commit, a run that is short of spare memory also works out what its ranks would get if they were dealt anew. It starts new ranks if that is a quarter of the useful amount more, once for each set of machines.
 
-**Test.** `tests/cluster/test_kept_states.py::test_crowded_ranks_spread_over_machines_that_come_for_their_spare_memory`
+**Test.** `tests/cluster/test_spare_memory.py::test_crowded_ranks_start_again_once_for_machines_that_give_them_spare_memory` tests the decision alone.
+In a test on real nodes the ranks spread, but they did so without the fix too, so the case above has not been repeated.

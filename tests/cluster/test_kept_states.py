@@ -1,11 +1,9 @@
 """A run that keeps states has the same bits through all that loses them, or the room for them."""
 
 import time
-from itertools import islice
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from qshard.cluster.client import Client
 from qshard.cluster.protocol.options import Options
@@ -106,26 +104,6 @@ def test_a_run_lends_its_spare_memory_to_another_and_takes_it_back(standing):
     next(event for event in events if steps_in([event]) and not is_slow(event))
     roomy.client.stop("a")
     assert not any(step.retries for step in steps_in(roomy.client.history("a")))
-
-
-def test_crowded_ranks_spread_over_machines_that_come_for_their_spare_memory(standing):
-    spot, problem = on_slow_links(Spot(standing, spares=0)), problem_of("full")
-    plan = make_plan(problem[0], 4)
-    small = {
-        "slots": 2,
-        "memory_bytes": Memory(plan, place(plan, 4).ownership, 1).fullest_machine(2),
-    }
-    spot.cluster.kill(1, 2)
-    spot.cluster.start(3, 4, **small)
-    options = replace(OPTIONS, ranks=4, min_ranks=4)
-    events = spot.client.train("a", *problem, ADAM, ENDLESS, "never", options)
-    until_step(events)
-    assert len(spot.hosts) == 2
-    spot.cluster.start(5, 6, **small)
-    later = (step for event in events for step in steps_in([event]))
-    assert any(len(spot.hosts) == 4 for _ in islice(later, 100))
-    assert not any(step.retries for step in steps_in(spot.client.history("a")))
-    spot.client.stop("a")
 
 
 def test_a_client_plans_anew_for_machines_of_another_size(standing, monkeypatch):

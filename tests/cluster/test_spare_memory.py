@@ -2,12 +2,14 @@
 
 from collections import Counter
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from qshard.cluster.coordinator.allocation import allocate
 from qshard.cluster.coordinator.assignment import Offer
 from qshard.cluster.coordinator.claim import Claim, ClaimState, Demand
+from qshard.cluster.coordinator.reservation import Reservation
 
 MACHINES = {f"n{index}": Offer(slots=2, cores=2, memory_bytes=100) for index in range(2)}
 
@@ -55,6 +57,19 @@ def test_a_run_shrinks_if_other_programs_take_the_memory_and_not_otherwise():
     assert run.must is None
     allocate([run], MACHINES | {"n1": Offer(2, 2, 90)}, {})
     assert (run.must, run.free_bytes) == ("shrink", 60)
+
+
+def test_crowded_ranks_start_again_once_for_machines_that_give_them_spare_memory():
+    reservation = Reservation("a", SimpleNamespace(claims={}), None, None, None, None)
+    reservation.claim.counts = {"n0": 2, "n1": 2}
+    sizes = {"rank_bytes": 40, "machine_bytes": 10, "useful_spare_bytes": 40, "spare_bytes": 4}
+    placed = SimpleNamespace(ranks=4, **sizes)
+
+    def is_due(machines):
+        offers = {f"n{index}": Offer(2, 0, 100) for index in range(machines)}
+        return reservation.has_more_when_spread(placed, offers)
+
+    assert [*map(is_due, (2, 3, 4, 4, 5))] == [False, False, True, False, True]
 
 
 @pytest.mark.parametrize("seed", range(4))
