@@ -80,7 +80,8 @@ class AbsentPeers:
     """Stands in for the `Mesh` of a rank."""
 
     def __init__(self, rank: int, ranks: int) -> None:
-        self.rank, self.ranks, self.bytes_sent, self.machines = rank, ranks, 0, [0]
+        self.rank, self.ranks, self.machines = rank, ranks, [0]
+        self.bytes_sent = self.saved_bytes = 0
 
     def allocate(self, ownership: Ownership, count: int, _: Team) -> list[np.ndarray]:
         return [_made_up(allocate(ownership.doubles_of(self.rank))) for _ in range(count)]

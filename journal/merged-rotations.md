@@ -47,6 +47,18 @@ Beyond 10 rotations a class has one pair, so a step takes at most 12. Merging ga
 **Loops.** The switch takes about 55 instructions for 24 multiply-adds, and a busy second thread leaves a core three a cycle. The loops for AVX2 take 41, and have the same bits.
 Groups of three also cut `ladder-26`'s trips with AVX2 from 554 to 389. [On Zen 5](dense-kernels.md) the switch was as quick as straight code, and we could not time that processor again.
 
+## Whole steps
+
+32 vCPUs of an EPYC with AVX2, at `1ce15564`, in turn with release 0.4.1. The first energies agreed to all 11 decimals. The vCPUs waited for their host for 25 to 45 s in each new run, and for 40, 6 and 3 s in the old ones.
+
+| Seconds, 0.4.1 and then new | Run 1 | Run 2 | Run 3 | Median gain |
+| --- | --- | --- | --- | --- |
+| `su2-linear-28` | 13.14, 9.58 | 12.36, 8.94 | 11.18, 9.00 | 1.37 |
+| Its sweeps | 8.14, 4.65 | 7.70, 4.22 | 6.82, 4.54 | 1.75 |
+| `ladder-28` | 9.19, 8.30 | 8.09, 7.81 | 7.69, 8.90 | 1.04 |
+
+So `ladder` misses its target, and its worst run lost. It has nothing to merge and a short cone. H psi gained nothing here, and is now half of `su2-linear`'s step.
+
 ## Fewer passes: not found
 
 A stage of `scramble` has 27 to 30 local dimensions, and tiles of 15 that share 6 cover 15, 24 and 33. So its three passes a stage are the fewest, and only fewer stages help.

@@ -33,16 +33,16 @@ Even storage on one rank is a tie: `uccsd-32` took 317 ns a double and 0.15 s of
 
 [old_plan.py](true-rates/old_plan.py) runs 0.4.1's `plan` with the rates of its own kernels, and its limit of 16 flows. Today's forecast has that limit too, at 64 flows. These are **forecasts**, in seconds a step.
 
-| Options of `plan` | Circuit | 0.4.1 as it forecast itself | 0.4.1 at true rates |
-| --- | --- | --- | --- |
-| `--ranks 512 --threads 16 --memory-gib 64 --network-gbit 7.5 --core-speed 0.67` | `su2-linear-38` | 115 | 114 |
-| | `ladder-38` | 90 | 89 |
-| | `scramble-38` | 513 | 512 |
-| `--ranks 32 --threads 64 --memory-gib 256 --network-gbit 30 --core-speed 0.67` | `uccsd-40` | 34 | 34 |
-| | `lucj-40` | 61 | 61 |
-| | `uccsd-mp2-40` | 136 | 139 |
-| `--ranks 32 --threads 192 --memory-gib 1400 --network-gbit 200` | `uccsd-44` | 77 | 99 |
-| | `uccsd-mp2-44` | 218 | 289 |
-| | `lucj-44` | 174 | 203 |
+| Options of `plan` | Circuit | 0.4.1 as it forecast itself | 0.4.1 at true rates | Now, at `1ce15564` | Gain |
+| --- | --- | --- | --- | --- | --- |
+| `--ranks 512 --threads 16 --memory-gib 64 --network-gbit 7.5 --core-speed 0.67` | `su2-linear-38` | 115 | 114 | 59 | 1.93 |
+| | `ladder-38` | 90 | 89 | 55 | 1.62 |
+| | `scramble-38` | 513 | 512 | 375 | 1.37 |
+| `--ranks 32 --threads 64 --memory-gib 256 --network-gbit 30 --core-speed 0.67` | `uccsd-40` | 34 | 34 | 18 | 1.91 |
+| | `lucj-40` | 61 | 61 | 42 | 1.47 |
+| | `uccsd-mp2-40` | 136 | 139 | 86 | 1.61 |
+| `--ranks 32 --threads 192 --memory-gib 1400 --network-gbit 200` | `uccsd-44` | 77 | 99 | 51 | 1.95 |
+| | `uccsd-mp2-44` | 218 | 289 | 154 | 1.88 |
+| | `lucj-44` | 174 | 203 | 127 | 1.60 |
 
-The last three assume reference cores. Cores like the measured one compute 1.5 times as long.
+About half or more of what the last three lose in 0.4.1 is its limit on flows, which is an extrapolation. They assume reference cores. Cores like the measured one compute 1.5 times as long.
