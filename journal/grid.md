@@ -23,6 +23,31 @@ These are the bytes that TCP carries in a step on 8 ranks, without a grid over w
 
 The forward psi gains least, since H multiplies its errors: it needs about 7 bits more than the adjoint's vectors.
 
+## Steps
+
+Committed steps on 8 network namespaces that share 4 cores (`python -m benchmarks.limited_links FOLDER --machines 8 --steps 1 --rounding none grid`). The two took turns. Times are in seconds: the median, and in brackets the worst of three runs.
+The *floor* is what the busiest link needs for its bytes, as its interface counts them. Molecules are trained, and the other circuits have random angles.
+
+| Workload | Mbit/s | Runs | No grid | Grid | Gain | Floors | Their ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `uccsd-28` (2) | 100 | 1 | 9.4 | 6.9 | 1.36 | 8.1, 5.6 | 1.45 |
+| `ladder-22` (2) | 100 | 1 | 7.5 | 5.8 | 1.28 | 6.7, 5.1 | 1.32 |
+| `uccsd-28` | 120 | 3 | 8.3 (10.2) | 7.0 (7.7) | 1.20 | 6.1, 3.6 | 1.69 |
+| `uccsd-24` | 15 | 3 | 11.8 (12.5) | 6.1 (6.3) | 1.95 | 6.2, 4.2 | 1.48 |
+| `lucj-24` | 15 | 3 | 17.7 (23.1) | 10.7 (12.8) | 1.65 | 9.1, 6.0 | 1.51 |
+| `uccsd-mp2-24` | 40 | 3 | 22.2 (23.2) | 12.7 (14.2) | 1.75 | 15.0, 10.4 | 1.45 |
+| `ladder-20` | 40 | 3 | 14.0 (18.0) | 7.1 (7.7) | 1.96 | 5.1, 4.1 | 1.26 |
+| `su2-linear-20` | 40 | 3 | 9.9 (13.1) | 10.8 (11.0) | 0.92 | 4.9, 3.6 | 1.36 |
+| `lucj-28` (3) | 100 | 1 | 20.1 | 14.4 | 1.39 | 15.5, 10.0 | 1.54 |
+| `su2-linear-22` (3) | 100 | 1 | 9.2 | 8.8 | 1.04 | 6.0, 4.4 | 1.37 |
+| `scramble-20` (3) | 100 | 1 | 12.3 | 13.2 | 0.93 | 9.0, 6.6 | 1.37 |
+
+(2) Before [kept states](kept-states.md) sent residues, which all other runs of 16 MiB or more do on both sides. (3) At a load of up to 300 on the machine's 32 cores.
+
+**Only the first two rows are clean,** with steps within a quarter of their floors. All others ran at a load above 80, with a quarter of the processor time stolen, and most beside other benchmarks on the same cores.
+Their steps took up to 3 times their floors, so a gain above the floors' ratio is noise, and one below 1 may be. The floors themselves are counted, and fall by 1.26 to 1.69.
+The target, 1.2 in the geometric mean, is met by these numbers but needs a quiet machine to be shown. Molecules with random angles were counted, and not timed.
+
 ## Decisions
 
 **Where the rounding lives.** A new kind of pass would have renumbered the passes that stops, late terms and mirrored sweeps refer to. A rounding in the exchange would have followed the placement.
@@ -59,6 +84,16 @@ One rank, which is the default on one machine and the quickest there, never roun
 
 A rounding is one trip that reads and writes. In memory it took 1.4 ns a double on a loaded machine, and 0.8 with a prefetch, where NumPy's `v *= 1` took 0.8 to 1.1. In the cache it takes 0.5, or 0.85 with the checksum.
 Before the prefetch, and before direct passes rounded while they pack, all of it was 4 to 7% of a step's processor time on 4 ranks. Over TCP the bytes that are not sent repay most of that: whole steps took 0 to 4% more.
+
+Afterwards, the same plan on 4 ranks took turns with its grid off and on, three times each. These are ratios of processor time, on the loaded machine:
+
+| Workload | Over TCP, with no limit | In shared memory |
+| --- | --- | --- |
+| `uccsd-28`, trained | 1.002 | 1.037 |
+| `ladder-22` | 1.007 | 1.043 |
+| `scramble-20` | 1.063 | 1.092 |
+
+So the target of at most 3% holds over TCP, except for `scramble`, which remaps after every few passes. Several ranks on one machine are 4 to 9% slower than with `--rounding none`.
 
 Only rounding inside each kernel's last store would remove the trip. That means a second variant of about ten kernels, and was not tried.
 
