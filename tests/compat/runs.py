@@ -333,9 +333,14 @@ def outcome(*run, read=read_by_commands):
         "converged": status["converged"],
         "settings": status["optimizer"],
         "optimizer": manifest["optimizer"],
-        "result": manifest["result"],
-        "best": manifest["best"],
+        "result": _without_a_zero_bound(manifest["result"]),
+        "best": _without_a_zero_bound(manifest["best"]),
     }
+
+
+def _without_a_zero_bound(point):
+    """A release that never rounded stored none."""
+    return {key: value for key, value in point.items() if (key, value) != ("rounding_bound", 0)}
 
 
 def finish_search(run, ranks):
