@@ -9,7 +9,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
-- [A run stays crowded, and short of spare memory, after its machine returns](crowded-run-stays-short-of-spare-memory.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
@@ -54,6 +53,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## No promise broken
 
+- [Two outside checks reported old ledger bugs on a starved machine](checks-took-starved-commands-for-ledger-bugs.md)
 - [`FciSolver` neither saves nor checks small active spaces (K168)](clients-K168-small-spaces-have-no-checks.md)
 - [`cluster status` can list a run 30 s late, and a new SLURM job stops unfinished runs (K16)](cluster-K16-stale-listing-and-slurm-clear.md)
 - [A job that crashes everywhere keeps machines in quarantine, and a low priority starves (K21)](cluster-K21-crashing-job-and-low-priority.md)
@@ -300,6 +300,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
 - [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
 - [The copies of other runs took the room that a save needed](copies-of-other-runs-fill-the-disk-of-a-save.md)
+- [A run stays crowded, and short of spare memory, after its machine returns](crowded-run-stays-short-of-spare-memory.md)
+- [A state that was made from another forgot its orbitals](derived-states-forgot-their-orbitals.md)
 - [Spin couplings, and digits from the left, gave other starts](determinants-of-other-programs.md)
 - [Each run whose folder was out of use cost `cluster clear` or a scrape a minute](each-unusable-folder-cost-a-minute.md)
 - [A backup from just after a cluster's first run passed for an empty ledger](early-backup-of-etcd-passed-for-empty.md)
@@ -348,6 +350,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
 - [A repeated `export` made private files readable](export-again-opened-private-files.md)
 - [`export` on a full disk left a cut file](export-on-a-full-disk-cut-a-file.md)
+- [The flows that a slow pair is given made a sound link look slow](extra-flows-made-a-link-look-slow.md)
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
 - [Files that were written side by side could take the last of a disk](files-written-side-by-side-take-the-last-of-a-disk.md)
 - [The final figures of `solve` depended on the ranks that the run ended on](final-figures-depended-on-the-last-ranks.md)
@@ -431,6 +434,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [ASE's charges and magnetic moments were dropped](inputs-xyz-ase-charges-dropped.md)
 - [A key in a sentence of an XYZ comment was obeyed, unless a listed word stood near it](inputs-xyz-key-in-a-sentence.md)
 - [A plain installation could not run the demo](install-plain-needs-scipy.md)
+- [A job that had left its zone stayed across two](job-stayed-across-zones.md)
 - [A metal with k-points got other electrons](k-points-metal-gets-extra-electrons.md)
 - [PySCF's padding of a dependent basis became orbitals](k-points-padding-becomes-orbitals.md)
 - [A process that outlived an upgrade could store old code under the new sources' key](kernel-cache-filled-by-an-old-process.md)
@@ -438,6 +442,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A repeated `solve` answered for its stored integrals, determinants or circuit](known-K123-finite-difference-is-zero.md)
 - [A handover was blamed for a stall that had begun before it](late-handover-blamed-for-a-stall.md)
 - [A command whose run was swapped for a backup could end without an error, or go on in the backup](late-watcher-was-told-of-a-backup.md)
+- [The latest copy of a store was refused with advice to put it there](latest-store-refused-without-a-way-out.md)
 - [`delete` held up other runs' commands while it waited for a hung node](leader-delete-waits-for-hung-writer-under-lock.md)
 - [A displaced run kept the search for a faulty machine, so the next run failed](leader-displaced-run-keeps-fault-search.md)
 - [Commands on a run that the nodes may not read waited 10 minutes, and `cluster clear` stopped nothing](leader-forbidden-run-holds-commands.md)
@@ -558,11 +563,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A waiting member with a damaged log filled its disk with copies](ledger-waiting-member-fills-disk-with-copies.md)
 - [A worker's record could lag behind a reported step](ledger-workers-record-lags-a-report.md)
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
+- [A run that lent psi was refused on smaller machines](lent-psi-needed-spare-memory.md)
 - [A loaded molecule followed later changes to its `Mole`](loaded-molecule-reads-mole-late.md)
 - [A file that no machine could take stayed alone in silence](lone-file-beside-leaving-machines-was-not-announced.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
 - [A shard file that was removed went unnamed, if it had a copy](missing-copy-is-not-named.md)
 - [One slope that was no number turned off the check of a trained matrix](nan-slope-hides-a-drifting-matrix.md)
+- [The natural gradient took all its 100 products for 11 parameters](natural-gradient-spent-every-product.md)
 - [A new leader started a drain's notice again](new-leader-restarts-a-drains-notice.md)
 - [A node on crowded cores could miss its SIGTERM](notice-lost-in-a-timeout.md)
 - [A given mean field could spoil the nuclear gradient](nuclear-gradient-of-a-given-mean-field.md)
@@ -643,6 +650,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A batch of observables was summed](pennylane-batched-observable-is-summed.md)
 - [Sampling dropped the gates of another thread's QNode](pennylane-sampling-drops-gates-of-other-thread.md)
 - [A cluster's plan could follow the memory that happened to be free](plan-followed-free-memory.md)
+- [Equal commands gave other last digits on machines of another size](plans-depended-on-the-machines-memory.md)
 - [A position's missing ranks are awaited only for as long as its last stage took](position-is-awaited-only-for-its-last-stage.md)
 - [Before Python 3.11.5, a formula could be read as another operator](possessive-groups-swallow-a-sign.md)
 - [Progress stopped, with a traceback, under a loss with a fidelity and the variance](progress-stopped-under-a-loss.md)
@@ -682,6 +690,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Counting the noise of rebuilding cost a transpiled Trotter circuit its sector](ranks-transpiled-trotter-loses-sector.md)
 - [The variance of HI was off by 1e-8](ranks-variance-of-heavy-atoms.md)
 - [A wide, dilute sector on two ranks planned 2^25 rounds, and filled the memory](ranks-wide-sector-rounds-fill-memory.md)
+- [A read-only image's kernels were not used](read-only-image-lost-its-kernels.md)
 - [Ranks that had read a state of `exact` outlived their client](readers-of-exact-states-outlived-their-client.md)
 - [Before a run's first step, its analysis changed with the ranks](record-analysis-before-first-step-other-bits.md)
 - [`cluster clear` gave up halfway if a run was deleted meanwhile](record-clear-leaves-runs.md)
@@ -851,6 +860,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Tests could wake a process before it had paused](tests-woke-a-process-before-it-paused.md)
 - [A test of damaged etcd members sometimes gave the operator's word too early](tests-word-given-too-early.md)
 - [Tests took a job server for the fork server when process ids wrapped round](tests-wrapped-process-ids.md)
+- [The tracer could end a run, and its table misread faults](tracer-ended-runs-and-misread-faults.md)
 - [A repeated `train` accepted a warm start that had moved by under 1e-7](train-accepted-a-moved-warm-start.md)
 - [A trained state on used qubits had a NaN gradient where an amplitude leaves zero](trained-state-has-no-gradient-at-zero.md)
 - [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)
@@ -861,6 +871,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Water in joules converged 38 hartree below full CI](training-small-unit-drops-terms.md)
 - [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
 - [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
+- [A trial freed a full disk at the ledger's alarm, and then missed the failure](trial-freed-a-disk-at-the-ledgers-alarm.md)
 - [A trial killed a rank that an audit had dismissed, and then missed the failure](trial-killed-a-rank-that-an-audit-had-dismissed.md)
 - [A trial lifted a cut at a line of progress, and then missed the failure](trial-lifted-a-cut-at-a-line-of-progress.md)
 - [A saved position of the last release was dropped without a notice](upgrade-position-dropped-in-silence.md)
