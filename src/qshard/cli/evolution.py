@@ -9,7 +9,7 @@ import qshard
 from qshard.cli.losses import state_named
 from qshard.cli.options import (
     Detach,
-    HamiltonianFile,
+    HAMILTONIAN,
     Json,
     ParamsFile,
     ResourceOptions,
@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 
 def evolve(
     start: Annotated[str, Argument(metavar="CIRCUIT|[STATE:]RUN", help="The state at time 0.")],
-    hamiltonian: HamiltonianFile,
+    hamiltonian: Annotated[Path | None, HAMILTONIAN] = None,
     *,
     run: RunOption,
     times: Annotated[
