@@ -159,6 +159,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
 | | [evolution.md](evolution.md) | Evolution in time, and circuits that start from a stored state |
 | | [spectra.md](spectra.md) | Spectra and Green's functions |
+| | [independent-losses-and-spectra.md](independent-losses-and-spectra.md) | Losses, evolution, spectra and CASSCF against reference values and random problems |
 | | [entanglement.md](entanglement.md) | Reduced density matrices |
 | | [nevpt2.md](nevpt2.md) | NEVPT2 without the vector |
 | | [metric-by-differences.md](metric-by-differences.md) | Other losses, the metric, and an optimizer that the client owns |

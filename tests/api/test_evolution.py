@@ -163,6 +163,16 @@ def test_a_run_refuses_another_question(changes, quench, cluster):
         qshard.evolve(**given | changes, run=quench.run, cluster=cluster)
 
 
+def test_imaginary_time_warns_of_a_state_that_has_grown_from_rounding(cluster, caplog):
+    highest = qshard.CircuitBuilder(2).h(0).h(1).build()
+    field = qshard.PauliSum.from_terms([(5.0, "X0"), (1.0, "X1")])
+    qshard.evolve(neel(4), HUBBARD, [1.0, 100.0], imaginary=True, cluster=cluster)
+    assert "rounding" not in caplog.text
+    found = qshard.evolve(highest, field, [1.0, 10.0, 11.0], imaginary=True, cluster=cluster)
+    assert found.energies[0] == pytest.approx(6, abs=1e-10) and found.energies[1] < 0
+    assert "at the time 10 has grown" in caplog.text and "rounding" in caplog.text
+
+
 def test_the_command_gives_the_same(quench, tmp_path):
     (tmp_path / "neel.qasm").write_text(qshard.write_qasm(neel(4)))
     (tmp_path / "FCIDUMP").write_text(write_fcidump(HUBBARD))
@@ -170,5 +180,7 @@ def test_the_command_gives_the_same(quench, tmp_path):
     options = "--run", "r", "--times", "0:1:2", "--observable", "spin.txt"
     found = qshard_json("evolve", "neel.qasm", "FCIDUMP", *options, cwd=tmp_path)[-1]
     assert found["values"]["spin.txt"] == pytest.approx(quench.values["spin"][[0, 3]], abs=1e-12)
+    back = qshard_json("evolve", "r", "--run", "back", "--times", "-1", cwd=tmp_path)[-1]
+    assert back["energies"] == pytest.approx(quench.energies[:1], abs=1e-12)  # H is the run's.
     words = "plan", "neel.qasm", "FCIDUMP", "--evolve", "--ranks", "1"
     assert qshard_json(*words, cwd=tmp_path)[-1]["vectors"] == 4

@@ -15,6 +15,7 @@ from qshard.api.connection import (
     Resources,
     RunLike,
     connected,
+    log,
     run_name,
     run_ref,
     started,
@@ -47,6 +48,8 @@ from qshard.rank.loss_terms import TargetState
 
 _MOST_TIMES, _LONGEST_PHASE = 20_000, 1e9
 """The times travel with every entry of the ledger."""
+_LEAST_PART = 1e-10
+"""The accuracy of a start's amplitudes."""
 
 
 class Evolution(ResultAtStep, frozen=True, eq=False):
@@ -138,7 +141,21 @@ def evolve(
             )  # fmt: skip
             detach_from(connection, events) if detach else follow(connection, events, on_step)
             found = evolution_of(connection, connection.client.snapshot(events.run))
+        if imaginary:
+            _warn_of_grown_errors(found)
         return found if run is not None else replace(found, run=None)
+
+
+def _warn_of_grown_errors(found: Evolution) -> None:
+    """A part of the start with the energy E and the length a has the length a exp(-Et) later."""
+    log_parts = found.log_norms + found.times * found.energies
+    if len(doubtful := np.flatnonzero(log_parts < np.log(_LEAST_PART))):
+        log.warning(
+            "warning: the state at the time %g has grown from a part of the start of only about "
+            "%.0e, which may be rounding. A start that is orthogonal to lower states does not stay "
+            "so, and earlier times may be affected too. exact finds a state of one spin or irrep.",
+            *(found.times[doubtful[0]], np.exp(log_parts[doubtful[0]])),
+        )
 
 
 def read_evolution(run: RunLike, *, cluster: Cluster = None) -> Evolution:
