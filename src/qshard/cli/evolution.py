@@ -8,8 +8,8 @@ from typer import Argument, Option
 import qshard
 from qshard.cli.losses import state_named
 from qshard.cli.options import (
-    Detach,
     HAMILTONIAN,
+    Detach,
     Json,
     ParamsFile,
     ResourceOptions,
