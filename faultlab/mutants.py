@@ -70,7 +70,7 @@ MUTANTS = {
     ),
     "no-memory-check": Mutant(
         "rank/health.py",
-        {"raise CorruptionError(": "CorruptionError("},
+        {"None:\n        raise CorruptionError(": "None:\n        CorruptionError("},
         _script("damage-psi-in-forward"),
         promise=8,
         other_files=_NO_STATE_CHECKSUM,

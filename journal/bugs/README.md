@@ -19,6 +19,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Two irreps of one geometry had no transition dipole](chemist-transition-refused-for-one-geometry.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
+- [Imaginary time let rounding grow into a lower state, in silence](imaginary-time-grows-rounding.md)
 - [A block-level clone of a ledger removes its original's amplitudes](ledger-clone-removes-originals-shards.md)
 - [Nothing said that a cold start needs room for a third copy](ledger-cold-start-needs-a-third-copy.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
@@ -437,6 +438,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A job that had left its zone stayed across two](job-stayed-across-zones.md)
 - [A metal with k-points got other electrons](k-points-metal-gets-extra-electrons.md)
 - [PySCF's padding of a dependent basis became orbitals](k-points-padding-becomes-orbitals.md)
+- [The last leg's kept state spoilt a sector's finer splits](kept-last-leg-spoilt-finer-splits.md)
 - [A process that outlived an upgrade could store old code under the new sources' key](kernel-cache-filled-by-an-old-process.md)
 - [Compiled code stayed in use after an edit to a module that it imports](kernel-cache-misses-imported-modules.md)
 - [A repeated `solve` answered for its stored integrals, determinants or circuit](known-K123-finite-difference-is-zero.md)

@@ -52,4 +52,4 @@ def test_remaps_swap_higher_bits():
 
     before, after = lowest_bits(unordered(plan)), lowest_bits(plan)
     assert len(before) == len(after) > 4
-    assert np.median(after) >= np.median(before) + 3
+    assert np.median(after) >= 14 > np.median(before) + 1

@@ -351,6 +351,8 @@ def _place(
         for name in chain:
             phase, before = plan.phases[name], walk.layout
             is_guided = leader == "all" and may_keep_states(plan)
+            # On a finer split, the start's further global bits may be those that a stop needs.
+            is_guided &= name != "hamiltonian" or ownership.global_bits <= plan.shape.global_bits
             placed = walk.through(phase, _guides(plan, phases, name, before) if is_guided else ())
             phases[name] = with_shares(plan, name, placed)
             if phase.lent_stops:  # Its pass takes the shards wherever they are.
