@@ -1,5 +1,6 @@
 """An even tour gives the whole circuit's numbers, with the same bits on any ranks."""
 
+import multiprocessing
 from functools import cache
 
 import numpy as np
@@ -22,6 +23,7 @@ from qshard.rank import last_singles, refilling
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Evaluate, Prepare
+from qshard.rank.state import LocalState
 from qshard.rank.worker import Worker
 from qshard.state.layout import mask_of
 from tests.compiler import pinned
@@ -121,6 +123,24 @@ def test_slices_send_half_and_what_was_forecast_with_the_same_bits(sliced):  # n
     assert 0.85 * found.bytes_sent < sent < 1.05 * found.bytes_sent
     assert "RotatedPass" in sliced()
     assert reports[0].outcome.gradient.tobytes() == outcome_of(even, 1, request).gradient.tobytes()
+
+
+def test_a_whole_tour_on_more_ranks_sends_what_was_forecast(monkeypatch):
+    """It borrows columns in rotated bases, where the odd half is not zero."""
+    rng = np.random.default_rng(1)
+    problem = Problem(doubles_then_singles(rng, 10, (5, 4), doubles=200), pinned.molecule(10) * 0.1)
+    plan, sent, run = even_plan(problem, 0), multiprocessing.Value("q"), LocalState.run
+
+    def counting(state, phase, *arguments, **options):
+        before = state.mesh.bytes_sent
+        run(state, phase, *arguments, **options)
+        with sent.get_lock():
+            sent.value += (state.mesh.bytes_sent - before) * (phase == "hamiltonian")
+
+    monkeypatch.setattr(LocalState, "run", counting)
+    run_ranks(plan, 2, [Evaluate(rng.normal(size=plan.parameter_count), True)], transport="tcp")
+    vectors = forecast(plan, place(plan, 2), Hardware()).exchanged_shards["hamiltonian"]
+    assert sent.value == pytest.approx(vectors * 8 * plan.shape.stored_doubles, rel=0.1)
 
 
 @pytest.mark.parametrize("row_bits", [0, 2])

@@ -83,7 +83,7 @@ class _Wire:
         return 1 + (self._hardware.few_peers_slowdown - 1) * min(max(nearness, 0), 1)
 
     def __call__(self, action: Action, transmission: Transmission) -> LinkTime:
-        hardware, (volumes, peers, rounds, share) = self._hardware, transmission
+        hardware, (volumes, peers, rounds, share, _) = self._hardware, transmission
         # The computing time has a remap's trip through memory, which sending takes the place of.
         counted_s = self._trip_s_per_byte if isinstance(action, Remap) else 0
         sent, messages = float(volumes.max()) * self._rank_bytes, rounds * peers

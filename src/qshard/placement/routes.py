@@ -23,6 +23,8 @@ class Transmission(NamedTuple):
     """So often a rank sends each peer a message, and waits for the answers."""
     share: float = UNROUNDED_SHARE
     """What TCP carries of the volumes. See `packed_share` for values on a grid."""
+    is_turned: bool = False
+    """Whether the values travel in another basis, which has none of the plan's zeros."""
 
 
 class Routes:

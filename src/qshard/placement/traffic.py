@@ -44,7 +44,9 @@ class Traffic:
             for index, (each, site) in enumerate(sites, action.start):
                 for sent in row_of(each).sent(each, site, self._routes):
                     # A gate's row knows which half it sends, and so counts the zeros itself.
-                    reached = each.reached if phase.kind == "operator" else ()
+                    reached = (
+                        each.reached if phase.kind == "operator" and not sent.is_turned else ()
+                    )
                     shares = self._holdings.sent_shares(conditions_at(reached, site.layout))
                     share = share_in_pass(phase, index)
                     if phase.kind == "adjoint" and index in dict(action.journals):

@@ -78,7 +78,9 @@ def _stop_sent(stop: RotatedPass, site: Site, routes: Routes) -> Iterator[Transm
     ranks, (height, width) = site.ownership.ranks, _largest_matrix(site.holdings.stored)
     if ranks > 1 and (trips := _borrowed_trips(stop, site)):
         rounds = -(-width // (ranks * columns_a_round(height, width, ranks)))
-        yield Transmission(trips * routes.lent(2), routes.others, 2 * trips * rounds)
+        yield Transmission(
+            trips * routes.lent(2), routes.others, 2 * trips * rounds, is_turned=True
+        )
 
 
 def _stop_scratch(stop: RotatedPass, setting: PassSetting) -> int:
