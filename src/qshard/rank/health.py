@@ -46,11 +46,14 @@ class Discrepancy(NamedTuple):
 
 
 class MissedError(CorruptionError):
-    """A value was restored wrongly from a kept state: by damage, or by too small a modulus."""
+    """A value was restored wrongly from a kept state: by damage, or by too small a modulus.
 
-    def __init__(self, hashes: int, widen: Callable[[], None]) -> None:
+    It `is_partial` if a rank has moved, since the rest of the evaluation then restores nothing.
+    """
+
+    def __init__(self, hashes: int, is_partial: bool, widen: Callable[[], None]) -> None:
         super().__init__("the state is damaged: it is too far from the state that was kept")
-        self.hashes, self.widen = hashes, widen
+        self.hashes, self.is_partial, self.widen = hashes, is_partial, widen
 
 
 class _Checked(Protocol):
@@ -97,16 +100,20 @@ def confirmed(measure: Callable[[], Checked], prepare_again: Callable[[], None])
 
 def _despite_misses(measure: Callable[[], Checked], prepare_again: Callable[[], None]) -> Checked:
     """Measure with wider moduli after a miss that comes twice alike. Any other was damage."""
-    unexplained = None
+    unexplained: MissedError | None = None
     while True:
         try:
             result = measure()
         except MissedError as miss:
-            if unexplained and miss.hashes != unexplained.hashes:
-                raise CorruptionError(str(miss)) from None
-            if unexplained:
+            if miss.is_partial:
+                unexplained = unexplained or (miss if miss.hashes else None)
+            elif not unexplained or unexplained.is_partial:
+                unexplained = miss
+            elif miss.hashes == unexplained.hashes:
                 miss.widen()
-            unexplained = None if unexplained else miss
+                unexplained = None
+            else:
+                raise CorruptionError(str(miss)) from None
             prepare_again()
             continue
         if unexplained:

@@ -53,10 +53,12 @@ class Keeper:
         self._measured = set[KeptName]()
         self._angles: Floats | None = None
         """Those at which the values were kept, unless some rank lacks its own."""
+        self._has_moved = self._is_repeating = False
+        """Whether the others have yet to hear of its move, and whether a miss is unexplained."""
 
     def lose(self) -> None:
         """Note that this rank goes on with another's request."""
-        self._angles = None
+        self._angles, self._has_moved = None, True
 
     def begin(self, phase: str, is_whole: bool) -> None:
         """Prepare for a phase, or a part of it. All ranks must call this."""
@@ -80,21 +82,27 @@ class Keeper:
         agreed = every.reshape(-1, len(own)).max(axis=0)
         self._exponents = agreed[:-1].copy()
         if agreed[-1] or self._exponents.max() > _LAST_EXPONENT:
-            self.lose()
+            self._angles = None
 
     def end(self, phase: str) -> None:
-        """Raise `MissedError` if a value was restored wrongly. All ranks must call this."""
+        """Raise `MissedError` if a value was restored wrongly. All ranks must call this.
+
+        So does an evaluation that was to explain a miss, and cannot since a rank has moved.
+        """
         if not any(name.phase == phase for name in self._kept):
             return
         state = self._state
-        missed = int(state.mesh.all_reduce(state.work.restored)[0])
+        own = np.append(state.work.restored, [self._has_moved, self._is_repeating])
+        hashes, moved, repeating = state.mesh.all_reduce(own).tolist()
+        missed, self._has_moved = hashes or (moved and repeating), False
         for number, (name, kept) in enumerate(self._kept.items()):
             if kept.farthest and not missed:
                 self._exponents[number] = self._next_exponent(number, name)
             kept.farthest = 0.0
         if missed:
             state.forget_copies()
-            raise MissedError(missed, self._widen)
+            self._is_repeating = True
+            raise MissedError(hashes, bool(moved), self._widen)
 
     def carry_out(self, upkeep: Upkeep, part: Slice) -> None:
         """Do a slice of one action."""
@@ -142,6 +150,7 @@ class Keeper:
         return max(wanted, int(slowly), _LEAST_EXPONENT)
 
     def _widen(self) -> None:
+        self._is_repeating = False
         used = np.array([math.frexp(kept.modulus)[1] - 1 for kept in self._kept.values()])
         self._exponents = (np.maximum(used, _FIRST_EXPONENT) + _WIDENING_BITS).astype(np.int8)
 
