@@ -5,6 +5,7 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from numpy.testing import assert_allclose
 
 import qshard
 from qshard.chemistry import jordan_wigner
@@ -32,6 +33,7 @@ def params(problem):
 def test_several_machines_have_the_bits_of_one_within_their_memory(problem, params, tmp_path):
     options = {"gradient": True, "ranks": 4, "threads": 1, "spare_memory_gib": 1}
     alone = qshard.evaluate(*problem, params, **options)
+    toured = qshard.evaluate(*problem, params, gradient=True, ranks=4, threads=1, transport="tcp")
     with closing(StandingCluster(tmp_path)) as cluster, ThreadPoolExecutor(1) as pool:
         cluster.start(0, 1, 2, 3)
         lending = pool.submit(qshard.evaluate, *problem, params, cluster=cluster.path, **options)
@@ -42,6 +44,8 @@ def test_several_machines_have_the_bits_of_one_within_their_memory(problem, para
             reserved = max(reserved, *(node.reserved_bytes for node in nodes))
     lent = lending.result()
     assert (lent.energy, lent.gradient.tobytes()) == (alone.energy, alone.gradient.tobytes())
+    assert_allclose([lent.energy, *lent.gradient], [toured.energy, *toured.gradient], 0, 1e-10)
+    assert lent.bytes_sent < 0.8 * toured.bytes_sent
     assert 0 < peak <= reserved
 
 

@@ -5,8 +5,10 @@ from functools import cache
 import numpy as np
 import pytest
 
+import qshard
 from qshard import codec
 from qshard.compiler.planner import Planner
+from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machines import Machines, MachineSize
 from qshard.forecast.memory import Memory
@@ -45,6 +47,16 @@ def test_the_plan_is_the_same_on_any_machines():
     plans = [plan_on(sizes) for sizes in clusters]
     assert plans[0].lends_psi
     assert len({codec.encode(plan) for plan in plans}) == 1
+
+
+@pytest.mark.parametrize(("ranks", "stops"), [(16, 1), (64, 4)])
+def test_the_ranks_decide_on_the_stops_in_a_job_and_in_its_forecast(ranks, stops):
+    size, problem = MachineSize(1, 4, 8 * GIB), planner_of(30).problem
+    plan = plan_on([size] * ranks)
+    assert len(plan.phases["hamiltonian"].lent_stops) == stops
+    found = qshard.plan(problem.circuit, problem.hamiltonian, ranks=ranks, rounding="none")
+    wanted = forecast(plan, place(plan, ranks), Hardware())
+    assert found.exchanged_shards == wanted.exchanged_shards
 
 
 def test_a_dear_forward_sweep_is_risked_only_for_stated_spare_memory():

@@ -144,6 +144,19 @@ def test_ranks_keep_no_more_than_the_placement_says(kind, share, tmp_path):
     assert 0 < max(run_on_mesh(serve, [RANKS])) <= 1.3 * placement.spare_bytes
 
 
+@pytest.mark.parametrize("kind", ["layers", "uccsd"])
+def test_a_watch_for_damage_sees_none_in_residues(kind, restorings, tmp_path):
+    _, params, plan = case(kind)
+    program = Program(plan, placed(plan, RANKS, 1))
+
+    def serve(mesh):
+        worker = Worker(program, mesh, 1, tmp_path, is_watched=True)
+        worker.handle(Evaluate(params, True))
+        return worker._state.watch._has_changed
+
+    assert not any(run_on_mesh(serve, [RANKS], transport="tcp")) and restorings.value
+
+
 class MovingOnce(Relay):
     """Rank 1 moves at one pause point, and the others only pause there."""
 
