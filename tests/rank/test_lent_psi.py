@@ -90,6 +90,15 @@ def test_two_vectors_are_enough_for_the_same_bits(name, ranks, is_spread):
     assert bits_of(found) == bits_of(outcomes(plan, 2))
 
 
+@pytest.mark.parametrize("spare_bytes", [0, AMPLE])
+def test_ranks_of_one_machine_lend_their_overflow_shards_with_the_others(spare_bytes):
+    """There the pass runs in one call, and not round by round."""
+    plan = lent_plan(*PLANS["home is a stop"])[1]
+    ownership = placed(plan, 7, spare_bytes).ownership
+    assert {len(ownership.ranges_of(rank)) for rank in range(7)} == {1, 2}
+    assert bits_of(outcomes(plan, 7, spare_bytes)) == bits_of(outcomes(plan, 2))
+
+
 def test_blocks_of_zeros_are_skipped_with_the_right_values():
     problem, plan = lent_plan(*PLANS["home is a stop"])
     params = params_of(plan) * (np.arange(plan.parameter_count) % 14 == 3)

@@ -158,11 +158,12 @@ class Executor:
     def _run_passes(
         self, phase: str, start: int, stop: int, part: Slice, scope: Scope, work: Workspace
     ) -> None:
-        """Run passes on the scope's shards. Only a streamed one needs them all in one call."""
+        """Run passes on the scope's shards. Only those that exchange need them all in one call."""
         if work.overflow and self.state.program.placement.phases[phase].excursions:
             work = list(work.ranges())[scope == "overflow"]
         passes = self.state.program.plan.phases[phase].passes[start:stop]
-        for is_whole, group in groupby(not work.overflow or own.partner > 0 for own in passes):
+        wholes = (bool(not work.overflow or own.partner or own.lent_stops) for own in passes)
+        for is_whole, group in groupby(wholes):
             stop = start + len(list(group))
             for view in [work] if is_whole else work.ranges():
                 self.state.sweeps[phase].run(view, slice(start, stop), part)
