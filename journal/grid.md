@@ -104,3 +104,19 @@ A circuit that treats all qubits alike comes within a factor of 100, since equal
 
 On 4 ranks with and without a grid, L-BFGS took the same number of steps for UCCSD and ADAPT-VQE on LiH and water, and 159 for 161 on a Hubbard model. LUCJ's runs of 300 steps and more drifted apart.
 For water, one converged at step 311, and the one with a grid was 3e-6 higher at step 400.
+
+## An independent reading
+
+A model that wrote none of this read the proof line by line against the code, and then tried to break it. **The proof holds**, and no true error exceeded its bound.
+
+| Part | Verdict |
+| --- | --- |
+| Points 1 to 6, and the shares | They hold, and `StepRule` follows them. A direct pass's derivative reads only psi's rounded copy, so lam's needs no further term |
+| Commuted Z rotations | It holds. In 19 random circuits with shared and multiplied parameters, on sectors and full vectors, S was always above twice the true derivative's length |
+| Doubled terms, even storage, lent psi, the pool, merged rotations | They hold. Merged rotations are counted one by one |
+| Late terms | The row left out the copy that a direct pass reads before them. It fits in the same 12wF, and the row now says how |
+| Several starts | The stated bound [could pass the budget](bugs/grid-bound-of-several-starts.md) |
+| The total of 6e-11 | It was claimed for all results, but follows only for amplitudes, and for energies of a small variance. The compiler's 2.1e-11 bounds the state. With no grid, an opening's RY by 1.9e-11 was removed for a sector, which changed the mean of 8 X by 1.5e-10. That budget does not follow the Hamiltonian |
+
+Angles near 0 come nearest to the bound, at 8% of it for UCCSD: the sines then allow lam a coarse step. The packer gave back every bit of 75,000 random bodies, with signed zeros, subnormals, infinities, NaNs and steps from 2⁻¹⁰⁷⁴ to 2¹⁰⁰⁰.
+The attempts found that [L-BFGS took the grid's noise for a rise](bugs/grid-noise-stops-line-search.md), and [a false alarm of damage](bugs/grid-step-too-fine.md).

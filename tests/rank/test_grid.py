@@ -263,5 +263,32 @@ def test_an_angle_that_a_symmetry_holds_stays_at_0(name, monkeypatch):
     assert point[0] == 0 and (point != params)[1:].all()
 
 
+@pytest.mark.parametrize("history", [None, 10])
+def test_lbfgs_converges_as_far_and_as_soon_as_without_a_grid(history, tmp_path):
+    """The variance stays large and the energy small, so the grid's noise hides the last falls."""
+    builder, terms = CircuitBuilder(qubits := 10), []
+    for one, other in ((qubit, (qubit + 1) % qubits) for qubit in range(qubits)):
+        builder.ry(builder.parameter(), one)
+        terms += [(-0.01, f"Z{one}"), (-0.02, f"X{one}")]
+        terms += [(1.0, f"Y{one} Y{other}"), (0.005, f"Z{one} Z{other}")]
+    problem = Problem(builder.build(), PauliSum.from_terms(terms))
+    settings = OptimizerSettings("lbfgs", gradient_tolerance=1e-10, history=history)
+
+    def steps_until_converged(plan):
+        def serve(mesh):
+            worker = Worker(Program(plan, place(plan, 1)), mesh, 1, tmp_path)
+            for request in steps(settings, np.linspace(0.1, 0.5, qubits), 60):
+                if (outcome := worker.handle(request).outcome).converged:
+                    break
+            return request.step, outcome
+
+        count, outcome = run_on_mesh(serve, [1], deadline_s=600)[0]
+        assert outcome.converged and outcome.gradient_norm < settings.gradient_tolerance
+        return count
+
+    plain = make_plan(problem, 2)
+    assert steps_until_converged(rounded(problem, plain)) <= steps_until_converged(plain) + 3
+
+
 if __name__ == "__main__":
     print(*fingerprints())

@@ -4,14 +4,16 @@ Each problem runs with the real budget, and with one so large that ordinary roun
 wrong bound. No check for damage may object to either.
 """
 
+from itertools import combinations
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from qshard.arithmetic import grid_steps
-from qshard.arithmetic.grid_steps import BUDGET
+from qshard.arithmetic.grid_steps import BUDGET, StepRule
 from qshard.compiler.rounding import with_grid
 from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
@@ -19,6 +21,8 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
 from qshard.rank import worker
+from qshard.rank.averaging import mean_evaluation
+from qshard.rank.evaluation import CheckedEvaluation
 from qshard.rank.program import Program
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Evaluate, Prepare
@@ -165,3 +169,24 @@ def test_nothing_is_rounded_where_weights_or_slopes_leave_no_gain():
     gentle, far = (own[0].outcome for own in run_ranks(rounded(problem, plain), 2, requests))
     assert 0 == far.rounding_bound < gentle.rounding_bound <= BUDGET
     assert far.gradient == run_ranks(plain, 2, requests)[1][0].outcome.gradient
+
+
+def test_a_hamiltonian_near_the_smallest_doubles_is_not_taken_for_damage(monkeypatch):
+    """The reciprocal of lam's step would overflow."""
+    circuit, operator, params, storage = shared(np.random.default_rng(0), 1)
+    problem = Problem(circuit, 1e-300 * replace(operator, constant=0.0))
+    plan = rounded(problem, as_if_large(problem, storage))
+    of_amplitudes, of_numbers, bound = errors_of(problem, plan, params, monkeypatch)
+    assert max(of_amplitudes, of_numbers) <= bound <= BUDGET
+
+
+def test_the_bound_of_several_starts_stays_within_the_budget():
+    """Starts of different variances spend it on different vectors."""
+    plan, state = case("layers")[3], SimpleNamespace(keep=lambda _, value: value)
+    rule, weight, angles = StepRule(plan), plan.grid.weight, np.ones(len(plan.angles))
+    for slope in np.linspace(1, 2, 9):
+        first = rule.first(angles, np.full((2, 1), slope))
+        starts = [rule.adjoint(first, angles, weight, own) for own in np.linspace(0, weight, 9)]
+        for pair in combinations(starts, 2):
+            mean = mean_evaluation(state, [CheckedEvaluation(0.0, steps=own) for own in pair])
+            assert 0.999 * (pair[0].bound + pair[1].bound) / 2 <= mean.steps.bound <= BUDGET

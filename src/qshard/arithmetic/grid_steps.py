@@ -5,7 +5,7 @@ operations enter, so every rank of every machine finds the same steps.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -25,6 +25,8 @@ _MOST_UNDONE, _MOST_OF_LAM = 2.0**-37, 2.0**-38
 """Of B, and of L over the length of H psi. The checks for damage then have room for both."""
 _MOST_STEPS = 2.0**54
 """If a usual value has more, the grid saves no bit."""
+_FINEST_STEP = 2.0**-958
+"""The packer takes no finer one. Rounding multiplies by the reciprocal, which must be finite."""
 
 
 class GridSteps(Struct, frozen=True):
@@ -56,9 +58,15 @@ class GridSteps(Struct, frozen=True):
 NO_GRID = GridSteps()
 
 
-def worst_of(several: Iterable[GridSteps]) -> GridSteps:
-    """Return steps whose bounds hold for the mean of several evaluations."""
-    return GridSteps(*map(max, zip(*map(astuple, several), strict=True)))
+def mean_steps(several: Sequence[GridSteps]) -> GridSteps:
+    """Return steps whose bounds hold for the mean of several evaluations.
+
+    Each splits the budget in its own way, so the largest of either error would exceed it together.
+    """
+    largest = GridSteps(*map(max, zip(*map(astuple, several), strict=True)))
+    errors = zip(*((own.error, own.inner_error) for own in several), strict=True)
+    error, inner = (math.fsum(each) / len(several) for each in errors)
+    return replace(largest, error=error, inner_error=inner)
 
 
 def budget_of(grid: PlannedGrid) -> float:
@@ -141,4 +149,5 @@ class StepRule:
             return 0.0, 0.0
         step = math.ldexp(0.5, math.frexp(min(allowed / error, 1.0))[1])
         usual = length / self._sizes[1]
-        return (step, step * error) if usual < _MOST_STEPS * step else (0.0, 0.0)
+        is_of_use = usual < _MOST_STEPS * step and allowed / error >= _FINEST_STEP
+        return (step, step * error) if is_of_use else (0.0, 0.0)

@@ -12,6 +12,11 @@ _UNRESOLVED_FALL, _SMALL_GRADIENT = 1e-12, 1e-6
 """Of the Hamiltonian's weight. At a usual curvature, such a gradient promises such a fall."""
 
 
+def energy_with(error: float) -> float:
+    """Return the size of an energy whose rounding hides as much as two such errors can."""
+    return 2 * error / _ENERGY_ROUNDING
+
+
 class LinePoint(NamedTuple):
     """The energy and its derivative at a distance along the search direction."""
 

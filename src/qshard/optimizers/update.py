@@ -7,6 +7,7 @@ from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
 from qshard.optimizers.lbfgs import move_lbfgs, retreat_lbfgs, start_lbfgs
+from qshard.optimizers.line_search import energy_with
 from qshard.optimizers.method import Metric, Move, Observation, Total, length_of
 from qshard.optimizers.natural import move_natural
 from qshard.optimizers.noise import without_noise
@@ -68,12 +69,13 @@ def update(
     slopes: Floats | float = 1.0,
     metric: Metric | None = None,
     rounded: Floats | float = 0.0,
+    energy_error: float = 0.0,
 ) -> Move:
     """The state after step `step` (from 1) found `energy` and `gradient` at `state.point`.
 
     The number of `vectors` and `scalars` may change between steps, but is the same on every rank.
     `weight` is the sum of the sizes of the Hamiltonian's terms. See `without_noise` for `slopes`
-    and `rounded`.
+    and `rounded`. A plan's grid may have changed the energy by `energy_error`.
     """
     last_energy, streak, *own = state.scalars
     gradient = measured = np.empty(0) if gradient is None else gradient
@@ -99,6 +101,7 @@ def update(
         )
     energy, weight = float(energy), factor * weight
     least = _LEAST_ENERGY * weight if state.energy_factor else 0.0
+    least = max(least, energy_with(factor * energy_error))
     seen = Observation(
         step, factor * energy, factor * gradient, first_parameter, total, weight, least, metric
     )

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from qshard.arithmetic.grid_steps import worst_of
+from qshard.arithmetic.grid_steps import mean_steps
 from qshard.arrays import Floats
 from qshard.faults import fault_context
 from qshard.model.starts import mean_over_starts, start_points
@@ -46,6 +46,6 @@ def mean_evaluation(state: LocalState, parts: Sequence[CheckedEvaluation]) -> Ch
         gradient[: max(state.program.starts.shape[1] - first, 0)] = 0.0
     energy = mean_over_starts([part.energy for part in parts])
     variance = mean_over_starts(variances) if variances else None
-    steps = worst_of([part.steps for part in parts])
+    steps = mean_steps([part.steps for part in parts])
     mean = CheckedEvaluation(energy, variance, gradient, steps=steps)
     return state.keep("energy and derivatives", mean)

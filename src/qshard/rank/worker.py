@@ -407,7 +407,8 @@ class Worker:
                 )
             seen = request.step, found.energy, gradient, self._first_parameter
             metric = Metric(partial(self._product, point), partial(self._state.keep, "directions"))
-            move = update(settings, block, *seen, summed, weight, slopes, metric, rounded)
+            errors = rounded, found.steps.error
+            move = update(settings, block, *seen, summed, weight, slopes, metric, *errors)
         self._keep(move.state)
         self._point = self._gather(move.state.point)
         return replace(outcome.after(move), orbitals=self._orbitals.conclude(move.accepted))
