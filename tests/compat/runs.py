@@ -375,7 +375,7 @@ def assert_as_expected(name, moment, *run, read=read_by_commands):
 
 
 def assert_as_replanned(name, found):
-    """Check for the bits that release 0.3.0 got after the same `resume --replan`.
+    """Check for the energies that release 0.3.0 got after the same `resume --replan`, and the bits.
 
     The energies are checked to rounding first. If only the digests fail, see whether the planner
     now plans this small run differently, which it may. On the long runs of `growing`, the optimizer

@@ -145,6 +145,9 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
     found = runs.outcome(run, read=runs.read_in_process)
     assert found["history"][: training.stored_steps] == stored["history"]
     assert found["settings"].items() >= stored["settings"].items()
+    if name == "adapt-full":
+        assert_exact_beyond_tied_strings(run, found, resumed)
+        return
     pairs = [(found[key], resumed[key]) for key in ("history", "energy")]
     if name not in runs.ADAPTIVE:  # Rounding decides the order of generators that symmetry ties.
         pairs.append((found["params"], resumed["params"]))
@@ -156,11 +159,16 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
 
 
 def test_a_growing_run_that_is_planned_anew_is_tapered_and_stays_exact(tmp_path):
-    """Its next round, at step 9, has tied Pauli strings. Other rounding may choose others."""
     run, resumed = copy_of("adapt-full", tmp_path), runs.expected()["adapt-full"]["resumed"]
     qshard("resume", run, "--replan", "--steps", 18, "--ranks", 1, "--threads", 1)
     (status,), found = qshard_json("status", run), runs.outcome(run)
-    assert status["manifest"]["state"]["shape"]["tapering"] and found["converged"]
+    assert status["manifest"]["state"]["shape"]["tapering"]
+    assert_exact_beyond_tied_strings(run, found, resumed)
+
+
+def assert_exact_beyond_tied_strings(run, found, resumed):
+    """The next round, at step 9, has tied Pauli strings. Other rounding may choose others."""
+    assert found["converged"]
     ours, theirs = (np.array(each["history"][:8], float) for each in (found, resumed))
     np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-9, strict=True)
     assert len(found["params"]) == len(resumed["params"])
