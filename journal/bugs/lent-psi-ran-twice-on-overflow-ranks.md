@@ -4,7 +4,7 @@ State: fixed
 
 **Found by** an independent attempt, by a model, which ran random circuits and molecules on random numbers of ranks. It was never released.
 
-**How it showed.** A molecule's gradient on 7 or 13 ranks of one machine failed in every attempt, with a chunk that "was damaged, or did not belong". The same ranks on several machines were right.
+**How it showed.** A molecule's gradient of 24 qubits with `--ranks 6` on one machine failed in every attempt, with a chunk that "was damaged, or did not belong". The same ranks on several machines were right.
 
 **Cause.** A rank with overflow shards has two ranges of indices, and ran each pass once for either, unless the pass was streamed. Between machines lent psi goes round by round instead. On one machine it was a pass like any other, so those ranks lent twice.
 The tests' odd rank counts had several machines, or no overflow.
