@@ -9,6 +9,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The client's own memory is in no forecast](clients-own-memory-is-not-forecast.md)
 - [A long transpiled circuit loses the sector that 0.3.0 kept (K170)](compiler-K170-long-circuit-loses-sector.md)
 - [A run that moves to many more ranks leaves some of them idle (K171)](compiler-K171-plans-leave-more-spares.md)
+- [A residue that the compiler drops can move an energy by more than 1e-10](dropped-residue-times-a-large-spread.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Some damage in memory passes every check (K111)](ranks-K111-damage-that-no-check-sees.md)
 - [The same command does not store the lost problem of some runs of 0.4.0](targets-lost-problem-of-an-earlier-release.md)
@@ -67,6 +68,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Fixed
 
+- [A miss beside a handover was taken for damage](a-miss-beside-a-handover-was-taken-for-damage.md)
 - [An active space took an arbitrary part of a degenerate shell](active-space-cut-a-degenerate-shell.md)
 - [An adapter used another folder's cluster](adapter-keeps-cluster-of-another-folder.md)
 - [A batch of one crashed in a rotation with two controls](adapters-batch-of-one-through-two-controls.md)
@@ -104,6 +106,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A file of bonds missed a commented header, and took a bond's type for its strength](bond-tables-missed-a-header.md)
 - [A file of bonds took prose for a header, and ignored a header above printed bonds](bond-tables-took-prose-for-a-header.md)
 - [A table of bonds with a gap or other columns was misread in silence](bond-tables-were-read-by-position.md)
+- [An even tour on more ranks than planned was forecast at half its bytes](borrowed-even-tours-were-forecast-at-half.md)
 - [A rank that was building its tables was called failed](busy-rank-called-failed.md)
 - [Calibrating the forecast changed plans, and so the bits of growing runs](calibration-changes-plans.md)
 - [CASSCF's orbitals were sorted as Hartree-Fock's](casscf-orbitals-taken-for-hartree-fock.md)
@@ -360,6 +363,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The client's full CI failed, or lost digits, for linear molecules with a deep core](full-ci-of-the-client-with-a-deep-core.md)
 - [A full shard folder failed a run](full-shard-folder-failed-a-run.md)
 - [The nuclear gradient of a run of 0.4.0 left out point charges](gradient-of-an-old-run-dropped-charges.md)
+- [The stated bound of several starts could pass the grid's budget](grid-bound-of-several-starts.md)
+- [With a grid, L-BFGS did not reach a tight tolerance](grid-noise-stops-line-search.md)
+- [With a grid, a Hamiltonian of 1e-295 was taken for damaged memory](grid-step-too-fine.md)
 - [A simulation that was given half storage could not resume](half-storage-simulation-not-resumed.md)
 - [Ranks with half storage took more memory than was forecast](half-storage-tables-not-counted.md)
 - [A handover was missing from the history after a change of leader](handover-missing-from-history.md)
@@ -566,6 +572,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A worker's record could lag behind a reported step](ledger-workers-record-lags-a-report.md)
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
 - [A run that lent psi was refused on smaller machines](lent-psi-needed-spare-memory.md)
+- [Lent psi failed on one machine with some rank counts](lent-psi-ran-twice-on-overflow-ranks.md)
 - [A loaded molecule followed later changes to its `Mole`](loaded-molecule-reads-mole-late.md)
 - [A file that no machine could take stayed alone in silence](lone-file-beside-leaving-machines-was-not-announced.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)

@@ -90,7 +90,9 @@ def start_and_check(file):
     for found, wanted in zip(analyses(file), expected["states"], strict=True):
         np.testing.assert_allclose(found["energy"], wanted["energy"], rtol=0, atol=1e-10)
     qshard(*SEARCH.split(), *cluster, cwd=runs.inputs(FORMAT))
-    assert qshard_json("history", "search", *cluster) == expected["search"]
+    later_keys = {"rounding_bound": 0.0, "wire_bytes": None}
+    wanted = [later_keys | row for row in expected["search"]]
+    assert qshard_json("history", "search", *cluster) == wanted
 
 
 def assert_same_bits(found, wanted):
