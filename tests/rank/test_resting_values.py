@@ -1,11 +1,11 @@
 """One bit flips in each number that rests in a rank. That is detected, or changes no report."""
 
 from functools import cache
-from itertools import count, product
+from itertools import chain, count, product
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
@@ -13,6 +13,7 @@ from qshard.model.tape import AngleTape
 from qshard.numerics.seals import arrays_in
 from qshard.optimizers.first_gradient import first_gradient
 from qshard.optimizers.settings import OptimizerSettings
+from qshard.placement.moves import Remap
 from qshard.placement.placement import place
 from qshard.rank.eigen.progress import SearchProgress
 from qshard.rank.program import Program
@@ -133,6 +134,16 @@ def test_no_number_rests_in_a_rank_without_a_seal(kind, moves, ranks, tmp_path):
 @pytest.mark.parametrize(("kind", "moves"), CASES)
 def test_a_sample_of_the_numbers_on_two_machines(kind, moves, tmp_path):
     strike(kind, 2, moves, tmp_path, slice(CASES.index((kind, moves)) % 23, None, 23))
+
+
+def test_damage_to_a_placement_is_detected():
+    plan, _ = job("series", 2)
+    program = Program(plan, place(plan, 2))
+    actions = chain(*(phase.actions for phase in program.placement.phases.values()))
+    remap = next(action for action in actions if isinstance(action, Remap))
+    force_setattr(remap, "share", remap.share / 2)
+    with pytest.raises(CorruptionError):
+        program.seal.check()
 
 
 @pytest.mark.parametrize("number", [0, 1])

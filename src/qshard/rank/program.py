@@ -40,7 +40,7 @@ class Program:
         self.plan = plan = plan.on(placement.ownership)
         self.placement = placement
         finished = Custody()  # Each part rests while the later ones are built.
-        finished.keep(_WHAT, plan)
+        finished.keep(_WHAT, (plan, placement))
         self.tape, self.combinations, self.global_phase, self.drift = finished.build_twice(
             _WHAT, partial(_tapes_of, plan)
         )
@@ -81,7 +81,7 @@ class Program:
             placed_whole = place_whole(plan.whole, placement.ownership)
             self.whole = Program(plan.whole, replace(placed_whole, costs=placement.costs))
         own = [value for name, value in vars(self).items() if name != "whole"]
-        self.seal: ValueSeal = ValueSeal(_WHAT, (plan, numbers_in(*own)))
+        self.seal: ValueSeal = ValueSeal(_WHAT, (plan, placement, numbers_in(*own)))
         finished.check()
         if earlier:
             earlier.seal.check()
