@@ -21,3 +21,8 @@ Loading it for each step would save that vector, but the check needs it beside p
 **The sweeps are those of a pool**, which assume nothing of the state: no skipped zeros, no product start, no swap of the spins. At 24 qubits on 1, 3 and 4 ranks of a busy machine, a gradient took 0.21, 0.40 and 0.34 s for UCCSD, where the same gates from their determinant took 0.13, 0.26 and 0.20. For LUCJ it was 0.51, 0.91 and 0.43 s against 0.18, 0.21 and 0.17.
 
 **Readers load the saved result.** Recomputing it would have taught `analyze`, `overlap`, `transition` and the others of a start each. As a stored vector it takes their existing path, and whatever needs a circuit refuses it in one place.
+
+## On 32 cores
+
+`python -m benchmarks.evolution 12 --molecule` ran on 32 quiet vCPUs. Two rounds took 3.4 and 1.8 s, against 12.8 and 12.2 for ffsim with `expm_multiply`, and differed by 4e-15.
+So the first call is 3.8 times as fast and the second 6.7, where we wanted 5. A round of the Hubbard chain, with both programs, was cut off after 40 s.

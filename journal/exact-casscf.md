@@ -36,3 +36,14 @@ No rule finds the lowest minimum. Formamide (10,10) in cc-pVDZ ends at -169.0950
 
 - The first version never settled. Conjugate gradients take a squared gradient below 1e-13 for zero, which suits training and is above this tolerance. The gradient is now scaled to length 1.
 - We had expected the preconditioner, which stays the diagonal of the first orbitals, to need refilling. Rounds take 6 to 11 applications throughout, so it was left.
+
+## Against PySCF
+
+N2 at 1.1 Å in cc-pVDZ, with 14 electrons in 14 orbitals, on 32 quiet vCPUs. Both began from the same RHF orbitals with their default settings, and ran once. We wanted to be twice as fast.
+
+| | `exact(optimize_orbitals=True)` | `mcscf.CASSCF` |
+| --- | --- | --- |
+| With D2h | 27 s and 130 steps, to -109.1566973 | Cut off after 120 s |
+| Without symmetry | Cut off after 120 s | Cut off after 64 s |
+
+So with symmetry it is over four times as fast, but the two energies could not be compared. Without symmetry the question is open.

@@ -44,5 +44,6 @@ On the same LUCJ, with 478 parameters, a product took 0.29 s at the default tole
 Answers are a fourth series of the log, so import, repair and going back to an audit treat them as they treat steps. An entry carries up to a page of each series, and 64 gradients of 1,200 angles would be 600 kB in every write. So their pages are shorter. Only a hash of the point is kept.
 
 `train` overlaps its commit with the next step, and a client's optimizer cannot. Timed in turn three times on that problem, an evaluation took 0.97, 1.07 and 1.04 times a step of `train` (`python -m benchmarks.own_training 12`).
+On 32 quiet vCPUs, where a step takes 59 ms, it took 1.16, 1.07 and 1.12 times. The goal is 1.15.
 
 A first version compared the losses of two requests by identity. So every step that was sent ahead was taken for another one, and each step failed once and then came out right. No test of values saw it. The tests now require runs without failures.

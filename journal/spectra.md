@@ -37,6 +37,7 @@ Holding each recurrence's last vector in place of its image would make all eleme
 | --- | --- | --- | --- |
 | 12 hydrogen atoms, one orbital, 50 steps | 8.9 s, 4.2 s | 64 s, 78 s | 5e-14 |
 
-No figure was taken on 32 cores. Free electrons on 30 qubits and three ranks (`--no-peer`) met their closed form to 3e-16.
+On 32 quiet vCPUs, that molecule with 100 steps took 6.3 s against 33.6, and differed by 1e-14. That is 5.3 times as fast, where we wanted 5, but it is one round, with the ranks' start. A round of the Hubbard chain, with both programs, was cut off after 40 s.
+Free electrons on 30 qubits and three ranks (`--no-peer`) met their closed form to 3e-16.
 
 **Two faults showed only when runs were moved or planned again.** An entry named just its present plan, so a backup lacked the one that holds the others. And `--replan` drops a run's vectors, which its record still listed.

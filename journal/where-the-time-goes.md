@@ -88,3 +88,31 @@ A model that had not written them traced runs on four network namespaces, and co
 Tracing changed no bit, and added 1.6 ms to a step of 7 ms. A disk for traces that hangs would still stall its ranks. But [the tools had eight faults](bugs/tracer-ended-runs-and-misread-faults.md), all outside the clean steps of the table above.
 A handover's pause counts as waiting for data. A rank that is killed leaves no trace of that attempt, so a fault shows only as a gap with a new launch. The limit is still worked out by hand, from the bytes and a link's rate.
 The table has no row for single requests. The tool now prints their median and 99th percentile, but none was timed on separate machines.
+
+## With the grid, on limited links
+
+These are the first steps of two [timed cases](speed-over-0.4.1.md#limited-links), at fc6853d1. **This is far from full size:** 16 namespaces on one host, and each core also served three ranks of other cases.
+
+| | `su2-linear-24`, 100 Mbit/s | `uccsd-28`, trained, 60 Mbit/s |
+| --- | --- | --- |
+| **The first step, and the second, s** | **17.6, 15.2** | **10.5, 9.6** |
+| **The limit, s:** the busiest link's bytes in the second | **8.5** | **4.8** |
+| The second over the limit | 1.8 | 2.0 |
+| Forward ended on 50%, 90%, all, s | 3.0, 3.0, 3.0 | 3.1, 3.1, 3.1 |
+| H psi | 12.4, 12.4, 12.4 | 7.0, 7.0, 7.0 |
+| Adjoint and update | 17.5, 17.6, 17.6 | 10.4, 10.5, 10.5 |
+| Seconds that a rank computed: 50%, 90%, most | 8.2, 9.5, 11.2 | 3.3, 4.5, 5.2 |
+| The median rank's seconds of those on a core | 2.6 | 1.0 |
+| Until 90% had ended: computing | 47% | 33% |
+| Sending or receiving | 39% | 51% |
+| On disk | 0% | 0% |
+| Waiting for a peer's amplitudes | 5% | 7% |
+| Waiting for all ranks, in a sum | 9% | 9% |
+| Cores idle | 12% | 11% |
+| Single requests, s: the probe, and one `Prepare` | 8.2, 14.1 | 12.4, 11.2 |
+| Three steps: the median and the slowest | 15.2, 17.6 | 9.6, 10.5 |
+
+No phase has a tail above 0.1 s, and nothing was retried. Ranks mostly waited for their shared cores, which the tracer counts as computing. Three requests give no slowest 1%.
+
+The tools also read whole traces of small runs with a grid, spare memory, spectra, evolution, CASSCF and `open_run`. Two flaws are left.
+A spectrum's run has new launches without any fault, which the table still explains as "a fault, a move or an audit". And it prints two tables for every request, which made 1,300 lines for a small CASSCF.
