@@ -43,7 +43,7 @@ Psi's last leg home is the gap between 3.4 and 2.9. Saving it needs a kept copy.
 
 ## On one machine
 
-**Problem.** Whole steps of UCCSD were [no quicker than with 0.4.1](speed-over-0.4.1.md), since H psi lost what the sweeps gained. We blamed the measuring. But timing each pass of `uccsd-32` on one rank gave another picture, in core-nanoseconds a double:
+**Problem.** Whole steps of UCCSD were [no quicker than with 0.4.1](speed-over-0.4.1.md#earlier-figures), since H psi lost what the sweeps gained. We blamed the measuring. But timing each pass of `uccsd-32` on one rank gave another picture, in core-nanoseconds a double:
 
 | | Columns' own terms | Between the spins | Rows' own terms | All |
 | --- | --- | --- | --- | --- |

@@ -20,7 +20,7 @@ A step of `su2-linear-24` took 66.6 s, and 15.8 s without the caps (one run each
 
 A slow pair gets four times the flows, and a queue and threads of its own. Each queue has an order that both ends share, so the earliest unfinished job still runs at both, and nothing can deadlock.
 The capped step then took 16.1 s, and 15.6 without caps (one run each). Those two runs also had home as a stop, which sends 7% less. We did not time the flows and the separate threads apart.
-[Three runs in turn with 0.4.1](speed-over-0.4.1.md#limited-links), at twice the rates, gave 8.3 s for 34.0. That is 1.54 times the wire's time, where uncapped steps at 100 Mbit/s took 1.27.
+[Three runs in turn with 0.4.1](speed-over-0.4.1.md#before-the-grid-limited-links), at twice the rates, gave 8.3 s for 34.0. That is 1.54 times the wire's time, where uncapped steps at 100 Mbit/s took 1.27.
 A job learns this in its first step, and again in each epoch.
 
 ## The threshold
