@@ -25,6 +25,7 @@ from qshard.api.starts import require_one_start, start_for
 from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.events import Result
+from qshard.displays import show_briefly
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.composition import as_overlap
 from qshard.model.numbers import flag, listed
@@ -45,6 +46,8 @@ class Cost(Struct, frozen=True, eq=False, kw_only=True):
     """What TCP carried of `bytes_sent`, after packing. Shared memory carried the rest of them."""
     retries: int
     phase_seconds: dict[str, float]
+
+    _repr_pretty_ = show_briefly
 
 
 class Evaluation(Cost, frozen=True, eq=False):

@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import force_setattr
 
 from qshard.arrays import Floats
+from qshard.displays import show_briefly
 from qshard.model.spin_order import SpinOrder, in_spin_order
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.progress import Progress
@@ -130,6 +131,8 @@ class RunStatus(Struct, frozen=True, eq=False, dict=True):
     """How many more members the cluster's own etcd could lose. None with any other ledger."""
     rounding_bound: float = 0.0
     """The most that the plan's grid has changed `energy`, or an amplitude of the run's state."""
+
+    _repr_pretty_ = show_briefly
 
     def __post_init__(self) -> None:
         force_setattr(self, "params", in_spin_order(self.params, self.spin_order))
