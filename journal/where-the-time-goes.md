@@ -114,5 +114,4 @@ These are the first steps of two [timed cases](speed-over-0.4.1.md#limited-links
 
 No phase has a tail above 0.1 s, and nothing was retried. Ranks mostly waited for their shared cores, which the tracer counts as computing. Three requests give no slowest 1%.
 
-The tools also read whole traces of small runs with a grid, spare memory, spectra, evolution, CASSCF and `open_run`. Two flaws are left.
-A spectrum's run has new launches without any fault, which the table still explains as "a fault, a move or an audit". And it prints two tables for every request, which made 1,300 lines for a small CASSCF.
+The tools also read whole traces of small runs with a grid, spare memory, spectra, evolution, CASSCF and `open_run`. That showed [three more faults of the table](bugs/tracer-ended-runs-and-misread-faults.md), which are fixed.

@@ -64,11 +64,11 @@ def traces(tmp_path, monkeypatch):
     return folder
 
 
-def record(ticket, ranks=1, epoch=1):
+def record(ticket, ranks=1, epoch=1, plan="a", kind="Step"):
     """Trace an empty request of rank 0 in this process."""
     mesh = SimpleNamespace(rank=0, ranks=ranks, step=1, bytes_sent=0, progress=0, waiting_on=())
     timeline = Timeline(0, lambda: (0.0, 0))
-    with tracer.tracing(mesh, Stopwatch(), timeline, "n0", "run", epoch, ticket, "Step"):
+    with tracer.tracing(mesh, Stopwatch(), timeline, "n0", "run", epoch, ticket, kind, plan):
         timeline.enter("forward")
 
 
@@ -112,9 +112,41 @@ def test_an_attempt_that_failed_is_not_mixed_with_the_next(traces):
     record(1)
     record(2, ranks=2)
     record(3, epoch=2)
-    paragraphs = step_table.paragraphs(step_table.read_requests(traces), 0)
+    paragraphs = step_table.paragraphs(step_table.read_requests(traces), 0, 4)
     first, failed, last = (each for each in paragraphs if each.startswith("run"))
     assert "launch" not in first and "only 1 of them" in failed and "a new launch" in last
+
+
+def test_only_a_single_launch_for_another_plan_or_after_the_probe_counts_as_planned(traces):
+    record(1, epoch=1, kind="Probe")
+    for ticket, (epoch, plan) in enumerate([(2, "a"), (3, "b"), (3, "b"), (4, "b"), (6, "c")], 2):
+        record(ticket, epoch=epoch, plan=plan)
+    pairs = step_table.with_predecessors(step_table.read_requests(traces))
+    launches = [step_table.launch_between(before, own) for own, before in pairs]
+    assert launches == [None, "planned", "planned", None, "other", "other"]
+
+
+def test_a_spectrum_s_table_is_short_and_shows_no_fault(tmp_path, traces):
+    qshard.solve("lih", run=tmp_path / "state", steps=1, exact=False)
+    qshard.greens_function(tmp_path / "state", [1, 2], run=tmp_path / "poles", steps=4, ranks=2)
+    requests = [each for each in step_table.read_requests(traces) if "poles" in each[0].run]
+    *details, counts = step_table.paragraphs(requests, 3, 4)
+    assert len(requests) > 12 and len(details) == 3 * 4 and "a fault" not in "".join(details)
+    launches = requests[-1][0].epoch - requests[0][0].epoch
+    assert f"| {len(requests)} |" in counts and counts.endswith(f"| {launches} | 0 |") and launches
+
+
+def test_the_longest_requests_get_tables_and_a_short_one_after_a_fault_a_line():
+    def request(step, seconds, epoch):
+        spent, began = [Interval("computing", 10 * step + seconds, 0, 0)], 10 * step
+        return [
+            RequestTrace("run", step, 0, "", began, [("forward", began)], spent, 0, {}, 1, epoch)
+        ]
+
+    requests = [request(1, 1, 1), request(2, 5, 1), request(3, 2, 2), request(4, 3, 2)]
+    longest, _, _, after_fault, counts = step_table.paragraphs(requests, 0, 1)
+    assert "step 2" in longest and "step 3" in after_fault and "a fault" in after_fault
+    assert counts.endswith("| 4 | 2.5 | 4.94 | 5 | 11 | 22 | 0 | 1 |")
 
 
 def test_a_stopped_rank_is_shown_as_frozen(tmp_path, traces):
@@ -134,6 +166,13 @@ def test_a_phase_that_comes_again_gets_its_own_time():
     phases, spent = [*zip(names, range(7), strict=True)], [Interval("computing", 7, 0, 0)]
     spans = step_table.spans_of(RequestTrace("run", 1, 0, "", 0, phases, spent, 0, {}))
     assert (spans["hamiltonian"], spans["backward"], spans["forward 2"]) == ((1, 3), (3, 4), (4, 5))
+
+
+def test_the_many_phases_of_a_natural_gradient_share_a_row():
+    phases = [*zip(["forward", "hamiltonian"] * 50, range(100), strict=True)]
+    spent = [Interval("computing", 100, 0, 0)]
+    spans = step_table.spans_of(RequestTrace("run", 1, 0, "", 0, phases, spent, 0, {}))
+    assert len(spans) == 13 and spans["later phases"] == (12, 100)
 
 
 def test_a_slow_rank_that_nobody_awaits_and_one_that_has_moved_are_named():

@@ -75,6 +75,7 @@ class RequestTrace(Struct):
     ticket: int = 0
     """The same on all ranks, and another for each attempt."""
     kind: str = "Step"
+    plan_hash: str = ""
 
 
 @contextmanager
@@ -87,6 +88,7 @@ def tracing(
     epoch: int,
     ticket: int,
     kind: str,
+    plan_hash: str,
 ) -> Iterator[None]:
     """Trace the request that this thread answers inside, if tracing is on."""
     if not (folder := trace_folder()):
@@ -103,7 +105,7 @@ def tracing(
     phases = [(name, at.compute_s + at.exchange_s + to_unix) for name, at in timeline.entered]
     found = phases, sampler.intervals, mesh.bytes_sent - sent_before, sampler.awaited_s
     trace = RequestTrace(
-        run, mesh.step, mesh.rank, node, began, *found, mesh.ranks, epoch, ticket, kind
+        run, mesh.step, mesh.rank, node, began, *found, mesh.ranks, epoch, ticket, kind, plan_hash
     )
     try:
         _append(path, trace)

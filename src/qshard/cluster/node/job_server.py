@@ -240,6 +240,7 @@ class JobServer:
             self._settings,
             order,
             _build_program(self._plan, opened.placement),
+            self._plan_hash,
             fabric,
             addresses,
             opened.threads,

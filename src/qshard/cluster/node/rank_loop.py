@@ -59,6 +59,7 @@ class RankSetup:
     settings: NodeSettings
     launch: orders.Launch
     program: Program
+    plan_hash: str
     fabric: Fabric
     addresses: list[Address]
     threads: int
@@ -81,7 +82,7 @@ class Rank:
         self._setup, self._slot, self._launch = setup, slot, setup.launch
         self._rank, self._ticket = setup.launch.first_rank + slot, setup.launch.ticket
         self._timeouts = setup.settings.cluster.timeouts
-        self._program, self._has_garbage = setup.program, False
+        self._program, self._plan_hash, self._has_garbage = setup.program, setup.plan_hash, False
         self._gauge_writer: GaugeWriter | None = None
         self._held_folder = ExitStack()
         self._orders: deque[RankOrder] = deque()
@@ -129,6 +130,7 @@ class Rank:
         self._program = Program(plan, codec.decode(order.placement, Placement), self._program)
         if codec.content_hash(order.plan) != order.plan_hash:
             raise CorruptionError("the plan is damaged in memory")
+        self._plan_hash = order.plan_hash
 
     def _comply(self, value: object = None) -> None:
         self._server.send(orders.Complied(0, (codec.encode(value),)))
@@ -278,6 +280,7 @@ class Rank:
             self._launch.epoch,
             work.ticket,
             type(request).__name__,
+            self._plan_hash,
         )
         with tracing(mesh, worker.stopwatch, worker.timeline, *names):
             report = worker.handle(request, work.is_recorded, work.checksum)
