@@ -18,7 +18,7 @@ from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.gauge import Gauge, Totals
 from qshard.cluster.protocol.peer_figures import MOST_PEERS, pack_figures
 from qshard.lifeline import die_with
-from qshard.numerics.seals import hash_of
+from qshard.numerics.checksums import hash_of
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.requests import Outcome, Report, Step
 from qshard.state.layout import Shape

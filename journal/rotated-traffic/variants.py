@@ -15,7 +15,7 @@ from unittest.mock import patch
 from benchmarks.shard_time import LoneRank, planned
 from qshard.arithmetic.rotated_full import BandPass, TurnPass
 from qshard.arithmetic.slicing import touched_bits
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.moves import PassRange
 from qshard.state.layout import mask_of
 from qshard.state.slices import Slice
@@ -38,7 +38,7 @@ def forget_tables():
         builder.__closure__[0].cell_contents.cache_clear()
     for sweep in gc.get_objects():
         if type(sweep) in (bands.BandSweep, turns.TurnSweep):
-            sweep._calls = sealed_cache()(sweep._make_calls)
+            sweep._calls = checked_cache()(sweep._make_calls)
 
 
 def nanoseconds(rank, kind, slice_bits):

@@ -18,8 +18,8 @@ from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.planner import make_plan
 from qshard.errors import QshardError
-from qshard.numerics import seals
-from qshard.numerics.seals import arrays_in
+from qshard.numerics import checksums
+from qshard.numerics.checksums import arrays_in
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
 from qshard.placement.placement import most_ranks, place
@@ -68,8 +68,8 @@ def test_a_job_server_whose_plan_or_tables_are_damaged_starts_no_ranks(part, mon
     if part == "plan":
         server._plan = encoded[:-1] + bytes([encoded[-1] ^ 1])
     elif part == "cached tables":
-        monkeypatch.setattr(seals, "_used", {})
-        seals.sealed_cache()(np.arange)(5)[2] += 1
+        monkeypatch.setattr(checksums, "_used", {})
+        checksums.checked_cache()(np.arange)(5)[2] += 1
     else:
         max(arrays_in(program.sweeps), key=np.size).flat[0] += 1
     with pytest.raises(SystemExit):

@@ -18,8 +18,8 @@ from qshard.kernels.team import Team
 from qshard.model.builder import CircuitBuilder
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.numerics import seals
-from qshard.numerics.seals import arrays_in
+from qshard.numerics import checksums
+from qshard.numerics.checksums import arrays_in
 from qshard.placement.costs import Costs
 from qshard.placement.moves import Remap
 from qshard.placement.passes import sector_rotated
@@ -213,28 +213,28 @@ def test_damage_to_the_adjoint_s_copy_is_detected_at_an_angle_of_0(kind, vector,
 
 
 @pytest.mark.parametrize("kind", ["molecule", "complex sector", "sector", "rotated"])
-def test_every_cache_of_tables_that_a_rank_fills_is_sealed(kind, tmp_path):
+def test_every_cache_of_tables_that_a_rank_fills_is_checksummed(kind, tmp_path):
     if kind in ("sector", "rotated"):
         program, requests = case(kind, "gradient", RANKS)
     else:
         plan, params = planned(kind)
         program, requests = Program(plan, place(plan, RANKS)), [Evaluate(params, True, True)]
 
-    def unsealed():
+    def unchecksummed():
         caches = [each for each in gc.get_objects() if type(each) is type(with_copied_partners)]
         assert with_copied_partners in caches, "gc.freeze has hidden the caches"
         for each in caches:
             module = str(each.__module__)
-            if module.startswith("qshard.") and module != seals.__name__:
+            if module.startswith("qshard.") and module != checksums.__name__:
                 tables = arrays_in(*gc.get_referents(each))
                 yield from ((id(table), each.__qualname__) for table in tables)
 
     def serve(mesh):
         gc.unfreeze()
-        before = set(unsealed())
+        before = set(unchecksummed())
         worker = Worker(program, mesh, 1, tmp_path)
         worker.handle(requests[0])
-        return {name for _, name in set(unsealed()) - before}
+        return {name for _, name in set(unchecksummed()) - before}
 
     assert set().union(*run_on_mesh(serve, (2, 2))) == set()
 

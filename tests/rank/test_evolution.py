@@ -93,7 +93,7 @@ def test_a_changed_sign_before_any_trip_is_detected_or_harmless(kind, tmp_path, 
 
 
 @pytest.mark.parametrize("kind", FORMS)
-def test_no_number_of_an_evolution_rests_without_a_seal(kind, tmp_path):
+def test_no_number_of_an_evolution_rests_without_a_checksum(kind, tmp_path):
     program = Program(plan := plan_of(kind), place(plan, 1))
     requests, _ = travelled(kind, plan, [1], tmp_path)
     missed, detected = strike_each_number(program, requests, tmp_path, None)

@@ -222,7 +222,7 @@ def test_damage_at_any_moment_is_detected(kind, tmp_path):
 
 
 @pytest.mark.parametrize("moves", [None, "handover"])
-def test_no_number_of_a_grid_rests_without_a_seal(moves, tmp_path):
+def test_no_number_of_a_grid_rests_without_a_checksum(moves, tmp_path):
     problem, params = damage.problem("sector"), damage.PARAMS
     plan = rounded(problem := Problem(problem.circuit, problem.hamiltonian), make_plan(problem, 2))
     requests = steps(OptimizerSettings("adam"), params, 2)

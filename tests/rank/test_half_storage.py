@@ -16,7 +16,7 @@ from qshard.compiler.planner import Planner, make_plan
 from qshard.errors import CorruptionError
 from qshard.model import reference
 from qshard.model.problem import Problem
-from qshard.numerics.seals import arrays_in, hash_of
+from qshard.numerics.checksums import arrays_in, hash_of
 from qshard.optimizers.update import initial_state
 from qshard.placement.dealing import split
 from qshard.placement.placement import place

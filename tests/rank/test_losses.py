@@ -81,7 +81,7 @@ def test_a_changed_sign_before_any_trip_is_detected_or_harmless(slot, tmp_path, 
 
 
 @pytest.mark.parametrize("moves", [None, "handover"])
-def test_no_number_of_a_loss_rests_without_a_seal(moves, tmp_path):
+def test_no_number_of_a_loss_rests_without_a_checksum(moves, tmp_path):
     program = Program(plan := plan_of("sector", 1), place(plan, 1))
     missed, detected = strike_each_number(program, STEPS, tmp_path, moves)
     assert not missed, "\n".join(map(str, missed))

@@ -73,7 +73,7 @@ def test_a_changed_sign_before_any_trip_is_detected_or_harmless(planned, tmp_pat
     assert detected > 12
 
 
-def test_no_number_of_such_a_step_rests_without_a_seal(planned, tmp_path):
+def test_no_number_of_such_a_step_rests_without_a_checksum(planned, tmp_path):
     program = Program(plan := planned[0]("sector", 1), place(plan, 1))
     missed, detected = strike_each_number(program, planned[1], tmp_path, None)
     assert not missed, "\n".join(map(str, missed))

@@ -100,7 +100,7 @@ def test_the_last_round_starts_at_random_in_the_settled_orbitals():
     assert np.array_equal(last.round.orbitals.rotation, earlier[-1].round.orbitals.rotation)
 
 
-def test_no_number_of_a_move_rests_without_a_seal(tmp_path):
+def test_no_number_of_a_move_rests_without_a_checksum(tmp_path):
     plan, integrals = planned((2, 2))
     requests, _ = relaxed(plan, integrals, [1], rounds=1)
     program = Program(plan, place(plan, 1))

@@ -10,7 +10,7 @@ from msgspec.structs import force_setattr, replace
 from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
 from qshard.model.tape import AngleTape
-from qshard.numerics.seals import arrays_in
+from qshard.numerics.checksums import arrays_in
 from qshard.optimizers.first_gradient import first_gradient
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.placement.moves import Remap
@@ -127,7 +127,7 @@ def strike(kind, ranks, moves, folder, sample=slice(None)):
     ("kind", "moves"),
     [pytest.param(*case, marks=SLOW if case[0] == "even" else ()) for case in CASES],
 )
-def test_no_number_rests_in_a_rank_without_a_seal(kind, moves, ranks, tmp_path):
+def test_no_number_rests_in_a_rank_without_a_checksum(kind, moves, ranks, tmp_path):
     assert strike(kind, ranks, moves, tmp_path) > 5
 
 
@@ -143,7 +143,7 @@ def test_damage_to_a_placement_is_detected():
     remap = next(action for action in actions if isinstance(action, Remap))
     force_setattr(remap, "share", remap.share / 2)
     with pytest.raises(CorruptionError):
-        program.seal.check()
+        program.checksum.check()
 
 
 @pytest.mark.parametrize("number", [0, 1])

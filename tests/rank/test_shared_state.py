@@ -20,7 +20,7 @@ from tests.support.meshes import run_on_mesh
 
 
 def contents(item, path="sweeps"):
-    """Yield every object that the sweeps hold. A seal covers only what is in their arrays."""
+    """Yield every object that the sweeps hold. A checksum covers only what is in their arrays."""
     yield path, item
     if isinstance(item, tuple | list):
         parts = enumerate(item)

@@ -93,7 +93,7 @@ def test_a_changed_sign_before_any_trip_is_detected_or_harmless(tmp_path, monkey
     assert detected > 15
 
 
-def test_no_number_of_a_recurrence_rests_without_a_seal(tmp_path):
+def test_no_number_of_a_recurrence_rests_without_a_checksum(tmp_path):
     program = Program(plan := plan_of(), place(plan, 1))
     missed, detected = strike_each_number(
         program, responded(plan, [1], tmp_path)[0], tmp_path, None

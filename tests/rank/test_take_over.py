@@ -220,7 +220,7 @@ def test_work_that_the_record_lacks_is_not_handed_over(tmp_path):
         on_one_rank("wide rotation", act)
 
 
-def test_a_successor_s_windows_change_nothing_in_the_sealed_position():
+def test_a_successor_s_windows_change_nothing_in_the_checksummed_position():
     def act(_, mesh, __):
         given = mesh.exchanger.choices._replace(windows={1: vars(Window())})
         mesh.exchanger.choices, before = given, codec.encode(given)

@@ -17,7 +17,7 @@ from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.job_server_monitor import JobServerMonitor
 from qshard.cluster.protocol import orders
 from qshard.forecast.measured import RankProbe
-from qshard.numerics.seals import hash_of
+from qshard.numerics.checksums import hash_of
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Values
 from qshard.rank.requests import Grow, Grown, Outcome, PositionReply, Prepare, Probe, Report, Step

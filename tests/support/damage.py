@@ -12,7 +12,7 @@ from qshard.chemistry import jordan_wigner
 from qshard.compiler.planner import make_plan
 from qshard.errors import CorruptionError
 from qshard.model.problem import Problem
-from qshard.numerics.seals import arrays_in
+from qshard.numerics.checksums import arrays_in
 from qshard.optimizers.update import initial_state
 from qshard.placement.placement import place
 from qshard.rank import answers, saving

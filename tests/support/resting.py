@@ -19,8 +19,8 @@ import pytest
 from qshard import codec
 from qshard.errors import AttemptError, CorruptionError
 from qshard.model.relaxation import OrbitalStart
-from qshard.numerics.custody import Custody, ValueSeal, hash_on_arrival
-from qshard.numerics.seals import Seal
+from qshard.numerics.checksums import Checksum
+from qshard.numerics.custody import Custody, ValueChecksum, hash_on_arrival
 from qshard.optimizers.state import join_blocks
 from qshard.rank import answers, growing, position_store, saving
 from qshard.rank import worker as worker_module
@@ -55,7 +55,7 @@ _OPENED = (
     *("qshard.rank.", "qshard.orbitals.", "qshard.model.relaxation"),
     *("qshard.exchange.replay", "qshard.sweeps.workspace"),
 )
-_TRIED_ELSEWHERE = Program, Seal, ValueSeal, Custody
+_TRIED_ELSEWHERE = Program, Checksum, ValueChecksum, Custody
 
 
 class Strike(NamedTuple):

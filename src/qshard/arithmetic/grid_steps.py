@@ -105,8 +105,8 @@ class StepRule:
         self._undone, self._lam = _Tally(late, 0, True), _Tally(late, 1, False)
         budget = budget_of(plan.grid) / (_HIGHER_ORDERS * _HIGHER_ORDERS)
         self._sizes = np.array([plan.grid.weight, math.sqrt(plan.shape.stored_doubles), budget])
-        """W, the root of the number of values, and the budget for terms of first order. A seal can
-        cover them in an array."""
+        """W, the root of the number of values, and the budget for terms of first order. A checksum
+        can cover them in an array."""
 
     def first(self, angles: Floats, slopes: Floats) -> GridSteps:
         """Choose the steps that hold until H psi is whole, given `PlannedGrid.slopes`."""

@@ -13,7 +13,7 @@ from qshard.exchange.table_cache import TableCache
 from qshard.kernels.movement import columns
 from qshard.kernels.strings.tables import Labels, string_table
 from qshard.kernels.team import Team
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.moves import Shuffle
 from qshard.state.layout import members_of
 from qshard.state.ownership import Ownership
@@ -74,7 +74,7 @@ def shuffle_columns(
         team.run(columns.permute_columns, *tables, *rows.chosen, threads=threads)
 
 
-@sealed_cache(256)
+@checked_cache(256)
 def _rows_of(
     shuffle: Shuffle, ownership: Ownership, rank: int, part: Slice, addresses: tuple[int, ...]
 ) -> _Rows | None:
@@ -129,7 +129,7 @@ def _rows_per_ticket(width: int) -> int:
     return max(_LEAST_ROWS_PER_TICKET, -(-_DOUBLES_PER_TICKET // width))
 
 
-@sealed_cache(6)
+@checked_cache(6)
 def _list_sources(permutation: _Permutation, team: Team) -> columns.Sources:
     """The latest are kept even if `_sources` is full, since each slice needs them again."""
     origins, labels, counts, is_spread, stored, part = permutation

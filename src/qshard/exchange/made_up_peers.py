@@ -8,7 +8,7 @@ from qshard.exchange.tcp import CHUNK_ROWS
 from qshard.kernels.movement.chunks import DENSE, pack, unpack
 from qshard.kernels.team import Team, allocate
 from qshard.kernels.vector import LANES
-from qshard.numerics.seals import hash_of
+from qshard.numerics.checksums import hash_of
 
 _PERIOD = 65521
 """A prime, so that no two tiles are alike."""

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from qshard import codec
 from qshard.errors import AttemptError, CorruptionError
-from qshard.numerics.seals import hash_of
+from qshard.numerics.checksums import hash_of
 
 T = TypeVar("T")
 

@@ -19,7 +19,7 @@ from qshard.kernels.movement.submatrices import (
 )
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import deposit_bits, extract_bits, subset_table
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.layout import mask_of, members_of
 from qshard.state.ownership import Ownership
 from qshard.state.shard_format import Blocks
@@ -48,7 +48,7 @@ class ShardPairs(NamedTuple):
         return blocks._replace(offsets=blocks.offsets + self.offsets[side, blocks.owners])
 
 
-@sealed_cache(32)
+@checked_cache(32)
 def shard_pairs(
     global_mask: int, ownership: Ownership, rank: int, crossed: Swaps = ()
 ) -> tuple[ShardPairs, ShardPairs]:
@@ -76,7 +76,7 @@ def shard_pairs(
     return away, within
 
 
-@sealed_cache(4)
+@checked_cache(4)
 def shard_places(ownership: Ownership) -> tuple[Ints, Ints]:
     """For each shard, its owner and its offset in the owner's vectors."""
     owners, offsets = np.zeros((2, ownership.shards), np.int64)

@@ -10,7 +10,7 @@ from qshard.exchange.primitive import addresses_of
 from qshard.kernels.movement.tiles import permute_tiles
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import subset_table
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.layout import Layout, members_of
 from qshard.state.slices import WHOLE, Slice
 
@@ -67,7 +67,7 @@ def shuffle(
         team.run(permute_tiles, shards, *move, scratch, non_temporal, threads=threads)
 
 
-@sealed_cache(256)
+@checked_cache(256)
 def _plan(moves: Moves, fixed: int) -> list[_TileMove]:
     if _FEWEST_TILE_BITS <= len(_tile(moves, fixed)) <= _MOST_TILE_BITS:
         return [_tile_move(moves, fixed)]

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
 
-from qshard.numerics.seals import CachedTables
+from qshard.numerics.checksums import CachedTables
 
 T = TypeVar("T")
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
 from qshard.model.pauli import PauliSum
-from qshard.numerics.seals import hash_of
+from qshard.numerics.checksums import hash_of
 
 
 class Relaxation(Struct, frozen=True):

@@ -1,7 +1,7 @@
-"""Seals on whole values: records, numbers and all that they hold, so that no field is left out.
+"""Checksums on whole values: records, numbers and all that they hold, so that no field is left out.
 
-The maker of a value seals it. Whoever makes another value of it seals that one first, and then
-checks the old seal. So there is no moment at which a value rests without one.
+The maker of a value takes its checksum. Whoever derives another value takes the new checksum first,
+and then verifies the old. So there is no moment at which a value rests without one.
 """
 
 from collections.abc import Callable, Iterator
@@ -14,7 +14,7 @@ import numpy as np
 import xxhash
 
 from qshard.errors import CorruptionError
-from qshard.numerics.seals import Seal, TablesWithAddresses, hash_of
+from qshard.numerics.checksums import Checksum, TablesWithAddresses, hash_of
 
 T = TypeVar("T")
 
@@ -46,7 +46,7 @@ def numbers_in(*roots: object, skipped: type = int) -> list[object]:
     return [each for each in seen.values() if isinstance(each, np.ndarray | float)]
 
 
-class ValueSeal:
+class ValueChecksum:
     """A value that nothing may change any more. `what` names it, in the plural.
 
     A `checksum` is the hash that its maker took, in another process.
@@ -66,22 +66,22 @@ class ValueSeal:
 
 
 class Custody:
-    """The seals of all values that rest in a rank during one request."""
+    """The checksums of all values that rest in a rank during one request."""
 
     def __init__(self) -> None:
-        self._seals: list[Seal | ValueSeal] = []
+        self._checksums: list[Checksum | ValueChecksum] = []
         self._changing: list[object] = []
 
-    def add(self, seal: Seal | ValueSeal) -> None:
-        self._seals.append(seal)
+    def add(self, checksum: Checksum | ValueChecksum) -> None:
+        self._checksums.append(checksum)
 
     def keep(self, what: str, value: T) -> T:
-        """Seal a value until the request ends, and return it."""
-        self.add(ValueSeal(what, value))
+        """Checksum a value until the request ends, and return it."""
+        self.add(ValueChecksum(what, value))
         return value
 
     def build_twice(self, what: str, build: Callable[[], T]) -> T:
-        """Seal the tables that `build` returns. A second build shows damage from before that."""
+        """Checksum the tables that `build` returns. A second build shows earlier damage."""
 
         def hashes_of(tables: T) -> set[int]:  # A cache may make two equal tables one.
             return set(map(hash_of_value, numbers_in(tables, skipped=TablesWithAddresses)))
@@ -93,26 +93,26 @@ class Custody:
         return built
 
     def watch(self, value: object) -> None:
-        """Have `resting` seal a value that the request changes in place between its sweeps."""
+        """Have `resting` checksum a value that the request changes in place between its sweeps."""
         self._changing.append(value)
 
     @contextmanager
     def resting(self) -> Iterator[None]:
         """Enclose a sweep or a wait, during which no watched value may change."""
-        self.add(seal := ValueSeal("eigensolver's numbers", self._changing))
+        self.add(checksum := ValueChecksum("eigensolver's numbers", self._changing))
         yield
-        seal.check()
-        self._seals.remove(seal)
+        checksum.check()
+        self._checksums.remove(checksum)
 
     def check(self) -> None:
-        for seal in self._seals:
-            seal.check()
+        for checksum in self._checksums:
+            checksum.check()
 
     def pass_on(self, what: str, lasting: object) -> None:
-        """End a request. Only the `lasting` values stay, under a new seal."""
-        seal = ValueSeal(what, lasting)
+        """End a request. Only the `lasting` values stay, under a new checksum."""
+        checksum = ValueChecksum(what, lasting)
         self.check()
-        self._seals, self._changing = [seal], []
+        self._checksums, self._changing = [checksum], []
 
 
 def _outline(value: object) -> bytes:

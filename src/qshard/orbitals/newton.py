@@ -80,8 +80,8 @@ def relaxed(
         if gain < move.gain / 4:
             radius = math.sqrt(dot(move.angles, move.angles)) / 2
         if gain > 0:
-            for seal in at.seals:
-                seal.check()
+            for checksum in at.checksums:
+                checksum.check()
             at, energy, slopes = trial, trial_energy, Slopes(source, trial, densities)
             if moves_once or (move.gain < last_gain and not move.is_cut_short):
                 break

@@ -12,7 +12,7 @@ from qshard.errors import CorruptionError
 from qshard.faults import memory_fault_point
 from qshard.kernels.team import Team
 from qshard.model.relaxation import OrbitalPairs, PackedIntegrals, Relaxation
-from qshard.numerics.seals import Seal, arrays_in, made_twice
+from qshard.numerics.checksums import Checksum, arrays_in, made_twice
 from qshard.orbitals.algebra import contracted, total, weighted
 
 _MOST_COPIED_DOUBLES = 1 << 21
@@ -41,7 +41,7 @@ class Transformed(NamedTuple):
     three_quarters: Floats
     """(kl|jc) at [l, j, k, c]."""
     active: ActiveIntegrals
-    seals: tuple[Seal, ...]
+    checksums: tuple[Checksum, ...]
 
 
 class Transformation:
@@ -50,10 +50,13 @@ class Transformation:
     def __init__(self, stored: PackedIntegrals, space: Relaxation, team: Team) -> None:
         self.stored, self.space, self.team = stored, space, team
         self._irreps, self._pairs = np.array(space.irreps), OrbitalPairs(space.irreps)
-        self._blocks, blocks_seal = made_twice(
+        self._blocks, blocks_checksum = made_twice(
             "stored integrals", lambda: self._pairs.unpacked(stored.two_body)
         )
-        self.seals = blocks_seal, Seal("stored integrals", arrays_in(self._pairs, self._irreps))
+        self.checksums = (
+            blocks_checksum,
+            Checksum("stored integrals", arrays_in(self._pairs, self._irreps)),
+        )
 
     def at(self, rotation: Floats) -> Transformed:
         """Transform to the orbitals that are the columns of `rotation`."""
@@ -70,13 +73,15 @@ class Transformation:
                 exchange[:, orbital] = contracted(team, rows, quarter.T.copy().take(numbers, 0))
                 three_quarters[orbital] = contracted(team, rows, half.swapaxes(0, 1))
         memory_fault_point("memory.orbitals", three_quarters.reshape(-1))
-        seal = Seal("transformed integrals", [rotation, coulomb, exchange, three_quarters])
+        checksum = Checksum("transformed integrals", [rotation, coulomb, exchange, three_quarters])
         occupied = contracted(team, rows, np.moveaxis(three_quarters, 3, 0)).swapaxes(1, 2)
         active, of_active = made_twice(
             "active integrals", lambda: self._in_core_field(rows, occupied)
         )
         self._check(rows, occupied)
-        return Transformed(rotation, coulomb, exchange, three_quarters, active, (seal, of_active))
+        return Transformed(
+            rotation, coulomb, exchange, three_quarters, active, (checksum, of_active)
+        )
 
     def _first_quarter(self, rows: Floats, irrep: int) -> Floats:
         """Return (la|cd) at [l, a, number of the pair cd], for rotated orbitals of one irrep."""

@@ -7,8 +7,8 @@ import numpy as np
 
 from qshard.arrays import Ints
 from qshard.errors import CorruptionError
+from qshard.numerics.checksums import made_twice
 from qshard.numerics.exact import accumulate_all, carry, to_float, zero_sums
-from qshard.numerics.seals import made_twice
 from qshard.rank.state import LocalState
 from qshard.sweeps.sector.product import ProductSweep, units_for
 
@@ -46,9 +46,11 @@ def _arrive_at_product(state: LocalState, product: ProductSweep, lam_square: Int
         sums = mesh.reduce_scatter(part, bounds)
         if mesh.rank != owner:
             continue
-        lam, seal = made_twice("contractions of H psi", partial(factor.contraction, sums, units))
+        lam, checksum = made_twice(
+            "contractions of H psi", partial(factor.contraction, sums, units)
+        )
         found[2] -= state.moments(lam)[1]
-        seal.check()
+        checksum.check()
         if sums.sum():
             raise CorruptionError("a sum is damaged in memory")
         factor.undo(own, lam)

@@ -7,7 +7,7 @@ from qshard.arithmetic.grid_steps import mean_steps
 from qshard.arrays import Floats
 from qshard.faults import fault_context
 from qshard.model.starts import mean_over_starts, start_points
-from qshard.numerics.seals import made_twice
+from qshard.numerics.checksums import made_twice
 from qshard.rank.evaluation import CheckedEvaluation
 from qshard.rank.state import LocalState
 from qshard.state.ownership import even_bounds
@@ -24,13 +24,13 @@ def for_each_start(
     """
     if not len(state.program.starts):
         return [work(params, True)]
-    points, seal = made_twice("parameters", lambda: start_points(params, state.program.starts))
+    points, checksum = made_twice("parameters", lambda: start_points(params, state.program.starts))
     found = []
     for number in reversed(range(len(points))):
         fault_context(start=number)
         found.append(work(points[number], number == 0))
-        state.check_seals()
-    seal.check()
+        state.verify_checksums()
+    checksum.check()
     return found[::-1]
 
 

@@ -120,9 +120,9 @@ def evaluate_gradient(
         outside, of_images = unstored_square(state, plan.phases["hamiltonian"].leaving, factor)
     state.run("basis", "hamiltonian")
     if variance and state.integrals:
-        leaving, seal = turned_leaving_terms(state)
+        leaving, checksum = turned_leaving_terms(state)
         outside, of_images = unstored_square(state, leaving, factor)
-        seal.check()
+        checksum.check()
     by_densities = None
     if plan.shape.is_half and params is not None:
         by_densities = add_singles_derivatives(state, norm)

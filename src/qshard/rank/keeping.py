@@ -13,7 +13,7 @@ import numpy as np
 from qshard.arrays import Floats
 from qshard.faults import memory_fault_point
 from qshard.kernels.state.residues import KEEP, REDUCE, RESTORE
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.keeping import least_modulus
 from qshard.placement.moves import Keep, KeptName, PassRange, Reduce, Restore, Upkeep
 from qshard.rank.health import MissedError
@@ -155,7 +155,7 @@ class Keeper:
         self._exponents = (np.maximum(used, _FIRST_EXPONENT) + _WIDENING_BITS).astype(np.int8)
 
 
-@sealed_cache(3)
+@checked_cache(3)
 def _visits(
     ownership: Ownership, rank: int, layout: Layout, reached: Parities, order: Layout
 ) -> list[tuple[Grid, KeptRows]]:

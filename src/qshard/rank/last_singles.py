@@ -11,9 +11,9 @@ from qshard.arrays import Floats, Ints
 from qshard.bases.chains import spanning_chains
 from qshard.chemistry.mapping import integrals_as_paulis
 from qshard.compiler.sector.leaving import leaving_terms
+from qshard.numerics.checksums import Checksum, made_twice
 from qshard.numerics.exact import accumulate_all, carry, to_floats, zero_sums
 from qshard.numerics.known_answers import made_up, require_answer
-from qshard.numerics.seals import Seal, made_twice
 from qshard.optimizers.method import alone, weighted_sum
 from qshard.rank.orbital_rotation import SinglesRotation, energy_from, orbital_gradients
 from qshard.rank.sector_density import measure_densities
@@ -33,7 +33,7 @@ def add_singles_derivatives(state: LocalState, norm: float) -> float:
     assert integrals and state.ownership.sector
     electrons = sum(state.ownership.sector.counts[0])
     two = measure_densities(state, "singles").two
-    measured = Seal("density matrices", [two])
+    measured = Checksum("density matrices", [two])
     _add_derivatives(state, lambda: orbital_gradients(integrals, traced(two, electrons), two))
     expectation = energy_from(integrals, traced(two, electrons), two, norm)
     measured.check()
@@ -48,11 +48,11 @@ def add_tour_derivatives(state: LocalState) -> float:
     own = mesh.reduce_scatter(sums, even_bounds(len(sums), mesh.ranks))
     rounded, of_own = made_twice("density matrices", partial(to_floats, own))
     values = np.frombuffer(b"".join(mesh.all_gather(rounded.tobytes())))
-    measured, tables = Seal("density matrices", [values]), TourTables.of(state.program.plan)
+    measured, tables = Checksum("density matrices", [values]), TourTables.of(state.program.plan)
     _add_derivatives(state, lambda: tables.slopes(values, integrals)[0])
     _, expectation = tables.slopes(values, integrals)
-    for seal in of_own, measured:
-        seal.check()
+    for checksum in of_own, measured:
+        checksum.check()
     return expectation
 
 
@@ -93,7 +93,7 @@ def traced(two: Floats, electrons: int) -> Floats:
     return np.asarray(with_any_other.diagonal(0, 3, 4).cumsum(axis=-1)[..., -1] / (electrons - 1))
 
 
-def turned_leaving_terms(state: LocalState) -> tuple[Terms, Seal]:
+def turned_leaving_terms(state: LocalState) -> tuple[Terms, Checksum]:
     """Return the terms of this step's integrals that leave the stored half, for the variance."""
     shape, integrals = state.program.plan.shape, state.integrals
     sector = shape.sector
@@ -104,8 +104,8 @@ def turned_leaving_terms(state: LocalState) -> tuple[Terms, Seal]:
         terms = terms_of(operator, shape)
         return terms.x, terms.z, terms.coefficients
 
-    columns, seal = made_twice("Hamiltonian's terms", find_columns)
+    columns, checksum = made_twice("Hamiltonian's terms", find_columns)
     leaving = leaving_terms(Terms(*columns), sector)
-    own_seal = Seal("Hamiltonian's terms", (leaving.x, leaving.z, leaving.coefficients))
-    seal.check()
-    return leaving, own_seal
+    own_checksum = Checksum("Hamiltonian's terms", (leaving.x, leaving.z, leaving.coefficients))
+    checksum.check()
+    return leaving, own_checksum

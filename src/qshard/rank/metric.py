@@ -14,7 +14,7 @@ import numpy as np
 from qshard.arrays import Floats
 from qshard.kernels.state.sums import clear
 from qshard.numerics import softmath
-from qshard.numerics.custody import ValueSeal
+from qshard.numerics.custody import ValueChecksum
 from qshard.rank.algebra.states import run_to_rest, trip_after_gates
 from qshard.rank.algebra.trips import LAM, PSI, VectorTrip
 from qshard.rank.evaluation import CheckedEvaluation
@@ -41,7 +41,7 @@ _STENCILS = (
     _Stencil(1e-12, 2.0**-9, {1: 2 / 3, -1: -2 / 3, 2: -1 / 12, -2: 1 / 12}),
     _Stencil(0.0, 2.0**-6, {1: 3 / 4, -1: -3 / 4, 2: -3 / 20, -2: 3 / 20, 3: 1 / 60, -3: -1 / 60}),
 )
-_SEAL = ValueSeal(_WHAT, _STENCILS)
+_CHECKSUM = ValueChecksum(_WHAT, _STENCILS)
 
 
 def metric_product(
@@ -64,7 +64,7 @@ def metric_product(
     stencil = next(each for each in _STENCILS if each.error <= error)
     angles, digests = _wrapped(tape.values(params)), dict[int, int]()
     state.keep(_WHAT, (moves, slopes, frequency, angles))
-    state.custody.add(_SEAL)
+    state.custody.add(_CHECKSUM)
     state.custody.watch(digests)
     state.scan(clear, state.vectors[LAM])
     for steps, weight in stencil.weights.items():

@@ -4,11 +4,11 @@ import numpy as np
 
 from qshard.errors import CorruptionError
 from qshard.kernels.state.digest import count_non_zeros
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.rank.state import LocalState
 from qshard.state.ownership import Ownership
 
-_padding_of = sealed_cache(2)(Ownership.padding_of)
+_padding_of = checked_cache(2)(Ownership.padding_of)
 
 
 def check_padding(state: LocalState) -> None:

@@ -12,7 +12,7 @@ from qshard import codec
 from qshard.errors import AttemptError, CorruptionError
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_point, memory_fault_point
-from qshard.numerics.custody import ValueSeal, hash_on_arrival
+from qshard.numerics.custody import ValueChecksum, hash_on_arrival
 from qshard.rank.position import RankPosition
 from qshard.rank.requests import PositionReply, Request, without_saves
 from qshard.rank.worker import Worker
@@ -51,9 +51,12 @@ class PositionStore:
         header = codec.encode(
             _Header(position, worker.fingerprint(position.vectors), kept, checksum)
         )
-        vectors, seal = worker.vectors[: position.vectors], ValueSeal("position's values", header)
+        vectors, of_header = (
+            worker.vectors[: position.vectors],
+            ValueChecksum("position's values", header),
+        )
         own = write_position(self._path, header, vectors, worker.note_file_progress)
-        seal.check()
+        of_header.check()
         return PositionReply(own.problem, own.so_far, worker.arrangement, worker.written_attempts)
 
     def restore(self, saved: SavedPosition) -> PositionReply:

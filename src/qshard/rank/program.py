@@ -15,7 +15,7 @@ from qshard.arithmetic.grid_steps import StepRule
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
-from qshard.numerics.custody import Custody, ValueSeal, numbers_in
+from qshard.numerics.custody import Custody, ValueChecksum, numbers_in
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.placement import Placement, place_whole
 from qshard.placement.walk import PlacedPhase
@@ -54,7 +54,7 @@ class Program:
             if phase.repeats
         }
         self.constants = {name: np.array([each.constant]) for name, each in plan.phases.items()}
-        """Each phase's identity term, where the seal covers it."""
+        """Each phase's identity term, where the checksum covers it."""
         self.starts = np.array(plan.starts or (), float)
         finished.keep(_WHAT, numbers_in(vars(self)))
         self.sweeps: dict[str, Sweep] = {}
@@ -81,10 +81,10 @@ class Program:
             placed_whole = place_whole(plan.whole, placement.ownership)
             self.whole = Program(plan.whole, replace(placed_whole, costs=placement.costs))
         own = [value for name, value in vars(self).items() if name != "whole"]
-        self.seal: ValueSeal = ValueSeal(_WHAT, (plan, placement, numbers_in(*own)))
+        self.checksum: ValueChecksum = ValueChecksum(_WHAT, (plan, placement, numbers_in(*own)))
         finished.check()
         if earlier:
-            earlier.seal.check()
+            earlier.checksum.check()
 
     @property
     def scratch_doubles(self) -> int:

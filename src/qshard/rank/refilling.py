@@ -13,7 +13,7 @@ from qshard import codec
 from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.bases.tours import OwnFit, fit_own, with_weights
 from qshard.errors import CorruptionError
-from qshard.numerics.seals import Seal, arrays_in, made_twice
+from qshard.numerics.checksums import Checksum, arrays_in, made_twice
 from qshard.rank.program import Program
 from qshard.sweeps.workspace import Refillable, Sweep
 
@@ -38,20 +38,20 @@ class Refill:
         self, program: Program, compute: Callable[[], SpinIntegrals], rank: int, ranks: int
     ) -> None:
         self._program, self._phase = program, program.plan.phases["hamiltonian"]
-        self.integrals, seal = made_twice(_WHAT, compute)
-        self.seals = [seal]
+        self.integrals, checksum = made_twice(_WHAT, compute)
+        self.checksums = [checksum]
         numbers = range(rank, len(_FITS) if self._phase.turns_psi else 0, ranks)
         pool = ThreadPoolExecutor()
         self._fitting = {number: pool.submit(self._fit, number) for number in numbers}
         pool.shutdown(wait=False)
 
     def sweep(self, all_gather: Callable[[bytes], list[bytes]]) -> Sweep:
-        """Make and seal the sweep. Fits that no rank gives to `all_gather` are made here."""
+        """Make and checksum the sweep. Fits that no rank gives to `all_gather` are made here."""
         program, phase = self._program, self._phase
         if not phase.turns_psi:
             planned = cast(Refillable, program.sweeps["hamiltonian"])
-            sweep, seal = made_twice(_WHAT, lambda: planned.refilled(self.integrals))
-            self.seals.append(seal)
+            sweep, checksum = made_twice(_WHAT, lambda: planned.refilled(self.integrals))
+            self.checksums.append(checksum)
             return sweep
         own = codec.encode({number: fit.result() for number, fit in self._fitting.items()})
         given = dict[int, bytes]()
@@ -61,7 +61,7 @@ class Refill:
         passes = self._passes(fits)
         placed = program.placement.phases["hamiltonian"]
         sweep = program.sweep_of(replace(phase, passes=passes), placed)
-        self.seals.append(Seal(_WHAT, arrays_in(sweep)))
+        self.checksums.append(Checksum(_WHAT, arrays_in(sweep)))
         is_alike = codec.encode(passes) == codec.encode(self._passes(fits))
         if not is_alike or list(map(xxhash.xxh3_64_digest, fits)) != [rows_hash, columns_hash]:
             raise CorruptionError(f"the {_WHAT} are damaged in memory")

@@ -15,8 +15,8 @@ from qshard.exchange.made_up_peers import make_up
 from qshard.faults import fault_context, memory_fault_point
 from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.state.sums import clear
+from qshard.numerics.checksums import hash_of
 from qshard.numerics.exact import to_floats
-from qshard.numerics.seals import hash_of
 from qshard.optimizers.method import alone
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.passes.row import single_passes

@@ -21,7 +21,7 @@ from qshard.model.relaxation import (
     RelaxedOrbitals,
 )
 from qshard.model.starts import mean_over_starts
-from qshard.numerics.seals import Seal, hash_of
+from qshard.numerics.checksums import Checksum, hash_of
 from qshard.orbitals.derivatives import Densities
 from qshard.orbitals.newton import relaxed
 from qshard.orbitals.self_test import check_relaxation
@@ -95,13 +95,13 @@ class OrbitalKeeper:
         """Move the orbitals to suit these matrices, and let H psi use them in this request."""
         state, encoded, self._at_trial = self._state, b"", None
         densities = spin_free(measured, norm)
-        seal = Seal("density matrices", [*measured, *densities])
+        checksum = Checksum("density matrices", [*measured, *densities])
         if state.mesh.rank == 0:
             encoded = state.replay.result_of(bytes, self._move, densities)
         self._trial = trial = codec.decode(state.mesh.all_gather(encoded)[0], RelaxedOrbitals)
         take_orbitals(state, state.keep("orbitals", trial))
         expectation = energy_from(_by_spin(state, trial), *measured, norm) if is_exact else None
-        seal.check()
+        checksum.check()
         return expectation
 
     def conclude(self, is_accepted: bool) -> RelaxedOrbitals | None:
@@ -117,8 +117,8 @@ class OrbitalKeeper:
         start, space = self.start, self._state.program.plan.relaxation
         assert start and space
         self._source = self._source or Transformation(start.integrals, space, self._state.team)
-        for seal in self._source.seals:
-            self._state.custody.add(seal)
+        for checksum in self._source.checksums:
+            self._state.custody.add(checksum)
         rotation = intact(start.kept).rotation if start.kept else np.eye(len(space.irreps))
         self._at_kept = self._at_kept or self._source.at(rotation)
         last_gain = min(
@@ -127,8 +127,8 @@ class OrbitalKeeper:
         at, gradient_norm, gain = relaxed(self._source, self._at_kept, densities, last_gain)
         encoded = codec.encode(kept_orbitals(space, at, gradient_norm, gain))
         check_relaxation()
-        for seal in at.seals:
-            seal.check()
+        for checksum in at.checksums:
+            checksum.check()
         self._at_trial = at
         return encoded
 

@@ -8,7 +8,7 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.state.combining import cycle_rows
 from qshard.numerics.bit_tables import deposit_bits, extract_bits
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.layout import Layout
 from qshard.state.ownership import Ownership
 from qshard.state.strings import strings
@@ -26,7 +26,7 @@ def reorder_rows(
             state.team.run(cycle_rows, vector, *cycles)
 
 
-@sealed_cache(128)
+@checked_cache(128)
 def _row_cycles(
     ownership: Ownership, rank: int, now: Layout, wanted: Layout
 ) -> list[tuple[Ints, Ints, int]]:

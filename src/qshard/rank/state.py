@@ -30,9 +30,9 @@ from qshard.kernels.state.projection import PROJECTION_UNIT
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
-from qshard.numerics.custody import Custody, ValueSeal
+from qshard.numerics.checksums import Checksum, arrays_in, checked_cache
+from qshard.numerics.custody import Custody, ValueChecksum
 from qshard.numerics.exact import zero_sums
-from qshard.numerics.seals import Seal, arrays_in, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.moves import Action, PassRange
 from qshard.placement.schedule.phases import PhaseScheduler, one_by_one
@@ -83,10 +83,10 @@ class LocalState:
         self.custody = Custody()
         self.keep = self.custody.keep
         self._phase = np.zeros(1)
-        self._seals: list[Seal] = []
+        self._checksums: list[Checksum] = []
         self._refill: Refill | None = None
         self.sweeps = program.sweeps
-        self._piece_hashes: dict[Program, tuple[bytes, ValueSeal]] = {}
+        self._piece_hashes: dict[Program, tuple[bytes, ValueChecksum]] = {}
         self.file_progress = 0
         self.stopwatch = Stopwatch()
         self.timeline = Timeline(
@@ -113,8 +113,8 @@ class LocalState:
         )
         self.schedules: dict[tuple[str, int | None, int | None, bool], WorkSchedule[Action]] = {}
         self._compare_pieces_once = cache(self._compare_pieces)
-        self._offsets = sealed_cache()(self._find_offsets)
-        self.digest_keys = sealed_cache(2)(self._make_digest_keys)
+        self._offsets = checked_cache()(self._find_offsets)
+        self.digest_keys = checked_cache(2)(self._make_digest_keys)
         self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
         home, *overflow = self.ownership.ranges_of(mesh.rank)
         shard_bits = self.ownership.shard_bits
@@ -145,12 +145,12 @@ class LocalState:
         self.timeline = Timeline(self.mesh.rank, lambda: (0.0, 0))
         self._change_to(program)
         yield
-        program.seal.check()
+        program.checksum.check()
         self._change_to(own)
         self.timeline = timeline
 
     def _change_to(self, program: Program) -> None:
-        self.check_seals()
+        self.verify_checksums()
         self.check_copies()  # It waits for all ranks, whose new vectors may lie over others' old.
         del self.work, self._vectors
         self._set_up(program)
@@ -180,8 +180,8 @@ class LocalState:
         return self._refill.integrals if self._refill else None
 
     @property
-    def seals(self) -> list[Seal]:
-        return [*self._seals, *(self._refill.seals if self._refill else ())]
+    def checksums(self) -> list[Checksum]:
+        return [*self._checksums, *(self._refill.checksums if self._refill else ())]
 
     @property
     def sums(self) -> list[Any]:
@@ -198,10 +198,10 @@ class LocalState:
 
     @point.setter
     def point(self, point: tuple[Floats, Floats, bool]) -> None:
-        for seal in self._seals:
-            seal.check()
+        for checksum in self._checksums:
+            checksum.check()
         self.work.angles, self._phase, with_lam = point
-        self._seals = [Seal("angles", (self.work.angles, self._phase))]
+        self._checksums = [Checksum("angles", (self.work.angles, self._phase))]
         self.work.lam = self._vectors[1] if with_lam else None
 
     def begin(self, params: Floats, with_lam: bool = False, rounds: bool = True) -> None:
@@ -221,7 +221,7 @@ class LocalState:
     def take_integrals(self, compute: Callable[[], SpinIntegrals]) -> None:
         """Refill the Hamiltonian's tables, which then stay until they are dropped."""
         assert not self.program.plan.has_late_terms
-        self.check_seals()
+        self.verify_checksums()
         self.drop_integrals()  # Free the last tables first.
         self._refill = Refill(self.program, compute, self.mesh.rank, self.mesh.ranks)
 
@@ -231,7 +231,7 @@ class LocalState:
         Ranks that have taken over lack those, so each rank makes its own without the others.
         """
         if not (self._lasting and self._lasting[0] == key):
-            self.check_seals()
+            self.verify_checksums()
             self.drop_integrals()
             self._lasting = None  # Free the last tables first.
             with lone_work():
@@ -249,10 +249,10 @@ class LocalState:
         """Go back to the plan's own tables."""
         self.sweeps, self._refill = self.program.sweeps, None
 
-    def check_seals(self) -> None:
+    def verify_checksums(self) -> None:
         """Check the point's angles and integrals, after their last use."""
-        for seal in self.seals:
-            seal.check()
+        for checksum in self.checksums:
+            checksum.check()
 
     def take_angles(self, angles: Floats, phase: Floats, with_lam: bool) -> None:
         """They need not be those of any point."""
@@ -367,9 +367,9 @@ class LocalState:
             found = sha256(
                 codec.encode([(own.actions, own.stretches) for own in schedules])
             ).digest()
-            self._piece_hashes[self.program] = found, ValueSeal("remaps' pieces", found)
-        found, seal = self._piece_hashes[self.program]
-        seal.check()
+            self._piece_hashes[self.program] = found, ValueChecksum("remaps' pieces", found)
+        found, checksum = self._piece_hashes[self.program]
+        checksum.check()
         return found
 
     def meet_new_ranks(self) -> None:

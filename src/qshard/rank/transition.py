@@ -53,7 +53,7 @@ def _hold_both(
     """Fill both vectors. Return their digests, and the phase that they leave out of an element."""
     bra, bra_phase = prepare(True), state.keep("phases", state.phase)
     _in_pieces(state, lambda psi, lam: np.copyto(lam, psi))
-    state.check_seals()
+    state.verify_checksums()
     ket = prepare(False)
     with state.as_psi(1):
         state.check_unchanged(bra, "kept beside another")

@@ -16,7 +16,7 @@ from qshard.faults import fault_context
 from qshard.kernels.state.making_up import make_up_grid
 from qshard.kernels.state.sums import clear
 from qshard.numerics.bit_tables import parities
-from qshard.numerics.seals import hash_of
+from qshard.numerics.checksums import hash_of
 from qshard.placement.passes.table import row_of
 from qshard.rank.saving import run_forward_between
 from qshard.rank.state import LocalState

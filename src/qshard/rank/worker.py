@@ -17,8 +17,8 @@ from qshard.faults import fault_context
 from qshard.kernels.state.sums import clear
 from qshard.kernels.team import Team
 from qshard.model.starts import mean_over_starts, start_points
-from qshard.numerics.custody import ValueSeal, hash_of_value, hash_on_arrival
-from qshard.numerics.seals import check_used_tables, hash_of
+from qshard.numerics.checksums import check_used_tables, hash_of
+from qshard.numerics.custody import ValueChecksum, hash_of_value, hash_on_arrival
 from qshard.optimizers.method import Metric, Move, length_of, weighted_sum
 from qshard.optimizers.noise import refined
 from qshard.optimizers.self_test import check_optimizer
@@ -151,7 +151,7 @@ class Worker:
     ) -> Report:
         """Answer a request. The `checksum` is its sender's, if it came from another process."""
         state, self._request = self._state, request
-        state.custody.add(ValueSeal("request's values", request, checksum))
+        state.custody.add(ValueChecksum("request's values", request, checksum))
         state.stopwatch.lap()
         self._count_sent_from(0, 0)
         try:
@@ -159,7 +159,7 @@ class Worker:
             with state.watch.naming() if state.watch else nullcontext():
                 return self._report(request, self._answer(request))
         finally:  # Damage can also look like bad input, which would end the run.
-            state.program.seal.check()
+            state.program.checksum.check()
             check_used_tables()
             state.custody.pass_on(_LASTING, (self._carried_over(), self._held))
 
@@ -216,8 +216,8 @@ class Worker:
         state, block = self._state, self._optimizer and hash_on_arrival(self._optimizer)
         held = self.vectors[:vectors], state.sums, block, self._points, state.integrals
         found = codec.encode((hash_of_value(held), self._replay.digest, state.layout, state.phase))
-        self._check_seals()
-        state.check_seals()
+        self._verify_checksums()
+        state.verify_checksums()
         check_used_tables()
         return found
 
@@ -244,7 +244,7 @@ class Worker:
         """Make the next request skip to this position. There `on_arrival` must fill the vectors."""
         state, carried = self._state, position.carried
         given, self._check_request = replace(position, checksum=0), check_request
-        state.custody.add(ValueSeal("values that were taken over", given, position.checksum))
+        state.custody.add(ValueChecksum("values that were taken over", given, position.checksum))
         if carried.optimizer:
             self._keep(carried.optimizer)
             self._keep_point(carried.point)
@@ -373,7 +373,7 @@ class Worker:
                 self._state.take_angles(angles, np.zeros(1), self._plan.vectors > 1)
                 outcome = Outcome(answers=(Values(probe(self._state, request)),))
         self._state.keep("results", outcome)
-        self._state.check_seals()
+        self._state.verify_checksums()
         self._state.check_copies()
         return outcome
 
@@ -425,7 +425,7 @@ class Worker:
                 if needs_gradient(settings):
                     program.tape.derivatives(point)
             except InputError:
-                self._check_seals()  # Other ranks would not follow one whose memory is damaged.
+                self._verify_checksums()  # No rank would follow one whose memory is damaged.
                 if not (nearer := retreated(settings, block, partial(total, self._state))):
                     raise
                 block = self._state.keep("optimizer's moments", nearer)
@@ -442,9 +442,9 @@ class Worker:
             return False
         return bool(np.abs(self._gather(found.gradient)).max() > steepest)
 
-    def _check_seals(self) -> None:
+    def _verify_checksums(self) -> None:
         self._state.custody.check()
-        self._state.program.seal.check()
+        self._state.program.checksum.check()
 
     def _evaluate(self, request: Evaluate) -> Outcome:
         outcome, found = self._measure(request.params, request.gradient, None, request.variance)

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from qshard.arrays import Ints
 from qshard.kernels.strings.tables import Labels, string_table
 from qshard.numerics.bit_tables import bit_counts, subset_table
+from qshard.numerics.checksums import CachedTables
 from qshard.numerics.gf2 import units
-from qshard.numerics.seals import CachedTables
 from qshard.state.layout import Layout, Shape, mask_of, members_of
 from qshard.state.row_widths import Widths, aligned, longest_of, longest_rows, side_by_side
 from qshard.state.sector import Counts, Sector

@@ -10,12 +10,12 @@ from qshard.arrays import Ints
 from qshard.kernels.strings.tables import BINOMIALS as BINOMIALS
 from qshard.kernels.strings.tables import Labels, string_counts
 from qshard.numerics.bit_tables import subset_table
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 
 _TABLE_BITS = 11
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def strings(bits: int, ones: int) -> Ints:
     """All C(bits, ones) of them in ascending order, read-only."""
     none = np.zeros(0, np.int64)
@@ -52,7 +52,7 @@ def labels_of(values: Ints, labels: Labels) -> Ints:
     return found
 
 
-@sealed_cache(16)
+@checked_cache(16)
 def strings_by_label(labels: Labels, order: int, ones: int) -> list[Ints]:
     """For each label, its strings in ascending order. Callers must not change them."""
     every = strings(len(labels), ones)

@@ -13,7 +13,7 @@ from qshard.arithmetic.rotated import RotatedBasis, RotatedTerms
 from qshard.errors import CorruptionError
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.team import Team, allocate
-from qshard.numerics import seals
+from qshard.numerics import checksums
 from qshard.numerics.exact import to_float, zero_sums
 from qshard.placement.rotated_scratch import stop_doubles
 from qshard.state.layout import mask_of
@@ -238,7 +238,7 @@ def test_a_bit_that_flips_in_a_table_of_weights_is_found(damaged, monkeypatch):
     assert tabled_case().run().copies[0] != 0
 
 
-def test_every_table_that_the_kernel_reads_is_sealed():
+def test_every_table_that_the_kernel_reads_is_checksummed():
     case = Case(5, [2], 6, [3])
     case.run()
     packed = case.stop._program(case.rows.tobytes(), True, False)
@@ -249,10 +249,10 @@ def test_every_table_that_the_kernel_reads_is_sealed():
         byte.value ^= 1
         try:
             with pytest.raises(CorruptionError):
-                seals.check_used_tables()
+                checksums.check_used_tables()
         finally:
             byte.value ^= 1
-    seals.check_used_tables()
+    checksums.check_used_tables()
 
 
 @pytest.mark.parametrize("shape", [(12, [6], 5, [2]), (5, [2], 12, [6])], ids=str)

@@ -22,8 +22,8 @@ from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import JobOptions
 from qshard.forecast.machines import Share
+from qshard.numerics.checksums import hash_of
 from qshard.numerics.custody import hash_on_arrival
-from qshard.numerics.seals import hash_of
 from qshard.procedures.procedure import Ask, JointAnswer
 from qshard.progress import Progress
 from qshard.rank.requests import WHOLE, Outcome, Report, Request, StateOutline, Step, points_of

@@ -39,8 +39,8 @@ from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import Memory
 from qshard.forecast.step_time import step_time
 from qshard.memory_file import open_memory_file
+from qshard.numerics.checksums import used_tables_are_intact
 from qshard.numerics.jit import load_entries
-from qshard.numerics.seals import used_tables_are_intact
 from qshard.placement.placement import Placement, cost, place, place_again
 from qshard.placement.spare import useful_spare_bytes, with_spare
 from qshard.rank.program import Program
@@ -154,7 +154,7 @@ class JobServer:
     def _end_if_damaged(self) -> None:
         """Tables are built from cached parts, so only a new process is sure to be rid of damage."""
         is_intact = codec.content_hash(self._plan) == self._plan_hash and used_tables_are_intact()
-        if not (is_intact and all(each.seal.is_intact for each in _programs.values())):
+        if not (is_intact and all(each.checksum.is_intact for each in _programs.values())):
             log.warning("a plan or its tables are damaged in memory, so the job server ends")
             raise SystemExit(1)
 
@@ -328,7 +328,7 @@ def _build_program(plan: bytes, placement: bytes) -> Program:
     """The last tables are kept, and freed before others are built."""
     if (plan, placement) not in _programs:
         _programs.clear()
-        _decode_plan.cache_clear()  # No seal has covered it.
+        _decode_plan.cache_clear()  # No checksum has covered it.
         _programs[plan, placement] = Program(_decode_plan(plan), _decode_placement(placement))
     return _programs[plan, placement]
 

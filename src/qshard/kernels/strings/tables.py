@@ -10,7 +10,7 @@ from math import comb
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 
 Labels = tuple[int, ...]
 """One for each bit, lowest first."""
@@ -22,7 +22,7 @@ COUNTS = LABELS + 64
 """A string table. `BYTE_LABELS` and `BYTE_NUMBERS` hold where those two parts start."""
 
 
-@sealed_cache(512)
+@checked_cache(512)
 def string_counts(labels: Labels, order: int, mask: int = -1) -> Ints:
     """[bits, ones, label]: the strings within the mask that use only so many of the lowest bits."""
     counts = np.zeros((len(labels) + 1, len(labels) + 1, order), np.int64)
@@ -35,7 +35,7 @@ def string_counts(labels: Labels, order: int, mask: int = -1) -> Ints:
     return counts
 
 
-@sealed_cache(128)
+@checked_cache(128)
 def string_table(labels: Labels, order: int, mask: int = -1) -> Ints:
     """For `kernels.strings.numbers`, of the strings within the mask. Callers must not change it.
 

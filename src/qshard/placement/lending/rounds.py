@@ -13,7 +13,7 @@ from qshard.arithmetic.plan import Phase
 from qshard.arithmetic.rotated import RotatedTerms
 from qshard.arrays import Floats, Ints
 from qshard.kernels.vector import LANES
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.lending.blocks import BlockList, StopBlocks, largest_block, string_counts
 from qshard.placement.moves import Loan, PassRange
 from qshard.state.layout import Layout, bits_of
@@ -130,7 +130,7 @@ def deal_of(run: PassRange, phase: Phase, ownership: Ownership) -> Deal:
     return deal(phase.lent_stops, run.layout, ownership, run.loan)
 
 
-@sealed_cache(4)
+@checked_cache(4)
 def _deal(
     sides: tuple[LentStop, ...], layout: Layout, ownership: Ownership, doubles: int, by_class: bool
 ) -> Deal:

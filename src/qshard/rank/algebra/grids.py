@@ -11,7 +11,7 @@ from qshard.arithmetic.plan import Plan
 from qshard.arrays import Ints
 from qshard.model.pauli import PauliSum
 from qshard.model.symmetry import kept_labels, label_of
-from qshard.numerics.seals import CachedTables
+from qshard.numerics.checksums import CachedTables
 from qshard.rank.row_order import reorder_rows
 from qshard.rank.state import LocalState
 from qshard.state.shard_format import Grid

@@ -88,7 +88,7 @@ def _choose(
     assert space and search
     source = Transformation(integrals, space, state.team)
     at = source.at(intact(last.orbitals).rotation if last else np.eye(len(space.irreps)))
-    seals, rough = [*source.seals, *at.seals], _FIRST_RESIDUAL * search.unit
+    checksums, rough = [*source.checksums, *at.checksums], _FIRST_RESIDUAL * search.unit
     if not (last and densities):
         chosen = SearchRound(0, kept_orbitals(space, at, math.inf, 0.0), rough)
     elif last.number >= _MOST_ROUNDS:
@@ -107,10 +107,13 @@ def _choose(
             has_risen = slope.energy > last.energy + last.residual + search.resolution
             at, past = moved(source, at, densities, slope, PastMoves() if has_risen else last.past)
             residual = min(rough, _RESIDUAL_BY_GRADIENT * max(slope.norm, settled))
-            orbitals, seals = kept_orbitals(space, at, slope.whole_norm, 0.0), [*seals, *at.seals]
+            orbitals, checksums = (
+                kept_orbitals(space, at, slope.whole_norm, 0.0),
+                [*checksums, *at.checksums],
+            )
             chosen = replace(chosen, orbitals=orbitals, residual=residual, past=past, is_warm=True)
     encoded = codec.encode(chosen)
     check_relaxation()
-    for seal in seals:
-        seal.check()
+    for checksum in checksums:
+        checksum.check()
     return encoded

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from qshard.kernels.gates.claims import no_claims
-from qshard.numerics.seals import unchanged
+from qshard.numerics.checksums import unchanged
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.gates.factors import RotationFactors
 from qshard.sweeps.workspace import ALL_PASSES, Workspace

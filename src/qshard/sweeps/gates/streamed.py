@@ -7,8 +7,8 @@ import numpy as np
 from qshard.arithmetic.gate_passes import StreamPass
 from qshard.arrays import Floats
 from qshard.kernels.gates.streaming import stream_rotation
+from qshard.numerics.checksums import unchanged
 from qshard.numerics.exact import LIMBS
-from qshard.numerics.seals import unchanged
 from qshard.state.layout import bits_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding

@@ -13,7 +13,7 @@ from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.passes.rotated_full import band_scratch
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding
@@ -66,8 +66,8 @@ class BandSweep:
         self._constant = np.array([band_pass.constant])
         bases = [band_pass.basis, *(basis for block in band_pass.blocks for basis in block.bases)]
         self._sources = list(map(astuple, bases))
-        """What tables are built from on first use. Here the program's seal covers it."""
-        self._calls = sealed_cache()(self._make_calls)
+        """What tables are built from on first use. Here the program's checksum covers it."""
+        self._calls = checked_cache()(self._make_calls)
         self.scratch_doubles = band_scratch(band_pass)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
@@ -144,12 +144,12 @@ class BandSweep:
                 yield from unless_empty(_in_order(start, size), steps)
 
 
-@sealed_cache(256)
+@checked_cache(256)
 def _in_order(start: int, count: int) -> Entries:
     return LINE * np.arange(start, start + count, dtype=np.uint32)
 
 
-@sealed_cache(16)
+@checked_cache(16)
 def _moves_of(order: SideOrder) -> Entries:
     """Return each column's offsets before and after sorting, one cycle after another."""
     entries = strings_of(order).entries

@@ -7,8 +7,8 @@ import numpy as np
 from qshard.arithmetic.rotated_full import SpinMatrix
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import extract_bits, parities, subset_table
+from qshard.numerics.checksums import checked_cache
 from qshard.numerics.gf2 import combine, units
-from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import Layout, mask_of, members_of
 from qshard.state.slices import Slice
 from qshard.sweeps.hamiltonian.modes import mode_masks
@@ -31,7 +31,7 @@ class OrderedStrings(NamedTuple):
     """For each of `unsorted`, its offset in a sorted panel."""
 
 
-@sealed_cache(32)
+@checked_cache(32)
 def strings_of(order: SideOrder) -> OrderedStrings:
     unsorted = order.first ^ subset_table(order.flips, np.bitwise_xor)
     return OrderedStrings(unsorted, *sort_for_panel(unsorted))

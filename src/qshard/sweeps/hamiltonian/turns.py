@@ -12,7 +12,7 @@ from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import subset_table
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.passes.rotated_full import turn_scratch
 from qshard.state.layout import mask_of
 from qshard.state.slices import WHOLE, Slice
@@ -59,7 +59,7 @@ class TurnSweep:
             for basis in turn_pass.bases
         ]
         self._layers = [basis.layers for basis in turn_pass.bases]
-        self._calls = sealed_cache()(self._make_calls)
+        self._calls = checked_cache()(self._make_calls)
         self.scratch_doubles = turn_scratch(turn_pass)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:

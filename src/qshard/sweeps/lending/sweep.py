@@ -23,7 +23,7 @@ from qshard.kernels.state.digest import KEY_MULTIPLIER
 from qshard.kernels.state.projection import project_grid
 from qshard.kernels.state.sums import TICKET_DOUBLES, clear
 from qshard.numerics.bit_tables import deposit_bits, extract_bits
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.lending.blocks import BlockList, StopBlocks
 from qshard.placement.lending.rounds import DealtRound, class_doubles, deal
 from qshard.placement.moves import RoundStage, stages_of
@@ -68,7 +68,7 @@ class _BoundStop:
             RotatedStop(stop.terms, len(rows), len(columns), extract_bits(strings, columns))
             for strings in self._columns
         ]
-        self._matrix = sealed_cache()(self._make_matrix)
+        self._matrix = checked_cache()(self._make_matrix)
         self.scratch_doubles = max(kernel.scratch_doubles for kernel in self._kernels)
 
     def compute(self, work: Workspace, start: int, block: _Block) -> None:
@@ -118,7 +118,7 @@ class LentSweep:
         stops = zip(stored.stops, self._deal.stops, strict=True)
         self._stops = [_BoundStop(stop, blocks, binding.layout) for stop, blocks in stops]
         self._rounds_results = binding.rounds_inside
-        self._tables = sealed_cache()(self._make_tables)
+        self._tables = checked_cache()(self._make_tables)
         self.scratch_doubles = max(stop.scratch_doubles for stop in self._stops)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:

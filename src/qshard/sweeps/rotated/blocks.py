@@ -11,7 +11,7 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.numerics.bit_tables import bit_counts, deposit_bits
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.layout import members_of
 from qshard.state.strings import strings
 from qshard.sweeps.rotated.orders import Entries, reordering_signs
@@ -129,7 +129,7 @@ def _chain_for_energy(
     yield PanelStep(at.DISCARD, at.X, length=len(part))
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def _parts(panel: bytes, moved: tuple[int, ...], others: tuple[int, ...]) -> list[_Part]:
     """Cut a panel into parts. Those with equally many electrons, and so equal tables, adjoin."""
     every = np.frombuffer(panel, np.int64)

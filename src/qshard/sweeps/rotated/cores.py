@@ -7,7 +7,7 @@ import numpy as np
 from qshard.arrays import Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.strings import strings
 from qshard.sweeps.rotated.core_order import core_order, use_times
 from qshard.sweeps.rotated.orders import Entries
@@ -34,7 +34,7 @@ class Cores(NamedTuple):
         return repeated + LINE * np.arange(len(repeated))
 
 
-@sealed_cache(256)
+@checked_cache(256)
 def cores_of(orbitals: int, electrons: int, start: int, lanes: int) -> Cores:
     """Return the tables for strings that lie in a panel from number `start` on.
 

@@ -12,7 +12,7 @@ from qshard.arrays import Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.vector import LANES
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.strings import strings
 from qshard.sweeps.rotated.core_order import core_order, use_times
 from qshard.sweeps.rotated.cores import cores_of
@@ -28,7 +28,7 @@ _HASTE = 1.1
 """The fastest pace, over the mean one."""
 
 
-@sealed_cache(256)
+@checked_cache(256)
 def fetches_of(
     orbitals: int, groups: Sequence[tuple[int, int]], width: int | None
 ) -> list[Entries]:

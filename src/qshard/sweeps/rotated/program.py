@@ -10,8 +10,8 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.trips import run_trips
 from qshard.kernels.vector import LANES
+from qshard.numerics.checksums import Checksum, TablesWithAddresses, checked_cache
 from qshard.numerics.exact import zero_sums
-from qshard.numerics.seals import Seal, TablesWithAddresses, sealed_cache
 from qshard.sweeps.rotated.even import measured_sums
 from qshard.sweeps.rotated.steps import PanelStep, Word
 from qshard.sweeps.workspace import Workspace
@@ -65,7 +65,7 @@ def _at_tables(trip: Trip) -> Iterator[Trip]:
         yield trip._replace(steps=list(steps), waits=trip.waits or number > 0)
 
 
-@sealed_cache(256)
+@checked_cache(256)
 def _ticket_bounds(items: int, threads: int) -> Ints:
     """Cut a trip into tickets that shrink towards its end, so that threads finish together."""
     bounds = [0]
@@ -100,7 +100,7 @@ class TripProgram:
             bounds = by_columns if trip.by_columns else by_bands
             row[:] = first, end, len(bounds) - 1, bounds.ctypes.data, trip.waits
             first = end
-        seal = Seal("tables of a pass", [trips, matrix, items])
+        checksum = Checksum("tables of a pass", [trips, matrix, items])
         tables = trips, self._tables[_STEPS], matrix, items
         sums = work.energy_sum, work.lam_sum, work.checksum, work.copies
         measured = zero_sums(threads, 1 + len(self._sums))
@@ -110,7 +110,7 @@ class TripProgram:
         totals = measured.sum(axis=0)
         work.dropped_squares[0] += totals[0]
         work.density_sums[self._sums.start : self._sums.stop] += totals[1:]
-        seal.check()
+        checksum.check()
 
     def _word(self, value: Word) -> int:
         if isinstance(value, int):

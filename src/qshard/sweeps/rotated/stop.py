@@ -10,7 +10,7 @@ from qshard.arithmetic.rotated import RotatedTerms
 from qshard.arrays import Floats, Ints
 from qshard.kernels.rotated.addresses import LINE
 from qshard.kernels.vector import LANES
-from qshard.numerics.seals import sealed_cache, unchanged
+from qshard.numerics.checksums import checked_cache, unchanged
 from qshard.placement.rotated_scratch import thread_doubles
 from qshard.sweeps.rotated.even import EvenHalf
 from qshard.sweeps.rotated.itinerary import Itinerary
@@ -49,7 +49,7 @@ class RotatedStop:
     ) -> None:
         self.itinerary = Itinerary(terms, row_orbitals, column_orbitals, column_strings, half)
         self.width, self._columns = len(column_strings), padded(column_strings)
-        self._program = sealed_cache()(self._make_program)
+        self._program = checked_cache()(self._make_program)
         self.scratch_doubles = thread_doubles(self.width)
         """A run takes more if a matrix is higher than wide: see `placement.rotated_scratch`."""
 

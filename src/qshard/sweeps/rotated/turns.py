@@ -11,7 +11,7 @@ from qshard.arrays import Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
 from qshard.numerics.bit_tables import bit_counts
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.sweeps.rotated.orders import reordering_signs
 from qshard.sweeps.tables import GrowingTable
 
@@ -42,7 +42,7 @@ def segment_bounds(strings: Ints, most_strings: int) -> list[int]:
     return [*bounds, len(strings)]
 
 
-@sealed_cache(1024)
+@checked_cache(1024)
 def _turn_of(panel: bytes, layers: tuple[tuple[int, ...], ...], goes_back: bool) -> Turn:
     strings = np.frombuffer(panel, np.int64)
     runs, entries = GrowingTable(np.int64, at.RUN_WORDS), GrowingTable(np.int64)

@@ -15,7 +15,7 @@ from qshard.kernels.sector import paulis as kernel
 from qshard.kernels.state.sums import clear
 from qshard.kernels.strings.tables import string_counts, string_table
 from qshard.kernels.vector import LANES
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.streaming import PAULI_ROUND_DOUBLES
 from qshard.state.ownership import Ownership
 from qshard.state.sector import Sector
@@ -82,7 +82,7 @@ class SectorPauliSweep:
             binding.ownership.ranks > 1 and bool((each >> self._format.shard_bits).any())
             for each in self._flips
         ]
-        self._schedule = sealed_cache()(self._make_schedule)
+        self._schedule = checked_cache()(self._make_schedule)
 
     @classmethod
     def of(cls, passes: Sequence[SectorPauliPass], binding: Binding) -> "SectorPauliSweep":
@@ -254,7 +254,7 @@ class SectorPauliSweep:
         )
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def _own_tables(ownership: Ownership, labelling: Labelling, rank: int) -> tuple[Ints, Ints]:
     blocks = [MatrixRows.stored(each, range(each.height)) for each in ownership.matrices_of(rank)]
     return _target_table(blocks, labelling, ownership.shard_bits), _source_table(blocks, ownership)

@@ -18,7 +18,7 @@ from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.team import allocate
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import extract_bits, parities
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.dealing import deal
 from qshard.placement.sector_walk import sector_layout
 from qshard.state.layout import Layout, members_of
@@ -93,7 +93,7 @@ class ProductSweep:
             p.SCRATCH_DOUBLES, *(own.scratch_doubles for own in self.factors)
         )
         self._product, self._ownership = product, ownership
-        self._matrices = sealed_cache(2)(self._list_matrices)
+        self._matrices = checked_cache(2)(self._list_matrices)
 
     def write(self, work: Workspace, layout: Layout) -> None:
         """Write the product into psi, and make its checksum the rank's."""

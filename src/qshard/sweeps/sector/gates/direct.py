@@ -36,9 +36,9 @@ from qshard.kernels.sector.direct.halves import (
 from qshard.kernels.sector.direct.partners import turn_partners
 from qshard.kernels.state.residues import KEEP, REDUCE, RESTORE
 from qshard.numerics.bit_tables import parities
+from qshard.numerics.checksums import Checksum, checked_cache
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
-from qshard.numerics.seals import Seal, sealed_cache
 from qshard.placement.passes.row import Holdings
 from qshard.placement.passes.sector_gates import direct_rounds, rounds_between_machines
 from qshard.state.layout import Parities, bits_of
@@ -112,7 +112,7 @@ class DirectSweep:
         if (part.value ^ self._ones) & part.fixed & self._fixed:
             return
         halves, (factors,) = list(self._halves(work.rank, part)), self._factors.at(work.angles)
-        seal = Seal("sines and cosines", [factors])
+        of_factors = Checksum("sines and cosines", [factors])
         count = -(-(self._far_rounds if work.overlaps else self._rounds) >> part.bits)
         rounds = [
             [own for half in halves if (own := half.in_round(number, count)).doubles]
@@ -163,7 +163,7 @@ class DirectSweep:
                 turn(half, partners, memory.scratches)
             carry(sums[:, :LIMBS])
             if memory.number == count - 1:
-                seal.check()
+                of_factors.check()
                 if self._binding.is_adjoint and self._angle >= 0:
                     add_atomically(work.angle_sums[self._angle], sums[:, :LIMBS].sum(axis=0))
 
@@ -269,7 +269,7 @@ class DirectSweep:
                     )
 
 
-_journal_places = sealed_cache(32)(DirectSweep.journal_places)
+_journal_places = checked_cache(32)(DirectSweep.journal_places)
 
 
 def _transfer(halves: Sequence[_Half], vectors: int) -> Transfer:

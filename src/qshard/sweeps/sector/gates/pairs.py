@@ -20,8 +20,8 @@ from qshard.arrays import Ints
 from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.strings.tables import Labels
 from qshard.numerics.bit_tables import bit_counts, parities
+from qshard.numerics.checksums import checked_cache
 from qshard.numerics.gf2 import Basis, dot, eliminate, units
-from qshard.numerics.seals import sealed_cache
 from qshard.state.sector import Sector
 from qshard.state.strings import labels_of
 from qshard.sweeps.tables import GrowingTable
@@ -151,7 +151,7 @@ def _actions(
     return actions, shared
 
 
-@sealed_cache(_KEPT_ACTIONS)
+@checked_cache(_KEPT_ACTIONS)
 def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
     """Its groups, buckets and pairs, numbered from zero."""
     firsts, kinds, positions = patterns_of(action.labels, action.order, action.planes)
@@ -171,7 +171,7 @@ def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
     return groups, np.column_stack([bounds, both & 0xFFFF, shared]), pairs
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def patterns_of(labels: Labels, order: int, planes: int) -> tuple[Ints, Ints, Ints]:
     """All patterns, their kinds, and their positions among those of their kind."""
     patterns = np.arange(planes << len(labels))

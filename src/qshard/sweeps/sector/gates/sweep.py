@@ -25,9 +25,9 @@ from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.sector.gates.passes import run_gate_passes
 from qshard.kernels.strings.tables import COUNTS, string_table
 from qshard.kernels.vector import LANES
+from qshard.numerics.checksums import checked_cache, unchanged
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.gf2 import units
-from qshard.numerics.seals import sealed_cache, unchanged
 from qshard.state.blocks import adjacent_columns, block_classes, largest_block
 from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.ownership import Ownership
@@ -252,7 +252,7 @@ def _where_reached(each: SectorGatePass) -> Iterator[RealRotation]:
             yield rotation
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def _shards(ownership: Ownership, rank: int) -> Ints:
     """The kernel's table of this rank's shards: their global bits and where their matrices lie."""
     stored = ownership.sector

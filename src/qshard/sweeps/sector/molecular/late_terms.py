@@ -8,8 +8,8 @@ from qshard.arithmetic.sector_molecular import LateTermsPass
 from qshard.arrays import Ints
 from qshard.kernels.state.sums import TICKET_DOUBLES, add_moments
 from qshard.kernels.vector import LANES
+from qshard.numerics.checksums import checked_cache
 from qshard.numerics.exact import zero_sums
-from qshard.numerics.seals import sealed_cache
 from qshard.placement.passes.table import row_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding
@@ -23,7 +23,7 @@ class LateTermsSweep:
 
     def __init__(self, late: LateTermsPass, binding: Binding) -> None:
         self._terms: Sweep = resolve_name(row_of(late.terms).sweep)(late.terms, binding)
-        self._binding, self._ranges = binding, sealed_cache()(self._find_ranges)
+        self._binding, self._ranges = binding, checked_cache()(self._find_ranges)
         self.scratch_doubles = self._terms.scratch_doubles
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:

@@ -12,7 +12,7 @@ from qshard.arrays import Ints
 from qshard.kernels.sector.molecular.opposite_spins import apply_opposite_spins
 from qshard.kernels.sector.molecular.opposite_tables import OppositeSpinTables
 from qshard.kernels.strings.tables import string_table
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of
@@ -36,8 +36,8 @@ class OppositeSpinSweep:
         self._binding, self._tables, self._work = binding, builder.arrays(), builder.work
         self._tiles = [bits_of(each.tile, binding.layout) for each in passes]
         self._labelling = binding.format.labelling(binding.layout)
-        self._matrices = sealed_cache()(self._list_matrices)
-        self._spectators = sealed_cache()(self._list_spectators)
+        self._matrices = checked_cache()(self._list_matrices)
+        self._spectators = checked_cache()(self._list_spectators)
         self.length = len(passes)
         self.scratch_doubles = builder.scratch_doubles
         self._class_weights = builder.class_weights

@@ -13,8 +13,8 @@ from qshard.kernels.sector.molecular import opposite_tables as at
 from qshard.kernels.strings.tables import Labels, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts, deposit_bits, parities, subset_table
+from qshard.numerics.checksums import checked_cache
 from qshard.numerics.components import connected_classes
-from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import mask_of, members_of
 from qshard.state.strings import labels_of
 from qshard.sweeps.binding import Binding
@@ -33,7 +33,7 @@ class _Strings(NamedTuple):
     """By value."""
 
 
-@sealed_cache(16)
+@checked_cache(16)
 def _strings_of(labels: Labels, order: int) -> _Strings:
     every = np.arange(1 << len(labels))
     sets = bit_counts(every) * order + labels_of(every, labels)

@@ -11,7 +11,7 @@ from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arrays import Floats
 from qshard.kernels.sector.molecular.pair_tables import Jobs
 from qshard.kernels.sector.molecular.pairs import apply_pairs, move_pieces, scratch_for
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.streaming import Results
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding
@@ -63,7 +63,7 @@ class _PairProduct:
         builder = PairTableBuilder(cores, bound_sides(binding)[0])
         self._tables, dealer = builder.tables(weights), JobDealer(cores, binding, builder.parts)
         self._local_jobs = dealer.local_jobs() if binding.ownership.ranks == 1 else None
-        self._rounds = sealed_cache()(dealer.rounds)
+        self._rounds = checked_cache()(dealer.rounds)
         self._job_work = cores.doubles * (_COPY_WORK + int(cores.pairs_by_batch().max()))
         self.scratch_doubles = scratch_for(self._tables.format, len(weights.pair_classes))
 

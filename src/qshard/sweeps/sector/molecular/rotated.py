@@ -8,7 +8,7 @@ import numpy as np
 from qshard.arithmetic.rotated import RotatedPass
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.lent_columns import must_borrow
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
@@ -38,10 +38,10 @@ class RotatedSweep:
             for ones in sorted({ones for _, ones in binding.format.counts})
             for column_strings in [_occupied(strings(orbitals[1], ones), self._column_axes)]
         }
-        self._matrices = sealed_cache()(self._list_matrices)
+        self._matrices = checked_cache()(self._list_matrices)
         self._borrows = must_borrow(stored.terms, binding.format, binding.layout)
-        self._sharded = sealed_cache()(self._join_shards)
-        self._sliced = sealed_cache()(self._slice_matrices)
+        self._sharded = checked_cache()(self._join_shards)
+        self._sliced = checked_cache()(self._slice_matrices)
         self.scratch_doubles = max(stop.scratch_doubles for stop in self._stops.values())
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:

@@ -13,7 +13,7 @@ from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.sector.molecular.same_tables import END_PANEL, FIRST_PANEL, PANEL_LIVE, STRING
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.numerics.seals import sealed_cache, unchanged
+from qshard.numerics.checksums import checked_cache, unchanged
 from qshard.placement.rotated_scratch import borrower_doubles, borrows_half, panel_batch
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
@@ -40,7 +40,7 @@ def bind_rotated_rows(stored: RotatedRowsPass, binding: Binding) -> Sweep:
     return SameSpinSweep(products, True, binding)
 
 
-@sealed_cache(4)
+@checked_cache(4)
 def _schedule_of(binding: Binding, electrons: int, rank: int, panels_a_round: int) -> PanelSchedule:
     """Deal out the panels. This outlasts the sweeps that are made for one step's weights."""
     return PanelDealer(binding, True, electrons).schedule(rank, panels_a_round)

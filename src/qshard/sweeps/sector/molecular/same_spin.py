@@ -15,7 +15,7 @@ from qshard.kernels.sector.molecular.same_spin import SCRATCH_DOUBLES, apply_sam
 from qshard.kernels.state.sums import clear
 from qshard.kernels.strings.tables import string_table
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.placement.streaming import Borrowing, Results, is_shared_panel, local_panels
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
@@ -153,7 +153,7 @@ class PanelProduct:
         self._header[at.CHUNKS] = max(1, -(-dealer.longest_piece // at.STRINGS_A_TICKET))
         self._tables = (*tables[:2], dealer.strings, *tables[2:], order.groups, order.earlier)
         self._weights, self._electrons = weights, electrons
-        self._schedule = sealed_cache()(dealer.schedule)
+        self._schedule = checked_cache()(dealer.schedule)
         each = 40 + products * weights.products
         self._panel_work = int(dealer.panel_doubles * each)
 

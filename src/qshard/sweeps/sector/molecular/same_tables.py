@@ -12,8 +12,8 @@ from qshard.arrays import Floats, Ints
 from qshard.compiler.sector.molecular.same_spin import pair_weights_of
 from qshard.kernels.sector.molecular.same_tables import END_EARLIER, FIRST_EARLIER, SPECTATORS
 from qshard.numerics.bit_tables import bit_counts, extract_bits, parities
+from qshard.numerics.checksums import checked_cache
 from qshard.numerics.components import connected_classes
-from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import members_of
 from qshard.state.strings import labels_of, strings
 from qshard.sweeps.sector.molecular.sides import BoundSide
@@ -137,7 +137,7 @@ class CoreOrder(NamedTuple):
     """All cores, over those on the longest chain of groups that wait for each other."""
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def order_cores(orbitals: int, electrons: int, order: int, *, for_cache: bool = False) -> CoreOrder:
     """The order fixes the rounding, so it depends on nothing but the arguments.
 

@@ -9,7 +9,7 @@ from qshard.arrays import Ints
 from qshard.kernels.sector.molecular.same_tables import PREFIX_BITS
 from qshard.kernels.strings.tables import Labels
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of, labels_of, numbers_of, strings, strings_by_label
@@ -71,7 +71,7 @@ class StringNumbers(NamedTuple):
     places: Ints
 
 
-@sealed_cache(4)
+@checked_cache(4)
 def string_numbers(side: BoundSide, electrons: int) -> StringNumbers:
     """The low bits are half of the side's."""
     labels, low_bits = side.labels, len(side.labels) // 2
@@ -90,7 +90,7 @@ class LocalStrings(NamedTuple):
     """For each number of ones, where the strings of each label start, and the end."""
 
 
-@sealed_cache(128)
+@checked_cache(128)
 def local_strings(
     labels: Labels, order: int, are_rows: bool, counts: tuple[int, ...], part: Slice = WHOLE
 ) -> LocalStrings:

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.numerics.bit_tables import bit_counts, parities, subset_table
-from qshard.numerics.seals import sealed_cache
+from qshard.numerics.checksums import checked_cache
 from qshard.state.layout import bits_of
 
 Places = NDArray[np.uint16]
@@ -34,7 +34,7 @@ class StripOrder(NamedTuple):
         return (len(self.axes) + 1) << self.kind_bits
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def order_lists(order: StripOrder) -> Places:
     """Return the strings by kind, each string's place in its strip, and each kind's first entry."""
     strings = np.arange(1 << len(order.axes))
@@ -48,7 +48,7 @@ def order_lists(order: StripOrder) -> Places:
     return np.concatenate([by_kind, places, firsts]).astype(np.uint16)
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def sources(before: StripOrder, after: StripOrder) -> Places:
     """Return, for each entry of the order `after`, its place in its strip `before`."""
     moved = subset_table([1 << before.axes.index(axis) for axis in after.axes])

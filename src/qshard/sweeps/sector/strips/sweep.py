@@ -24,9 +24,9 @@ from qshard.kernels.sector.strips.ranges import BUNDLE_WORDS
 from qshard.kernels.strings.tables import BYTE_LABELS, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import extract_bits
+from qshard.numerics.checksums import checked_cache, unchanged
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.gf2 import Basis, dot, eliminate
-from qshard.numerics.seals import sealed_cache, unchanged
 from qshard.state.layout import Layout, bits_of, conditions_at, mask_of
 from qshard.state.ownership import Ownership
 from qshard.state.slices import WHOLE, Slice
@@ -240,7 +240,7 @@ class _CallTables:
         return self._lists[orders][0]
 
 
-@sealed_cache(64)
+@checked_cache(64)
 def _shards(ownership: Ownership, rank: int) -> Ints:
     """Return the global bits of a rank's shards, and their matrices by the ones in a row."""
     stored = ownership.sector

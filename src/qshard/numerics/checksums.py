@@ -1,6 +1,6 @@
 """Hashes of what a rank computes from. Wrong angles or weights break no invariant of the state.
 
-A seal is made as soon as its values exist, and is checked after their last use in a request.
+A checksum is made as soon as its values exist, and is checked after their last use in a request.
 """
 
 import weakref
@@ -27,7 +27,7 @@ def hash_of(arrays: Iterable[NDArray[Any]]) -> int:
     return hasher.intdigest()
 
 
-class Seal:
+class Checksum:
     """Arrays that nothing may change any more. `what` names them, in the plural."""
 
     def __init__(self, what: str, arrays: Iterable[NDArray[Any]]) -> None:
@@ -63,23 +63,23 @@ def arrays_in(*roots: object, skipped: type = int) -> list[NDArray[Any]]:
     return [each for each in seen.values() if isinstance(each, np.ndarray)]
 
 
-def made_twice(what: str, make: Callable[[], T]) -> tuple[T, Seal]:
-    """Return what `make` gives, sealed. A second call vouches for the values in between."""
+def made_twice(what: str, make: Callable[[], T]) -> tuple[T, Checksum]:
+    """Return what `make` gives, checksummed. A second call vouches for the values in between."""
     made = make()
-    seal = Seal(what, arrays := arrays_in(made))
+    checksum = Checksum(what, arrays := arrays_in(made))
     if hash_of(arrays_in(make())) != hash_of(arrays):
         raise CorruptionError(f"the {what} are damaged in memory")
-    return made, seal
+    return made, checksum
 
 
 @contextmanager
 def unchanged(what: str, values: NDArray[Any]) -> Iterator[NDArray[Any]]:
-    seal = Seal(what, [values])
+    checksum = Checksum(what, [values])
     yield values
-    seal.check()
+    checksum.check()
 
 
-_used: dict[weakref.ref[Any], Seal] = {}
+_used: dict[weakref.ref[Any], Checksum] = {}
 """Of the cached tables that this process has used since `check_used_tables`."""
 _evicted: list[weakref.ref[Any]] = []
 
@@ -87,19 +87,19 @@ _evicted: list[weakref.ref[Any]] = []
 class CachedTables(Generic[T]):
     """What a cache holds. Each use notes it for the next check.
 
-    It is built twice, since a seal would vouch for any damage from before it was taken.
+    It is built twice, since a checksum would vouch for any damage from before it was taken.
     """
 
     def __init__(self, build: Callable[[], T]) -> None:
         wanted = _hashes_in(build())
         self._tables = tables = build()
-        self._seal = Seal("cached tables", arrays_in(tables))
+        self._checksum = Checksum("cached tables", arrays_in(tables))
         if _hashes_in(tables) != wanted:
             raise CorruptionError("the cached tables are damaged in memory")
         _free_evicted()
 
     def use(self) -> T:
-        _used[weakref.ref(self, _evicted.append)] = self._seal
+        _used[weakref.ref(self, _evicted.append)] = self._checksum
         return self._tables
 
 
@@ -112,11 +112,11 @@ def _free_evicted() -> None:
     """Damaged tables stay for the check, since others may have been built from them."""
     with suppress(IndexError):
         while True:
-            if (seal := _used.get(key := _evicted.pop())) and seal.is_intact:
+            if (checksum := _used.get(key := _evicted.pop())) and checksum.is_intact:
                 _used.pop(key, None)
 
 
-def sealed_cache(size: int | None = None) -> Callable[[Callable[P, T]], Callable[P, T]]:
+def checked_cache(size: int | None = None) -> Callable[[Callable[P, T]], Callable[P, T]]:
     """`lru_cache` for a function that builds tables, which nothing may change."""
 
     def decorate(build: Callable[P, T]) -> Callable[P, T]:
@@ -134,10 +134,10 @@ def sealed_cache(size: int | None = None) -> Callable[[Callable[P, T]], Callable
 
 
 def used_tables_are_intact() -> bool:
-    return all(seal.is_intact for seal in [*_used.values()])
+    return all(checksum.is_intact for checksum in [*_used.values()])
 
 
 def check_used_tables() -> None:
-    for seal in [*_used.values()]:
-        seal.check()
+    for checksum in [*_used.values()]:
+        checksum.check()
     _used.clear()

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 
 from qshard.errors import CorruptionError
-from qshard.numerics import seals
-from qshard.numerics.seals import check_used_tables, sealed_cache
+from qshard.numerics import checksums
+from qshard.numerics.checksums import check_used_tables, checked_cache
 
 
 @pytest.fixture
 def counting(monkeypatch):
-    monkeypatch.setattr(seals, "_used", {})
-    return sealed_cache(1)(lambda count: {"table": np.arange(count)})
+    monkeypatch.setattr(checksums, "_used", {})
+    return checked_cache(1)(lambda count: {"table": np.arange(count)})
 
 
 def test_a_table_is_checked_after_each_request_that_uses_it(counting):
