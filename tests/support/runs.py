@@ -18,7 +18,7 @@ from qshard.rank.requests import Outcome
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.directory import DirectoryLog
-from qshard.storage.envelope import seal
+from qshard.storage.envelope import wrap
 from qshard.storage.history import StepRecord
 from qshard.storage.manifest import PSI, RunSpec
 from qshard.storage.names import RunName
@@ -122,7 +122,7 @@ def flip_a_bit(log, item):
 
 
 def _flip_in_bucket(log, item):
-    """An entry is damaged before its head was sealed, so that the other entries stay."""
+    """An entry is damaged before its head was wrapped, so that the other entries stay."""
     bucket, head = log._bucket, log._head
     if isinstance(item, str):
         for key in filter(bucket.get, log._keys_of(item)):
@@ -130,7 +130,7 @@ def _flip_in_bucket(log, item):
         return
     entries = log.entries()
     for key in head._key, head._copy_key:
-        bucket.put(key, seal(key, codec.encode(entries | {item: _flipped(entries[item])})))
+        bucket.put(key, wrap(key, codec.encode(entries | {item: _flipped(entries[item])})))
 
 
 def _flipped(data):

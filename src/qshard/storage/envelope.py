@@ -18,8 +18,8 @@ _HEADER = _MAGIC + FORMAT_VERSION.to_bytes(2, "big")
 _BODY_START = len(_HEADER) + hashlib.sha256().digest_size
 
 
-def seal(item: int | str, body: bytes) -> bytes:
-    """`item` is the entry's number or the object's name, so a renamed file fails its check."""
+def wrap(item: int | str, body: bytes) -> bytes:
+    """Add a header and a checksum that covers `item`, so that a renamed file fails its check."""
     return _HEADER + _checksum(_HEADER, item, body) + body
 
 
@@ -32,15 +32,15 @@ def format_of(data: bytes) -> int:
     return int.from_bytes(data[len(_MAGIC) : len(_HEADER)], "big")
 
 
-def unseal(log: Log, item: int | str, data: bytes | None) -> bytes:
+def unwrap(log: Log, item: int | str, data: bytes | None) -> bytes:
     if data is None:
         raise DamagedError(f"{log.locate(item)} is missing")
     if not is_intact(item, data):
         raise DamagedError(f"{log.locate(item)} {DAMAGED}")
-    return unseal_body(log.locate(item), data)
+    return unwrap_body(log.locate(item), data)
 
 
-def unseal_body(place: str, data: bytes) -> bytes:
+def unwrap_body(place: str, data: bytes) -> bytes:
     """Take the body from intact data, unless its format is a later one."""
     if (version := format_of(data)) > FORMAT_VERSION:
         raise InputError(
@@ -50,9 +50,9 @@ def unseal_body(place: str, data: bytes) -> bytes:
     return data[_BODY_START:]
 
 
-def unseal_as(log: Log, item: int | str, data: bytes | None, kind: Any) -> Any:
+def unwrap_as(log: Log, item: int | str, data: bytes | None, kind: Any) -> Any:
     try:
-        return codec.decode(unseal(log, item, data), kind)
+        return codec.decode(unwrap(log, item, data), kind)
     except msgspec.DecodeError as error:
         raise InputError(
             f"{log.locate(item)} is intact, but this release cannot read it: {error}"
@@ -68,12 +68,12 @@ def put_blob(log: Log, data: bytes) -> str:
                 log.put(name, stored, twice=True)
             log.sync_objects()
             return name
-    log.put(name, seal(name, data), twice=True)
+    log.put(name, wrap(name, data), twice=True)
     return name
 
 
 def get_blob(log: Log, name: str) -> bytes:
-    return unseal(log, name, log.get(name))
+    return unwrap(log, name, log.get(name))
 
 
 def _checksum(header: bytes, item: int | str, body: bytes) -> bytes:

@@ -12,7 +12,7 @@ from msgspec import Struct, field
 
 from qshard import codec
 from qshard.arrays import Floats
-from qshard.storage.envelope import seal, unseal_as
+from qshard.storage.envelope import unwrap_as, wrap
 from qshard.storage.ledger import Log
 
 PAGE_ROWS = 64
@@ -101,14 +101,14 @@ def extended(log: Log, name: str, series: Series[Row], rows: Sequence[Row]) -> S
     pages, recent, full = series.pages, series.recent, series.page_rows
     while len(recent) >= full:
         page = page_name(name, series, pages)
-        log.put(page, seal(page, codec.encode(recent[:full])), twice=True)
+        log.put(page, wrap(page, codec.encode(recent[:full])), twice=True)
         pages, recent = pages + 1, recent[full:]
     return Series(pages, (*recent, *rows), series.suffix, full)
 
 
 def read_page(log: Log, name: str, series: Series[Any], page: int, kind: Any) -> list[Any]:
     item = page_name(name, series, page)
-    rows: list[Any] = unseal_as(log, item, log.get(item), list[kind])
+    rows: list[Any] = unwrap_as(log, item, log.get(item), list[kind])
     return rows
 
 

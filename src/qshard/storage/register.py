@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 from msgspec import Struct, field
 
 from qshard import codec
-from qshard.storage.envelope import seal, unseal_as
+from qshard.storage.envelope import unwrap_as, wrap
 from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, FencedError, Log, UnreadableError
 
 T = TypeVar("T")
@@ -51,7 +51,7 @@ class Register(Generic[T]):
         damaged = self._missing(stored.keys()) | self._log.damaged_copies
         for number in sorted(stored):
             try:
-                intact[number] = unseal_as(self._log, number, stored[number], self._kind)
+                intact[number] = unwrap_as(self._log, number, stored[number], self._kind)
             except DamagedError as error:
                 damaged[number] = str(error)
         if damaged and not intact:
@@ -68,7 +68,7 @@ class Register(Generic[T]):
         Then `load`, and store again: of two writes for one number, only one can land.
         """
         number = self.number + 1
-        if not self._log.append(number, seal(number, codec.encode(_Entry(self._writer, value)))):
+        if not self._log.append(number, wrap(number, codec.encode(_Entry(self._writer, value)))):
             self.is_ours = False
             raise FencedError(f"another coordinator has written {self._log.locate(number)}")
         self.kept = {n: old for n, old in self.kept.items() if n > number - KEPT_ENTRIES}

@@ -17,7 +17,7 @@ from qshard import codec
 from qshard.errors import InputError
 from qshard.faults import fault_point
 from qshard.storage.containment import RunCopy, origin_of
-from qshard.storage.envelope import put_blob, seal, unseal
+from qshard.storage.envelope import put_blob, unwrap, wrap
 from qshard.storage.history import StoredEvent, page_name
 from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log
 from qshard.storage.manifest import Activity, Name, RunEntry, identity_of
@@ -226,9 +226,9 @@ class RunImport:
             for page in range(series.pages):
                 item = page_name(name, series, page)
                 with suppress(DamagedError):  # The gap stays, and `verify` names it.
-                    rows = unseal(old.log, item, old.log.get(item))
+                    rows = unwrap(old.log, item, old.log.get(item))
                     new_item = page_name(name, copied[name], page)
-                    log.put(new_item, seal(new_item, rows), twice=True)
+                    log.put(new_item, wrap(new_item, rows), twice=True)
         return replace(entry, change="epoch", **copied)
 
 
@@ -264,7 +264,7 @@ def _mend(live: RunCopy, old: RunCopy) -> bool:
     pages = live.lost_pages_in(old)
     for page, rows in pages.items():
         item = page_name("steps", live.entry.steps, page)
-        live.log.put(item, seal(item, codec.encode(rows)), twice=True)
+        live.log.put(item, wrap(item, codec.encode(rows)), twice=True)
     return bool(pages)
 
 

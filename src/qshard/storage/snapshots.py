@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.storage.advance import Advance
-from qshard.storage.envelope import put_blob, seal, unseal
+from qshard.storage.envelope import put_blob, unwrap, wrap
 from qshard.storage.growth import Growth
 from qshard.storage.history import Series, StepRecord, StoredAnswer, page_name
 from qshard.storage.ledger import DamagedError
@@ -62,7 +62,7 @@ def fields_at_audit(run: RunView) -> dict[str, object]:
         for page in range(shorter.pages):
             old, new = (page_name(name, each, page) for each in (run.series[name], shorter))
             with suppress(DamagedError):  # The gap stays, and `verify` names it.
-                log.put(new, seal(new, unseal(log, old, log.get(old))), twice=True)
+                log.put(new, wrap(new, unwrap(log, old, log.get(old))), twice=True)
     audit = replace(entry.audit, is_owed=False, deferred=(), doubt="")
     back = Advance(
         position=kept.position, manifest=kept.manifest, growth=kept.growth, vectors={}, audit=audit

@@ -70,16 +70,16 @@ class LogTally:
             self._path.parent.mkdir(FOLDER_MODE, exist_ok=True)
             leave_to_backup(self._path)
             record = _record(number, self._subject())
-            _write(self._path, record + _seal_of(record))
+            _write(self._path, record + _crc_of(record))
         except OSError as error:
             _warn_once(self._path.parent, error.strerror)
 
     def read(self) -> int:
         with suppress(OSError):
             data = _read(self._path)
-            record, seal = data[: _RECORD.size], data[_RECORD.size :]
+            record, checksum = data[: _RECORD.size], data[_RECORD.size :]
             number = _number_in(record, self._subject())
-            if number < 0 and seal == _seal_of(record) and self._came_first():
+            if number < 0 and checksum == _crc_of(record) and self._came_first():
                 number = _RECORD.unpack(record)[0]
             return number
         return -1
@@ -136,7 +136,7 @@ def _record(number: int, subject: str) -> bytes:
     return _RECORD.pack(number, zlib.crc32(f"{number} {subject}".encode()))
 
 
-def _seal_of(record: bytes) -> bytes:
+def _crc_of(record: bytes) -> bytes:
     """Make the CRC-32 by which a record is known to be intact where its subject is unknown."""
     return zlib.crc32(record).to_bytes(4, "little")
 

@@ -5,7 +5,7 @@ import secrets
 
 import pytest
 
-from qshard.storage.envelope import seal
+from qshard.storage.envelope import wrap
 from qshard.storage.etcd.ledger import OWN_PREFIX, PART_BYTES, EtcdLog
 from qshard.storage.register import Register
 
@@ -25,7 +25,7 @@ def test_the_newest_intact_entry_is_read_and_can_be_followed(shared_etcd, log, d
     elif damage == "stray entry":
         call("kv/put", {"key": log.locate(104).encode(), "value": bytes(40)})
     elif damage == "foreign entry":
-        head = log._write_parts(log.locate(9), seal(9, b"of another log"))
+        head = log._write_parts(log.locate(9), wrap(9, b"of another log"))
         call("kv/put", {"key": log.locate(9).encode(), "value": head})
     else:
         call("kv/put", {"key": log._next_key, "value": damage})

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.cluster.etcd.witness import Testimony
-from qshard.storage.envelope import seal, unseal_as
+from qshard.storage.envelope import unwrap_as, wrap
 from qshard.storage.ledger import DamagedError, FencedError, Log, Position, UnavailableError
 from qshard.storage.register import Register
 
@@ -92,7 +92,7 @@ class GivenTestimony:
         lately = self._lately if register.is_ours else stamps.recent
         if len(stamps.recent) >= _PAGE_STAMPS:
             name, page = _page_name(stamps.pages), _Page(stamps.pages, stamps.recent)
-            self._log.put(name, seal(name, codec.encode(page)))
+            self._log.put(name, wrap(name, codec.encode(page)))
             stamps = replace(stamps, pages=stamps.pages + 1, recent=())
         register.store(stamps.with_stamp_of(seen))
         self._lately = (*lately[-_PAGE_STAMPS:], seen.stamp)
@@ -108,7 +108,7 @@ class GivenTestimony:
 
     def _page(self, number: int) -> tuple[int, ...]:
         name = _page_name(number)
-        page: _Page = unseal_as(self._log, name, self._log.get(name), _Page)
+        page: _Page = unwrap_as(self._log, name, self._log.get(name), _Page)
         if page.number != number:
             raise DamagedError(f"{self._log.locate(name)} has been replaced")
         return page.stamps

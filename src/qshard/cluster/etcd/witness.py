@@ -61,10 +61,10 @@ def recall(path: Path) -> Testimony:
         if len(data) == _BARE_POSITION.size:
             return Testimony(_BARE_POSITION.unpack(data))
         record = data[:-_CRC_BYTES]
-        if data == _sealed(record) and len(record) == _RECORD.size:
+        if data == _with_crc(record) and len(record) == _RECORD.size:
             term, index, generation, stamp, cluster = _RECORD.unpack(record)
             return Testimony((term, index), _text(generation), stamp, _text(cluster))
-        if data == _sealed(record) and len(record) == _FORMER_RECORD.size:
+        if data == _with_crc(record) and len(record) == _FORMER_RECORD.size:
             term, index, is_known, ledger = _FORMER_RECORD.unpack(record)
             return Testimony((term, index), ledger=_text(ledger) if is_known else None)
     return Testimony()
@@ -77,7 +77,7 @@ def remember(path: Path, testimony: Testimony) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
     try:
         is_new = os.fstat(descriptor).st_size == 0
-        os.write(descriptor, _sealed(record))
+        os.write(descriptor, _with_crc(record))
         os.fdatasync(descriptor)
     finally:
         os.close(descriptor)
@@ -85,7 +85,7 @@ def remember(path: Path, testimony: Testimony) -> None:
         sync_folder(path.parent)
 
 
-def _sealed(record: bytes) -> bytes:
+def _with_crc(record: bytes) -> bytes:
     return record + zlib.crc32(record).to_bytes(_CRC_BYTES)
 
 

@@ -7,7 +7,7 @@ create it again, and take that for a commit.
 from typing import NamedTuple
 
 from qshard import codec
-from qshard.storage.envelope import DAMAGED, is_intact, seal, unseal_body
+from qshard.storage.envelope import DAMAGED, is_intact, unwrap_body, wrap
 from qshard.storage.ledger import KEPT_ENTRIES, OTHER_IS_INTACT, UnavailableError
 from qshard.storage.store.bucket import TRIES, Bucket
 
@@ -147,7 +147,7 @@ class Head:
         raise failure or self._contended(self._copy_key)
 
     def _swap(self, key: str, old: _Version, entries: dict[int, bytes]) -> _Version | None:
-        etag = self._bucket.swap(key, seal(key, codec.encode(entries)), old.etag, tries=1)
+        etag = self._bucket.swap(key, wrap(key, codec.encode(entries)), old.etag, tries=1)
         return _Version(entries, etag) if etag else None
 
     def _fetch(self, key: str) -> _Version:
@@ -155,7 +155,7 @@ class Head:
             return _Version({})
         if not is_intact(key, stored.data):
             return _Version({}, stored.etag, is_closed=stored.data == CLOSED)
-        body = unseal_body(self._bucket.locate(key), stored.data)
+        body = unwrap_body(self._bucket.locate(key), stored.data)
         return _Version(codec.decode(body, dict[int, bytes]), stored.etag)
 
     def _contended(self, key: str) -> UnavailableError:
