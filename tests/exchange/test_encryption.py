@@ -66,7 +66,7 @@ def intercept(change, encrypt):
     return run_through_relay(remap, forward, backward, **options)[1]
 
 
-def sealed(direction, text):
+def encrypted(direction, text):
     record = np.frombuffer(text + bytes(TAG_BYTES), np.int64).copy()
     assert protect(new_cipher(), direction, LABEL, record.ctypes.data >> 3, len(text) // 8, True)
     return record.tobytes()
@@ -76,7 +76,7 @@ def with_new_checksum(record, number):
     """All that a sender without the secret can compute."""
     checksums = checksummed_direction(bytes(32))
     checksums[COUNT] = number
-    return sealed(checksums, record[:-TAG_BYTES])
+    return encrypted(checksums, record[:-TAG_BYTES])
 
 
 def alter_an_amplitude(chunks, _):
@@ -153,7 +153,7 @@ def test_another_library_opens_the_records_across_changes_of_key(monkeypatch):
         nonce, text = count.to_bytes(8, "little"), random.bytes(8 * words)
         if count in (3, 6):
             key = AESGCM(key).encrypt(nonce + b"\1\0\0\0", bytes(32), None)[:32]
-        record = sealed(direction, text)
+        record = encrypted(direction, text)
         assert AESGCM(key).decrypt(nonce + bytes(4), record, LABEL.tobytes()) == text
 
 

@@ -124,7 +124,7 @@ class LinkWorker:
                 raise OSError(outcome, os.strerror(outcome))
             if outcome == loop.CLOSED:
                 raise WireError("the other end closed the connection")
-            if outcome == loop.NOT_SEALED:
+            if outcome == loop.NOT_ENCRYPTED:
                 raise WireError("OpenSSL failed to encrypt a chunk")
             if outcome == loop.DAMAGED:
                 raise self._monitor.damaged(spec, link.peer, (incoming[COUNT] - 1) // 2)

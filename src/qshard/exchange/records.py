@@ -65,7 +65,7 @@ def checksummed_direction(seed: bytes) -> Ints:
 
 
 def new_cipher() -> Ints:
-    """What one thread needs to seal and open the records of any direction."""
+    """What one thread needs to encrypt and decrypt the records of any direction."""
     library, cipher = _libcrypto(), np.zeros(records.CIPHER_WORDS, np.int64)
     context = library.EVP_CIPHER_CTX_new()
     weakref.finalize(cipher, library.EVP_CIPHER_CTX_free, context).atexit = False

@@ -5,7 +5,7 @@ encrypts and sends megabytes at a time without the interpreter's lock, so lines 
 They share the port of a `Channel`'s server, and begin with the handshake of the ranks' links.
 
 A record is its size in 4 bytes, and then its bytes under AES-256-GCM, with a count as the nonce.
-Ranks seal theirs in compiled code, which an agent does not load.
+Ranks encrypt theirs in compiled code, which an agent does not load.
 """
 
 import asyncio
@@ -57,7 +57,7 @@ class Line:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket, self._thread = connection, ThreadPoolExecutor(1)
         self._sent, self._received = _Direction(session.outgoing), _Direction(session.incoming)
-        self._sealed, self._opened = bytearray(), bytearray()
+        self._encrypted, self._opened = bytearray(), bytearray()
 
     async def send(self, data: bytes | memoryview, timeout_s: float) -> None:
         await asyncio.get_running_loop().run_in_executor(self._thread, self._send, data, timeout_s)
@@ -77,7 +77,7 @@ class Line:
         self._thread.shutdown(wait=False)
 
     def _send(self, data: bytes | memoryview, timeout_s: float) -> None:
-        record = self._sealed_room(_SIZE_BYTES + len(data) + _TAG_BYTES)
+        record = self._encrypted_room(_SIZE_BYTES + len(data) + _TAG_BYTES)
         record[:_SIZE_BYTES] = len(data).to_bytes(_SIZE_BYTES, "little")
         cipher, nonce = self._sent.next_record()
         cipher.encrypt_into(nonce, data, None, record[_SIZE_BYTES:])
@@ -101,7 +101,7 @@ class Line:
         return data
 
     def _read(self, size: int, on_bytes: Callable[[], object]) -> memoryview:
-        rest = whole = self._sealed_room(size)
+        rest = whole = self._encrypted_room(size)
         while rest:
             if not (count := self._socket.recv_into(rest)):
                 raise WireError("the other end closed the connection")
@@ -109,10 +109,10 @@ class Line:
             on_bytes()
         return whole
 
-    def _sealed_room(self, size: int) -> memoryview:
-        if len(self._sealed) < size:
-            self._sealed = bytearray(size)
-        return memoryview(self._sealed)[:size]
+    def _encrypted_room(self, size: int) -> memoryview:
+        if len(self._encrypted) < size:
+            self._encrypted = bytearray(size)
+        return memoryview(self._encrypted)[:size]
 
 
 async def dial_line(host: str, port: int, *, key: bytes, label: str, timeout_s: float) -> Line:

@@ -49,7 +49,7 @@ _PACKING_BIT = 32
 """A worker's `state`."""
 STATE_WORDS = ENDS + MOST_CHUNKS_AHEAD
 
-DONE, DAMAGED, CLOSED, NOT_SEALED, IDLE = 0, -1, -2, -3, -16
+DONE, DAMAGED, CLOSED, NOT_ENCRYPTED, IDLE = 0, -1, -2, -3, -16
 """Why `advance` returned, unless it gives an error number. `IDLE` has the awaited events added."""
 
 _HARMLESS = errno.EAGAIN, errno.EINTR
@@ -75,16 +75,16 @@ def _pack_next(state: Ints, cipher: Ints, outgoing: Ints, spec: Ints, sources: I
     packing = encode(body, unpacked)
     words = length_of(packing, unpacked)
     write_word(state[OUTBOX], size + (packing << _PACKING_BIT))
-    is_sealed = protect(cipher, outgoing, spec, state[OUTBOX], 1, True)
-    is_sealed &= protect(cipher, outgoing, spec, body, words, True)
+    is_encrypted = protect(cipher, outgoing, spec, state[OUTBOX], 1, True)
+    is_encrypted &= protect(cipher, outgoing, spec, body, words, True)
     if state[SEND_HOOK]:
         call_pointer(state[SEND_HOOK], count, body + words - 1)
     state[SENT], state[FULL] = 0, 8 * (HEADER_WORDS + words + TAG_WORDS)
-    state[BYTES_SAVED] += 8 * (unpacked - words) * is_sealed
+    state[BYTES_SAVED] += 8 * (unpacked - words) * is_encrypted
     end = _packed_before(state, state[PACKED]) + state[FULL]
     state[PACKED] += 1
     state[ENDS + state[PACKED] % MOST_CHUNKS_AHEAD] = end
-    return is_sealed
+    return is_encrypted
 
 
 @inlined
@@ -152,7 +152,7 @@ def advance(
     chunks = -(-(state[STOP] - state[FIRST]) // state[CHUNK_ROWS])
     while state[SENT] < state[FULL] or state[UNPACKED] < chunks:
         if _may_pack(state, chunks) and not _pack_next(state, cipher, outgoing, spec, sources):
-            return NOT_SEALED
+            return NOT_ENCRYPTED
         sendable, sent, wanted, received = _sendable(state), 0, 0, 0
         if sendable:
             sent = send(descriptor, 8 * state[OUTBOX] + state[SENT], sendable)

@@ -1,4 +1,4 @@
-"""Sealing and opening the records of a link in place. See `exchange.records`."""
+"""Encrypting and decrypting the records of a link in place. See `exchange.records`."""
 
 from typing import Any
 
@@ -75,23 +75,23 @@ def _rekey(cipher: Ints, direction: Ints) -> bool:
 
 @inlined
 def _apply_cipher(
-    cipher: Ints, direction: Ints, spec: Ints, text: int, words: int, seals: bool
+    cipher: Ints, direction: Ints, spec: Ints, text: int, words: int, encrypts: bool
 ) -> bool:
     context, tag, count = cipher[CONTEXT], 8 * (text + words), direction[COUNT]
     if count and count % direction[RECORDS_PER_KEY] == 0 and not _rekey(cipher, direction):
         return False
     return bool(
-        _begin(cipher, direction, seals)
+        _begin(cipher, direction, encrypts)
         and _update(cipher, 0, _pointer_to(spec, 0), LABEL_WORDS)
         and _update(cipher, 8 * text, 8 * text, words)
-        and (seals or _call4(cipher[CONTROL], (context, _SET_TAG, 8 * TAG_WORDS, tag)))
+        and (encrypts or _call4(cipher[CONTROL], (context, _SET_TAG, 8 * TAG_WORDS, tag)))
         and _call3(cipher[FINAL], (context, tag, _pointer_to(cipher, _WRITTEN)))
-        and (not seals or _call4(cipher[CONTROL], (context, _GET_TAG, 8 * TAG_WORDS, tag)))
+        and (not encrypts or _call4(cipher[CONTROL], (context, _GET_TAG, 8 * TAG_WORDS, tag)))
     )
 
 
 @inlined
-def _apply_checksum(direction: Ints, spec: Ints, text: int, words: int, seals: bool) -> bool:
+def _apply_checksum(direction: Ints, spec: Ints, text: int, words: int, encrypts: bool) -> bool:
     checksum, whole, place = new_checksum(), words & -8, direction[COUNT]
     for at in range(0, whole, 8):
         checksum = add_row(checksum, read_vector(text + at))
@@ -99,22 +99,24 @@ def _apply_checksum(direction: Ints, spec: Ints, text: int, words: int, seals: b
     for word in range(LABEL_WORDS):
         place = mix(mix(place, 1), spec[word])
     first, second = mix(place, mix_lanes(checksum[0])), mix(place, mix_lanes(checksum[1]))
-    if seals:
+    if encrypts:
         write_word(text + words, first)
         write_word(text + words + 1, second)
     return bool(read_word(text + words) == first and read_word(text + words + 1) == second)
 
 
 @entry("b1(i8[::1], i8[::1], i8[::1], i8, i8, b1)")
-def protect(cipher: Ints, direction: Ints, spec: Ints, text: int, words: int, seals: bool) -> bool:
-    """Seal the words at the address `text` and write their tag after them, or open them again.
+def protect(
+    cipher: Ints, direction: Ints, spec: Ints, text: int, words: int, encrypts: bool
+) -> bool:
+    """Encrypt the words at the address `text` and write their tag after them, or decrypt them.
 
     False if the cipher failed, or the record is not the next one, intact. The words must then be
     neither sent nor used.
     """
     if direction[RECORDS_PER_KEY]:
-        is_done = _apply_cipher(cipher, direction, spec, text, words, seals)
+        is_done = _apply_cipher(cipher, direction, spec, text, words, encrypts)
     else:
-        is_done = _apply_checksum(direction, spec, text, words, seals)
+        is_done = _apply_checksum(direction, spec, text, words, encrypts)
     direction[COUNT] += 1
     return is_done
