@@ -49,6 +49,7 @@ nav:
       - guide/large-runs.md
       - guide/symmetry.md
       - guide/cluster.md
+      - guide/maintenance.md
       - guide/slurm.md
       - guide/spot.md
       - guide/troubleshooting.md
@@ -70,6 +71,7 @@ nav:
       - internals/index.md
       - internals/architecture.md
       - internals/glossary.md
+      - internals/inputs.md
       - internals/targets.md
       - internals/orbitals.md
       - internals/adapters.md
