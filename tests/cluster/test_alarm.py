@@ -221,7 +221,7 @@ def test_a_client_gets_each_step_after_a_position_that_was_read_after_its_commit
 
 def test_a_status_waits_for_the_workers_only_if_it_shows_a_new_step(rig):
     entry, record = create_run(rig.ledger.run_log("b")).entry, AsyncMock()
-    later = replace(entry, position=entry.position + 1)
+    later = replace(entry, milestone=entry.milestone + 1)
     asked = [(entry, "running")] * 3 + [(later, "running")] * 2 + [(later, "stopped")] * 2
 
     async def answer():

@@ -114,7 +114,7 @@ def test_verify_repairs_a_simulation_as_far_as_it_had_got(standing, arm, is_fini
     found_in(cluster.folder, "nodes/n0/shards/run/*/*.shard")[0].unlink()
     assert client.verify("run").problems and client.verify("run", repair=True).repaired
     after = client.look_up("run")[1]
-    assert (after.position, after.activity.state) == (before.position, before.activity.state)
+    assert (after.milestone, after.activity.state) == (before.milestone, before.activity.state)
     assert after.saved.state.digest == before.saved.state.digest
     found, heard = simulate(cluster, "run")
     assert found == whole and not said(heard, "damaged")

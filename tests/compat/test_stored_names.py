@@ -51,7 +51,7 @@ def stored_entry(name):
     return codec.decode(codec.encode(runs.newest_entry(runs.stored_runs()[name])), RunEntry)
 
 
-def test_runs_of_earlier_formats_get_their_kinds_and_positions():
+def test_runs_of_earlier_formats_get_their_kinds_and_milestones():
     for name, run in runs.stored_runs(1, 2, 3, 4).items():
         kind = "adapt" if runs.stored_object(run, "problem").get("adaptation") else "train"
         assert stored_entry(name).spec.kind == ("simulate" if name in runs.SIMULATIONS else kind)

@@ -249,7 +249,7 @@ def test_a_growth_without_a_step_is_imported_with_the_plan_before_it(fork, live,
     run = fork.go_on(fork.old)
     for number in 1, 2:
         growth = Growth(round=number, previous_plan=run.spec.plan)
-        run.commit(Advance(position=number, growth=growth, plan=b"round %d" % number))
+        run.commit(Advance(milestone=number, growth=growth, plan=b"round %d" % number))
     assert fork.add()[0] == outcome
     kept = fork.view(fork.names()[-1])
     assert kept.blob(kept.spec.plan) == b"round 2"

@@ -36,7 +36,7 @@ class _ParameterCount(Struct, frozen=True):
 
 
 class Adapt(Training):
-    """A training with a pool. Its position is 0 while a growth is due, and then 1."""
+    """A training with a pool. Its milestone is 0 while a growth is due, and then 1."""
 
     makes_plans = True
 
@@ -65,7 +65,7 @@ class Adapt(Training):
         assert answer.outcome.energy is not None
         last_energy = last.result.energy if last else answer.outcome.energy
         growth = after_step(self._growth, last_energy, answer.outcome)
-        advance = replace(commit.advance, growth=growth, position=int(not growth.is_due))
+        advance = replace(commit.advance, growth=growth, milestone=int(not growth.is_due))
         return Commit(advance, True, () if growth.is_due else commit.following)
 
     @property
@@ -140,11 +140,11 @@ class Adapt(Training):
             event = StoredEvent("grown", f"{found}, {reason}. The circuit is complete")
             growth = replace(growth, is_last=True, has_converged=has_converged)
             last = replace(last, converged=has_converged)
-            yield Commit(Advance(position=1, manifest=last, growth=growth, events=(event,)))
+            yield Commit(Advance(milestone=1, manifest=last, growth=growth, events=(event,)))
         else:
             settling = Settling(grown.least_gain, steepest, result.energy)
             growth = replace(growth, is_last=False, settling=settling)
-            yield Commit(Advance(position=1, growth=growth))
+            yield Commit(Advance(milestone=1, growth=growth))
 
     def _next_round(self, growth: Growth, grown: Grown, found: str) -> Advance:
         """Add the chosen generators. Their parameters are 0 in every point that the run holds."""
@@ -162,7 +162,7 @@ class Adapt(Training):
             f"to make {count:,}{', the most allowed' if grown.is_last else ''}"
         )
         return Advance(
-            position=1,
+            milestone=1,
             manifest=replace(
                 padded(last),
                 optimizer=optimizer,

@@ -24,7 +24,7 @@ class Trial(Struct, frozen=True):
 
 
 class StagedSimulation(Procedure):
-    """The job of `simulate --run`. Its position is the number of passes that are saved."""
+    """The job of `simulate --run`. Its milestone is the number of passes that are saved."""
 
     command = "simulate"
     needs_client = loads_vectors = proves_a_sample = True
@@ -40,7 +40,7 @@ class StagedSimulation(Procedure):
 
     @property
     def is_complete(self) -> bool:
-        return self.entry.position == CIRCUIT_END
+        return self.entry.milestone == CIRCUIT_END
 
     @property
     def needs_ranks(self) -> bool:
@@ -86,14 +86,14 @@ class StagedSimulation(Procedure):
                 vectors = {PSI: SavedState(0, params, answer.vectors[PSI], stop)}
                 events = (StoredEvent("repaired", "the state was computed and saved again"),)
                 told = events if self.repair_only else ()
-                yield Commit(Advance(position=stop or CIRCUIT_END, vectors=vectors, events=told))
+                yield Commit(Advance(milestone=stop or CIRCUIT_END, vectors=vectors, events=told))
             if is_last:
                 return
             done, start, restored = stop or end, None, None
 
     def _ends_at(self, stop: int | None) -> bool:
         """Tell whether a stage is the last. A repair goes only as far as the saved state."""
-        return stop is None or (self.repair_only and stop >= self.entry.position)
+        return stop is None or (self.repair_only and stop >= self.entry.milestone)
 
     def _may_save_at(self, stop: int | None) -> bool:
         """A repair keeps the state's digest in the ledger until it has reproduced that."""
@@ -110,7 +110,7 @@ class StagedSimulation(Procedure):
 
     def _passes_saved(self, stops: Sequence[int]) -> int:
         has_files = self.entry.saved and not self.files_are_damaged
-        return min(self.entry.position, stops[-1]) if has_files else 0
+        return min(self.entry.milestone, stops[-1]) if has_files else 0
 
     def _ask(self, done: int, stop: int | None, start: StoredState | None, is_saved: bool) -> Ask:
         params, old = self.entry.spec.initial_params, self.entry.saved

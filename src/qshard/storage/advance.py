@@ -13,7 +13,7 @@ from qshard.storage.manifest import PSI, Manifest, RunEntry, SavedState
 class Advance(Struct, frozen=True, eq=False, kw_only=True):
     """New values for parts of a run's record. None leaves a part as it is."""
 
-    position: int | None = None
+    milestone: int | None = None
     data: bytes | None = None
     manifest: Manifest | None = None
     growth: Growth | None = None
@@ -31,7 +31,7 @@ class Advance(Struct, frozen=True, eq=False, kw_only=True):
 
     def fields_for(self, entry: RunEntry) -> dict[str, object]:
         """List the fields of `entry` that change, with their new values."""
-        names = "position", "data", "manifest", "growth", "audit", "other_plans"
+        names = "milestone", "data", "manifest", "growth", "audit", "other_plans"
         given = {name: getattr(self, name) for name in names}
         fields = {name: value for name, value in given.items() if value is not None}
         fields["saved_position"] = None

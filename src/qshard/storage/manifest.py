@@ -23,7 +23,7 @@ Change: TypeAlias = Literal["create", "epoch", "commit", "save", "note", "replan
 PSI = "psi"
 """The name of the stored vector that is the run's own state."""
 CIRCUIT_END = 1 << 31
-"""The position of a simulation whose circuit is wholly applied."""
+"""The milestone of a simulation whose circuit is wholly applied."""
 
 
 class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
@@ -145,8 +145,8 @@ class Activity(Struct, frozen=True, kw_only=True):
 class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     """One entry of the log: the whole run as it stood after one change.
 
-    A job goes on from its kind, `spec.kind`; its position, which is the number of `steps` and then
-    `position`; its own data; and its `vectors`. A training's data are `manifest` and `growth`.
+    A job goes on from its kind, `spec.kind`; its progress, which is the number of `steps` and then
+    `milestone`; its own data; and its `vectors`. A training's data are `manifest` and `growth`.
     """
 
     change: Change = field(name="change")
@@ -159,7 +159,7 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     saved: SavedState | None = field(name="saved", default=None)
     """The vector named `PSI`: the newest state that has files."""
     other_vectors: dict[str, SavedState] = field(name="other_vectors", default_factory=dict)
-    position: int = field(name="position", default=-1)
+    milestone: int = field(name="position", default=-1)
     """How far the job has got since its last step, in a unit that its kind chooses."""
     data: bytes = field(name="data", default=b"")
     """MessagePack that only the run's own kind reads."""
@@ -176,12 +176,12 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     """The hashes of further plans that the run may come back to."""
 
     def __post_init__(self) -> None:
-        """Work out the position of a run of formats 1 to 4, which do not store it."""
-        if self.position < 0:
-            position = int(self.growth is not None and not self.growth.is_due)
+        """Work out the milestone of a run of formats 1 to 4, which do not store it."""
+        if self.milestone < 0:
+            milestone = int(self.growth is not None and not self.growth.is_due)
             if self.saved and self.spec.kind == "simulate":
-                position = self.saved.passes_done or CIRCUIT_END
-            force_setattr(self, "position", position)
+                milestone = self.saved.passes_done or CIRCUIT_END
+            force_setattr(self, "milestone", milestone)
 
     @property
     def plans(self) -> tuple[str, ...]:
@@ -202,7 +202,7 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
 
 def first_entry(spec: RunSpec) -> RunEntry:
     growth = Growth(always_settles=True, layers=()) if spec.grows else None
-    return RunEntry(change="create", spec=spec, position=0, growth=growth)
+    return RunEntry(change="create", spec=spec, milestone=0, growth=growth)
 
 
 def params_of(entry: RunEntry) -> Floats:
@@ -220,7 +220,7 @@ def shape_of(entry: RunEntry | None) -> Shape | None:
 
 def progress_of(entry: RunEntry) -> tuple[int, int]:
     """Order the entries of one run, of any kind, by the work that they have committed."""
-    return entry.steps.length, entry.position
+    return entry.steps.length, entry.milestone
 
 
 class Name(NamedTuple):

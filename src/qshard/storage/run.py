@@ -284,7 +284,7 @@ class Run(RunView):
             f"plan {self.spec.plan[:12]} (arithmetic {self.spec.arithmetic}) "
             f"gave way to {spec.plan[:12]} (arithmetic {arithmetic})"
         )
-        anew = Advance(position=0, vectors={}, audit=Audit())
+        anew = Advance(milestone=0, vectors={}, audit=Audit())
         fields = anew.fields_for(self.entry) if restart else {}
         fields |= {"spec": spec, "other_plans": ()}
         self._write("replan", activity, [StoredEvent("replan", message)], (), **fields)

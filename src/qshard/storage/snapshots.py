@@ -21,7 +21,7 @@ class Snapshot(Struct, frozen=True, eq=False):
 
     manifest: Manifest = field(name="manifest")
     steps: Series[StepRecord] = field(name="steps")
-    position: int = field(name="position")
+    milestone: int = field(name="position")
     growth: Growth | None = field(name="growth")
     plan: bytes = field(name="plan")
     """Of a circuit that grows, since later rounds discard it."""
@@ -36,7 +36,7 @@ def store_snapshot(run: RunView) -> str:
         return ""
     growth = entry.growth and replace(entry.growth, previous_plan="")
     plan = (run.blob(run.spec.plan) if growth else b""), run.spec.arithmetic
-    snapshot = Snapshot(entry.manifest, entry.steps, entry.position, growth, *plan, entry.answers)
+    snapshot = Snapshot(entry.manifest, entry.steps, entry.milestone, growth, *plan, entry.answers)
     return put_blob(run.log, codec.encode(snapshot))
 
 
@@ -65,7 +65,11 @@ def fields_at_audit(run: RunView) -> dict[str, object]:
                 log.put(new, wrap(new, unwrap(log, old, log.get(old))), twice=True)
     audit = replace(entry.audit, is_owed=False, deferred=(), doubt="")
     back = Advance(
-        position=kept.position, manifest=kept.manifest, growth=kept.growth, vectors={}, audit=audit
+        milestone=kept.milestone,
+        manifest=kept.manifest,
+        growth=kept.growth,
+        vectors={},
+        audit=audit,
     )
     fields = back.fields_for(entry) | series
     if kept.plan:

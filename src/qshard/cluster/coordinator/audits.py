@@ -124,7 +124,7 @@ class Audits:
 
         A lone machine has first repeated the last commit of any others.
         """
-        if not (commit.is_step or commit.advance.position is not None):
+        if not (commit.is_step or commit.advance.milestone is not None):
             return commit.advance
         self._authors, audit = seats_of(group.counts), self._job.entry.audit
         return replace(commit.advance, audit=replace(audit, is_owed=len(self._authors) > 1))

@@ -52,5 +52,5 @@ def _repeatable_fact(message: calls.FromLeader) -> object:
     match message:
         case calls.Description(state="running", entry=entry) if entry:
             steps = codec.content_hash(codec.encode(entry.steps))
-            return identity_of(entry.spec), steps, entry.position
+            return identity_of(entry.spec), steps, entry.milestone
     return None
