@@ -11,6 +11,6 @@ State: fixed
 **Fix.** The leader adds an entry to `cluster/position` before each report, and the same alarm [compares it](../../docs/internals/ledger.md#witnesses). The lease's entry number would have cost no write, but is exact only to a heartbeat, and soon overtakes its witnesses.
 The record keeps the last 64 leaders.
 
-**Test.** `tests/cluster/test_rollback.py::test_a_ledger_folder_that_goes_back_in_place_is_refused`, `tests/storage/test_counted_positions.py`.
+**Test.** `tests/cluster/test_rollback.py::test_a_ledger_folder_that_goes_back_in_place_is_refused`, `tests/storage/test_counted_marks.py`.
 
 While half of the workers are silent, each report of something new [waits a heartbeat](status-waits-for-silent-workers.md) for them.

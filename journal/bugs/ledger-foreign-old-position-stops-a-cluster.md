@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** The lock file in the same folder does. A node removes such a record when that shows another secret.
 
-**Test.** `tests/cluster/test_node_folder.py::test_a_released_position_is_dropped_only_in_a_folder_that_served_another_cluster`.
+**Test.** `tests/cluster/test_node_folder.py::test_a_released_high_water_mark_is_dropped_only_in_a_folder_that_served_another_cluster`.

@@ -19,4 +19,4 @@ An independent attempt, by a model, found that `stop` still hung there, and that
 Both now write again in the room of the second copies of older entries, the lease's and the run's. A heartbeat does not, since another program could take each freed block, and the next leader needs one.
 On a real cluster whose disk was wholly full, each command then took under a second. For a running run, 0.4.1 took 8 s and a new term.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback`. `tests/storage/test_full_upgrade.py`.
+**Test.** `tests/storage/test_counted_marks.py::test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback`. `tests/storage/test_full_upgrade.py`.

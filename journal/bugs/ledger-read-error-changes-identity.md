@@ -16,4 +16,4 @@ Keeping only the identity, in the lease, was rejected: without the last position
 A site's etcd had no such note, since one would add a request to every report. It now has one for each generation, in the log `cluster/generation`. After a loss all of that generation counts as held, which avoids a false alarm.
 So a rollback goes unseen only if it stays within one leader's generation, and the keys are deleted from the restored copy too.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity`, and the tests of lost positions beside it.
+**Test.** `tests/storage/test_counted_marks.py::test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity`, and the tests of lost positions beside it.

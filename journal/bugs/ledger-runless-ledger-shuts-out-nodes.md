@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** It compares them with the real position.
 
-**Test.** `tests/cluster/test_alarm.py::test_a_ledger_that_never_had_a_run_admits_a_node_with_a_position_from_0_4_0`.
+**Test.** `tests/cluster/test_alarm.py::test_a_ledger_that_never_had_a_run_admits_a_node_with_a_high_water_mark_from_0_4_0`.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A new ledger gets its identity before its first lease. So one with a lease and no identity is of an earlier release, and heeds the witnesses of any ledger that was upgraded.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_snapshot_of_0_4_0_without_runs_does_not_hold_later_steps`.
+**Test.** `tests/storage/test_counted_marks.py::test_a_snapshot_of_0_4_0_without_runs_does_not_hold_later_steps`.

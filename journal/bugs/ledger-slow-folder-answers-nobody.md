@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** It waits `ledger_s`, and the client is then told why.
 
-**Test.** `tests/cluster/test_alarm.py::test_a_report_waits_for_its_position_as_long_as_the_ledger_may_take`.
+**Test.** `tests/cluster/test_alarm.py::test_a_report_waits_for_its_high_water_mark_as_long_as_the_ledger_may_take`.

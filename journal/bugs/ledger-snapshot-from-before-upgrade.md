@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** Only a ledger that got its identity before its first lease ignores them.
 
-**Test.** `tests/storage/test_counted_positions.py::test_a_ledger_that_was_led_without_positions_is_no_fresh_start`.
+**Test.** `tests/storage/test_counted_marks.py::test_a_ledger_that_was_led_without_high_water_marks_is_no_fresh_start`.

@@ -15,5 +15,5 @@ A later test made the lease unwritable too. A lone coordinator then went on lead
 Independent testing of the first fix showed that its complaint did not reach clients: `status` and `stop` printed nothing for 150 s, and `cluster status` said healthy. Each try waited 30 s, so no client heard the complaint twice in a row.
 It is now in every keep-alive and in `cluster status`. Once it has lasted for that wait, a call is turned away at once, so that the client's own limit holds.
 
-**Test.** `tests/storage/test_counted_positions.py::test_nothing_is_reported_while_only_the_position_takes_no_writes` and `test_no_step_is_reported_while_the_position_and_the_lease_stand_still`.
-`tests/cluster/test_rollback.py::test_clients_are_told_that_the_position_takes_no_writes`.
+**Test.** `tests/storage/test_counted_marks.py::test_nothing_is_reported_while_only_the_high_water_mark_takes_no_writes` and `test_no_step_is_reported_while_the_high_water_mark_and_the_lease_stand_still`.
+`tests/cluster/test_rollback.py::test_clients_are_told_that_the_high_water_mark_takes_no_writes`.

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator import given_testimony
 from qshard.cluster.coordinator.alarm import Alarm, RolledBackError
-from qshard.cluster.coordinator.ledger_positions import RaftPositions
+from qshard.cluster.coordinator.high_water_marks import RaftMarks
 from qshard.cluster.coordinator.outbox import Outbox
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd import witness
@@ -46,12 +46,12 @@ def rig(tmp_path):
     settings.etcd_folder.mkdir()
     ledger, witnesses = DirectoryLedger(tmp_path / "ledger"), Witnesses(settings)
     create_run(ledger.run_log("a"))
-    ledger.position, read_record = Mock(return_value=(2, 50)), Mock(return_value=RECORD)
+    ledger.high_water, read_record = Mock(return_value=(2, 50)), Mock(return_value=RECORD)
 
-    def hear(position, generation, stamp=0, name="node w"):
-        witnesses.hear(name, witness.Testimony(position, generation, stamp, witnesses.cluster))
+    def hear(high_water, generation, stamp=0, name="node w"):
+        witnesses.hear(name, witness.Testimony(high_water, generation, stamp, witnesses.cluster))
 
-    alarm = Alarm(settings, ledger, RaftPositions(ledger, read_record), witnesses)
+    alarm = Alarm(settings, ledger, RaftMarks(ledger, read_record), witnesses)
     return SimpleNamespace(
         settings=settings,
         alarm=alarm,
@@ -71,7 +71,7 @@ def sounds(alarm):
 
 
 @pytest.mark.parametrize(
-    ("position", "generation", "is_lacking"),
+    ("high_water", "generation", "is_lacking"),
     [
         ((2, 50), "new", False),
         ((2, 51), "new", True),
@@ -80,13 +80,13 @@ def sounds(alarm):
         ((2, 1), "fork", True),
     ],
 )
-def test_a_position_counts_within_its_generation(rig, position, generation, is_lacking):
-    rig.hear(position, generation)
+def test_a_high_water_mark_counts_within_its_generation(rig, high_water, generation, is_lacking):
+    rig.hear(high_water, generation)
     assert sounds(rig.alarm) == is_lacking
 
 
-def file_of_0_3_0(position, ledger):
-    record = struct.pack("<QQ?16s", *position, ledger is not None, (ledger or "").encode())
+def file_of_0_3_0(high_water, ledger):
+    record = struct.pack("<QQ?16s", *high_water, ledger is not None, (ledger or "").encode())
     return record + zlib.crc32(record).to_bytes(4)
 
 
@@ -102,8 +102,8 @@ def file_of_0_3_0(position, ledger):
     ],
     ids=range(6),
 )
-def test_position_files_of_earlier_releases_count(rig, tmp_path, data, is_lacking):
-    (path := tmp_path / witness.POSITION_FILE).write_bytes(data)
+def test_high_water_mark_files_of_earlier_releases_count(rig, tmp_path, data, is_lacking):
+    (path := tmp_path / witness.HIGH_WATER_FILE).write_bytes(data)
     rig.alarm.check()
     rig.witnesses.hear("node w", witness.recall(path))
     assert sounds(rig.alarm) == is_lacking
@@ -117,17 +117,17 @@ def test_a_node_whose_folder_served_another_cluster_stops_nothing(rig):
     assert asyncio.run(rig.alarm.admits("node w", foreign)) and not sounds(rig.alarm)
 
 
-def test_a_position_is_never_taken_for_that_of_the_next_generation(rig):
+def test_a_high_water_mark_is_never_taken_for_that_of_the_next_generation(rig):
     rig.alarm.check()
-    rig.ledger.position.side_effect = [(2, 60), (2, 7)]
+    rig.ledger.high_water.side_effect = [(2, 60), (2, 7)]
     rig.read_record.return_value = replace(RECORD, generation="next")
     rig.alarm.check()
-    assert (rig.alarm.testimony.generation, rig.alarm.testimony.position) == ("next", (2, 7))
+    assert (rig.alarm.testimony.generation, rig.alarm.testimony.high_water) == ("next", (2, 7))
 
 
 def test_what_is_heard_during_a_reading_waits_for_the_next(rig):
     rig.alarm.check()
-    rig.ledger.position.side_effect = lambda: rig.hear((2, 51), "new") or (2, 50)
+    rig.ledger.high_water.side_effect = lambda: rig.hear((2, 51), "new") or (2, 50)
     assert [sounds(rig.alarm), sounds(rig.alarm)] == [False, True]
 
 
@@ -195,28 +195,28 @@ def test_only_the_furthest_of_many_witnesses_are_kept(rig):
         rig.alarm.check()
 
 
-def test_a_client_gets_each_step_after_a_position_that_was_read_after_its_commit(rig):
-    """The second step is committed while the position for the first is being read."""
+def test_a_client_gets_each_step_after_a_high_water_mark_that_was_read_after_its_commit(rig):
+    """The second step is committed while the high-water mark for the first is being read."""
     sent, first, second = [], Mock(Committed), Mock(Committed)
     rig.alarm.check()
 
     async def answer():
         outbox, loop = Outbox(Mock(post=sent.append), rig.alarm), asyncio.get_running_loop()
 
-        def positions():
+        def marks():
             loop.call_soon_threadsafe(outbox.post, second)
             loop.call_soon_threadsafe(outbox.post, calls.Standby())
             yield from [(2, 51), (2, 52)]
 
-        rig.ledger.position.side_effect = positions()
+        rig.ledger.high_water.side_effect = marks()
         checking = asyncio.create_task(rig.alarm.keep_checking(AsyncMock()))
         outbox.post(first)
         await outbox.flush()
         checking.cancel()
 
     asyncio.run(answer())
-    assert [sent[0].seen.position, sent[1]] == [(2, 51), first]
-    assert [sent[2].seen.position, sent[3], type(sent[4])] == [(2, 52), second, calls.Standby]
+    assert [sent[0].seen.high_water, sent[1]] == [(2, 51), first]
+    assert [sent[2].seen.high_water, sent[3], type(sent[4])] == [(2, 52), second, calls.Standby]
 
 
 def test_a_status_waits_for_the_workers_only_if_it_shows_a_new_step(rig):
@@ -239,7 +239,7 @@ def test_a_status_waits_for_the_workers_only_if_it_shows_a_new_step(rig):
     assert asyncio.run(answer()) == [1, 0, 0, 1, 0, 1, 1]
 
 
-def test_a_client_is_told_no_step_whose_position_cannot_be_read():
+def test_a_client_is_told_no_step_whose_high_water_mark_cannot_be_read():
     sent = []
 
     async def answer():
@@ -253,7 +253,7 @@ def test_a_client_is_told_no_step_whose_position_cannot_be_read():
     assert [*map(type, sent)] == [calls.Standby]
 
 
-def test_a_leader_passes_on_no_position_of_a_ledger_that_went_back_under_it(rig):
+def test_a_leader_passes_on_no_high_water_mark_of_a_ledger_that_went_back_under_it(rig):
     rig.alarm.check()
     rig.read_record.return_value = GenerationRecord("next", {"new": (2, 49)})
 
@@ -278,8 +278,8 @@ def admits(rig, seen):
     return asyncio.run(rig.alarm.admits("node w", seen))
 
 
-def told_at(rig, position):
-    rig.ledger.position.return_value = position
+def told_at(rig, high_water):
+    rig.ledger.high_water.return_value = high_water
     rig.alarm.check(is_leading=True)
     return rig.alarm.testimony
 
@@ -304,7 +304,7 @@ def stamps_of(rig):
 
 
 def change_leader(rig):
-    rig.alarm = Alarm(rig.settings, rig.ledger, rig.alarm._positions, Witnesses(rig.settings))
+    rig.alarm = Alarm(rig.settings, rig.ledger, rig.alarm._marks, Witnesses(rig.settings))
 
 
 def test_a_member_that_went_back_with_its_memory_is_noticed_after_it_has_caught_up(rig, tmp_path):
@@ -369,9 +369,9 @@ def test_what_was_really_told_is_never_taken_for_forgotten(rig, monkeypatch):
     """By an earlier process, by a rival that has not yet stepped down, or long ago."""
     monkeypatch.setattr(given_testimony, "_PAGE_STAMPS", 2)
     monkeypatch.setattr(given_testimony, "_KEPT_PAGES", 4)
-    told, positions = [told_at(rig, (2, 50))], rig.alarm._positions
+    told, marks = [told_at(rig, (2, 50))], rig.alarm._marks
     rival, own = (
-        Alarm(replace(rig.settings, coordinator=index), rig.ledger, positions, rig.witnesses)
+        Alarm(replace(rig.settings, coordinator=index), rig.ledger, marks, rig.witnesses)
         for index in (1, 0)
     )
     for index in range(51, 71):
@@ -381,7 +381,9 @@ def test_what_was_really_told_is_never_taken_for_forgotten(rig, monkeypatch):
     assert len([*stamps_of(rig).glob("objects/*")]) == 4
 
 
-def test_a_ledger_that_never_had_a_run_admits_a_node_with_a_position_from_0_4_0(rig, tmp_path):
+def test_a_ledger_that_never_had_a_run_admits_a_node_with_a_high_water_mark_from_0_4_0(
+    rig, tmp_path
+):
     shutil.rmtree(tmp_path / "ledger/runs")
     rig.alarm.check()
     assert rig.alarm._holds(witness.Testimony((2, 40), "new"))
@@ -391,12 +393,12 @@ def test_the_witness_that_ends_a_leader_stops_the_next_process_too(rig):
     rig.hear((2, 51), "new")
     with pytest.raises(RolledBackError):
         rig.alarm._check_as_leader()
-    successor = Alarm(rig.settings, rig.ledger, rig.alarm._positions, Witnesses(rig.settings))
+    successor = Alarm(rig.settings, rig.ledger, rig.alarm._marks, Witnesses(rig.settings))
     successor.inherit_objection()
     assert sounds(successor)
 
 
-def test_a_report_waits_for_its_position_as_long_as_the_ledger_may_take(rig, monkeypatch):
+def test_a_report_waits_for_its_high_water_mark_as_long_as_the_ledger_may_take(rig, monkeypatch):
     rig.alarm._timeouts = Timeouts(lease_s=5, ledger_s=30)
     monkeypatch.setattr("qshard.wire.clock.wait_for", AsyncMock(side_effect=lambda _, s: s > 20))
     assert asyncio.run(rig.alarm.catch_up())

@@ -118,14 +118,14 @@ def test_offline_does_not_believe_one_damaged_member(standing, tmp_path):
     cluster.start(3, slots=4)
     list(train(cluster.client, "a", 6))
     disks = [MemberDisk(tmp_path / f"nodes/n{index}/etcd") for index in range(3)]
-    last = max(disk.position() for disk in disks)[1]
+    last = max(disk.high_water() for disk in disks)[1]
     eventually(lambda: all(disk.applied_index() >= last for disk in disks))
     for index in cluster.nodes:  # No more writes, so that all logs end alike.
         for process in cluster.processes(index):
             with suppress(psutil.NoSuchProcess):
                 if process.name() != "etcd":
                     process.suspend()
-    eventually(lambda: len({disk.position() for disk in disks}) == 1)
+    eventually(lambda: len({disk.high_water() for disk in disks}) == 1)
     cluster.kill(*cluster.nodes)
 
     path = disks[0].data / "member/snap/db"

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator.clones import CloneGuard
 from qshard.cluster.coordinator.election import LedgerElection
-from qshard.cluster.coordinator.ledger_positions import CountedPositions
+from qshard.cluster.coordinator.high_water_marks import CountedMarks
 from qshard.cluster.coordinator.membership import Membership
-from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import FencedError
 from qshard.storage.shard_owner import ShardOwner, find_owner
@@ -47,10 +47,10 @@ def test_only_the_original_removes_its_shard_files(standing, tmp_path, is_clone)
     list(train(cluster.client, "a", 1, save_state="final"))
     cluster.kill(0)
     at_cloning = lease_in(shutil.copytree(ledger, clone))
-    _, position = CountedPositions(DirectoryLedger(clone)).read()
+    _, high_water = CountedMarks(DirectoryLedger(clone)).read()
     cluster.start(0, slots=4)
-    record = tmp_path / "nodes/n0" / POSITION_FILE
-    eventually(lambda: noted_in(shards) > at_cloning and recall(record).position > position)
+    record = tmp_path / "nodes/n0" / HIGH_WATER_FILE
+    eventually(lambda: noted_in(shards) > at_cloning and recall(record).high_water > high_water)
     cluster.kill(0)
     if is_clone:
         put_in_place(clone, ledger)

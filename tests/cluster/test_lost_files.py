@@ -17,7 +17,7 @@ import qshard
 from faultlab.rig.live_files import found_in
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.shard_store import ShardStore
-from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.options import Options
@@ -321,10 +321,10 @@ def test_a_hung_shard_folder_takes_no_thread_of_the_ledger_s_witness(standing, a
     arm("shard.folder", "hang", node="n1", times=100)
     for number in range(34):
         list(train(cluster.client, f"run{number}", 1, ranks=1))
-    position = tmp_path / "nodes/n1" / POSITION_FILE
-    before = recall(position)
+    high_water = tmp_path / "nodes/n1" / HIGH_WATER_FILE
+    before = recall(high_water)
     list(train(cluster.client, "last", 1, ranks=1))
-    eventually(lambda: recall(position) != before, 30)
+    eventually(lambda: recall(high_water) != before, 30)
 
 
 @pytest.mark.parametrize("trains_on", [False, True])

@@ -5,7 +5,7 @@ import zlib
 
 import pytest
 
-from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.cluster.node.identity import lock_folder
 from qshard.errors import InputError
 from qshard.storage.ledger import NOWHERE
@@ -28,13 +28,15 @@ def test_a_folder_takes_one_node_even_where_the_file_system_has_no_locks(
     lock_folder(tmp_path / "n1").close()
 
 
-def test_a_released_position_is_dropped_only_in_a_folder_that_served_another_cluster(tmp_path):
+def test_a_released_high_water_mark_is_dropped_only_in_a_folder_that_served_another_cluster(
+    tmp_path,
+):
     hosts = (Coordinator("127.0.0.1", 7340, 7341, 7342, 7343),)
     ours, other = (
         ClusterFile(data_folder=str(tmp_path), coordinators=hosts, ledger=OwnEtcd()) for _ in "ab"
     )
     record = struct.pack("<QQ?16s", 2, 50, True, b"a ledger")
-    (position := tmp_path / POSITION_FILE).write_bytes(record + zlib.crc32(record).to_bytes(4))
+    (high_water := tmp_path / HIGH_WATER_FILE).write_bytes(record + zlib.crc32(record).to_bytes(4))
     for cluster, left in (ours, (2, 50)), (ours, (2, 50)), (other, NOWHERE):
         lock_folder(tmp_path, cluster).close()
-        assert recall(position).position == left
+        assert recall(high_water).high_water == left

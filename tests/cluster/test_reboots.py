@@ -98,7 +98,7 @@ def test_a_lone_members_own_node_notices_that_its_etcd_went_back(standing, capfd
     train_to(cluster, 5)
     await_record(cluster, 0)
     cut_power(cluster, 0)
-    record = cluster.folder / "nodes/n0" / witness.POSITION_FILE
+    record = cluster.folder / "nodes/n0" / witness.HIGH_WATER_FILE
     seen = record.read_bytes()
     roll_back() if disk == "snapshot" else lose_with_its_note(cluster, "nodes/n0/etcd")
     record.write_bytes(seen)
@@ -183,7 +183,7 @@ def test_a_client_follows_a_growth_and_the_added_nodes_hold_back_the_lone_snapsh
 
 def worker_of(file, folder):
     """A worker's agent that has a record, and is not running."""
-    witness.remember(folder / witness.POSITION_FILE, SEEN)
+    witness.remember(folder / witness.HIGH_WATER_FILE, SEEN)
     settings = NodeSettings(
         cluster=file, name="n1", instance="", slots=0, coordinator=None, folder=str(folder)
     )
@@ -224,7 +224,7 @@ def test_a_caller_on_a_dead_connection_testifies_to_the_rebooted_coordinator(
 
     with line, supervisor:
         told = asyncio.run(hear_later_caller())
-    assert (told.position, told.generation) == (SEEN.position, SEEN.generation)
+    assert (told.high_water, told.generation) == (SEEN.high_water, SEEN.generation)
 
 
 def test_calls_do_not_pile_up_at_a_paused_coordinator(standing, tmp_path):
@@ -285,7 +285,7 @@ def test_calls_follow_a_name_that_moves_while_another_lookup_hangs(standing, tmp
 
 def test_the_record_is_written_while_lookups_hang(standing, tmp_path):
     agent, has_ended = worker_of(standing(1, "etcd").file, tmp_path), threading.Event()
-    later = replace(SEEN, position=(3, 501))
+    later = replace(SEEN, high_water=(3, 501))
 
     async def record():
         loop = asyncio.get_running_loop()
@@ -295,7 +295,7 @@ def test_the_record_is_written_while_lookups_hang(standing, tmp_path):
         agent._obey(orders.Record(later), Mock())
         try:
             async with asyncio.timeout(60):
-                while witness.recall(tmp_path / witness.POSITION_FILE) != later:
+                while witness.recall(tmp_path / witness.HIGH_WATER_FILE) != later:
                     await asyncio.sleep(0.01)
         finally:
             has_ended.set()

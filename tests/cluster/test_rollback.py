@@ -16,7 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.client import Client
-from qshard.cluster.coordinator.ledger_positions import CountedPositions
+from qshard.cluster.coordinator.high_water_marks import CountedMarks
 from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.witness import recall
@@ -70,7 +70,7 @@ def await_record(cluster, index):
 
     def has_recorded():
         seen = recall(cluster.folder / f"nodes/n{index}/ledger.position")
-        return seen.generation == told.generation and seen.position >= told.position
+        return seen.generation == told.generation and seen.high_water >= told.high_water
 
     eventually(has_recorded)
 
@@ -165,7 +165,7 @@ def test_the_cluster_waits_too_if_the_lagging_member_was_only_just_frozen(standi
     cut_power(cluster, A, B)
 
     def recorded(index):
-        return recall(cluster.folder / f"nodes/n{index}/ledger.position").position
+        return recall(cluster.folder / f"nodes/n{index}/ledger.position").high_water
 
     at_the_cut = {index: recorded(index) for index in (A, B)}
     roll_back()
@@ -192,8 +192,8 @@ def test_a_node_whose_member_lags_knows_of_the_later_steps_and_is_named(standing
     etcd.kill()
     roll_back = take_snapshot(cluster, B)
     confirmed = train_to(cluster, 30)
-    longest = MemberDisk(cluster.folder / f"nodes/n{A}/etcd").position()
-    eventually(lambda: recall(cluster.folder / f"nodes/n{C}/ledger.position").position >= longest)
+    longest = MemberDisk(cluster.folder / f"nodes/n{A}/etcd").high_water()
+    eventually(lambda: recall(cluster.folder / f"nodes/n{C}/ledger.position").high_water >= longest)
     cut_power(cluster, A, B, C)
     roll_back()
     cluster.start(B, C, slots=2)
@@ -220,7 +220,7 @@ def test_a_worker_that_was_cut_off_when_the_snapshot_was_taken_cannot_vouch(stan
     confirmed = train_to(cluster, 30)
     cut_power(cluster, A, B)
     roll_back()
-    # As if all three had last been told the same position.
+    # As if all three had last been told the same high-water mark.
     for index in C, WORKER:
         shutil.copy(
             cluster.folder / f"nodes/n{B}/ledger.position", cluster.folder / f"nodes/n{index}"
@@ -249,7 +249,7 @@ def test_a_worker_knows_of_the_very_last_step_that_was_reported(standing):
     cluster = started_cluster(standing, workers=1)
     confirmed = train_to(cluster, 10)
     cluster.kill(C)
-    eventually(lambda: recall(cluster.folder / f"nodes/n{WORKER}/ledger.position").position[0])
+    eventually(lambda: recall(cluster.folder / f"nodes/n{WORKER}/ledger.position").high_water[0])
     roll_back = take_snapshot(cluster, B)
     confirmed += [step.time for step in steps_in(train(cluster.client, "a", 11))]
     cut_power(cluster, A, B, WORKER)
@@ -364,7 +364,7 @@ def test_a_worker_has_recorded_each_step_that_is_reported_though_no_heartbeat_co
         list(train(cluster.client, "a", step, ranks=1))
         told = cluster.client._backend.leader()._seen
         seen = recall(cluster.folder / "nodes/n1/ledger.position")
-        assert seen.generation == told.generation and seen.position >= told.position > (0, 0)
+        assert seen.generation == told.generation and seen.high_water >= told.high_water > (0, 0)
 
 
 @pytest.mark.parametrize("witness", ["node n0", "a client"])
@@ -431,7 +431,7 @@ def test_a_leader_notes_the_end_of_each_run_that_has_no_tally(standing):
     eventually(lambda: len([*reached.glob("a.*")]) == 2)
 
 
-def test_clients_are_told_that_the_position_takes_no_writes(standing, arm):
+def test_clients_are_told_that_the_high_water_mark_takes_no_writes(standing, arm):
     cluster = standing(timeouts=replace(LENIENT, ledger_s=2, lease_s=4))
     cluster.start(A, slots=4)
     confirmed = train_to(cluster, 1)
@@ -479,9 +479,9 @@ def test_an_offline_read_heeds_the_node_folders_beside_a_ledger_folder(standing)
     train_to(cluster, 1)
     cluster.kill(A)
     shutil.copytree(ledger, snapshot)
-    _, at_snapshot = CountedPositions(DirectoryLedger(snapshot)).read()
+    _, at_snapshot = CountedMarks(DirectoryLedger(snapshot)).read()
     cluster.start(A, slots=4)
-    eventually(lambda: recall(record).position > at_snapshot)
+    eventually(lambda: recall(record).high_water > at_snapshot)
     cluster.kill(A)
     assert not doubt()
     shutil.rmtree(ledger)
@@ -503,9 +503,9 @@ def test_a_node_learns_of_entries_that_no_client_has_asked_about(standing, capfd
     train_to(cluster, 1)
     cluster.kill(A)
     shutil.copytree(ledger, snapshot)
-    _, at_snapshot = CountedPositions(DirectoryLedger(snapshot)).read()
+    _, at_snapshot = CountedMarks(DirectoryLedger(snapshot)).read()
     cluster.start(A, slots=4)
-    eventually(lambda: recall(record).position > at_snapshot)
+    eventually(lambda: recall(record).high_water > at_snapshot)
     cluster.kill(A)
     shutil.rmtree(ledger)
     snapshot.rename(ledger)

@@ -186,10 +186,10 @@ def test_a_rolled_back_disk_and_a_lagging_one_wait_for_the_member_that_knows(
     folder, copy = cluster.folder / "nodes/n1", cluster.folder / "copy"
     cluster.signal(1, signal.SIGSTOP)
     shutil.copytree(folder / "etcd/data", copy)
-    old = max(MemberDisk(cluster.folder / f"nodes/n{i}/etcd").position() for i in (1, 2))
+    old = max(MemberDisk(cluster.folder / f"nodes/n{i}/etcd").high_water() for i in (1, 2))
     cluster.signal(1, signal.SIGCONT)
     memory = cluster.folder / f"nodes/n{3 if workers else 0}/ledger.position"
-    seen += until(events, lambda _: recall(memory).position > old)
+    seen += until(events, lambda _: recall(memory).high_water > old)
     seen += until_step(events, step=cluster.client.status("a").step + 2)
     cluster.kill(0, 1, *workers)
     shutil.rmtree(folder / "etcd/data")

@@ -17,7 +17,7 @@ from qshard.cluster.admin import moving
 from qshard.cluster.client import Client
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.coordinator.election import Lease
-from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.cluster.node.main import run_node
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.seats import SeatFinder
@@ -148,7 +148,7 @@ def test_a_node_refuses_a_store_that_has_gone_back_until_the_latest_copy_is_ther
 def test_a_witness_of_the_older_copy_says_how_to_go_on_with_the_latest(cluster):
     put_latest_back = rolled_back_by_a_step(cluster)
     cluster.replace_all(1)
-    eventually(lambda: recall(Path(cluster.file.data_folder, "n1", POSITION_FILE)).generation)
+    eventually(lambda: recall(Path(cluster.file.data_folder, "n1", HIGH_WATER_FILE)).generation)
     cluster.kill(1)
     put_latest_back()
     cluster.launch(1)

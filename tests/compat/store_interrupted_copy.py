@@ -30,8 +30,8 @@ def serve_after_an_interrupted_copy(folder, armed):
     file.write_text(re.sub("[0-9a-f]{64}", "0" * 64, file.read_text()))
     qshard("cluster", "up", file, "--nodes", 3)
     qshard("cluster", "down", file)
-    for position in Path(folder).rglob("ledger.position"):
-        position.unlink()
+    for high_water in Path(folder).rglob("ledger.position"):
+        high_water.unlink()
 
     fault = faults.arm(Path(armed), "import.copying", "io_error", times=1000)
     starting = Popen([*QSHARD, "cluster", "up", file, "--nodes", "3"])

@@ -1,4 +1,4 @@
-"""A ledger folder whose disk filled before it had positions and tallies."""
+"""A ledger folder whose disk filled before it had high-water marks and tallies."""
 
 import asyncio
 import shutil
@@ -9,8 +9,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from qshard.cluster.coordinator.high_water_marks import CountedMarks
 from qshard.cluster.coordinator.leader_runs import LeaderRuns
-from qshard.cluster.coordinator.ledger_positions import CountedPositions
 from qshard.cluster.coordinator.run_changes import RunChanges
 from qshard.cluster.coordinator.run_job import RunContext
 from qshard.cluster.protocol.calls import RunRef, Stop
@@ -51,20 +51,20 @@ def lead_in_turn(folder):
     fill(disk)
     with suppress(UnavailableError):
         for term in range(TERMS):
-            (positions := CountedPositions(ledger)).read()
+            (marks := CountedMarks(ledger)).read()
             store_lease()
             Path(folder, f"term{term}").touch()
             ledger.raise_tallies()
-            positions.read()
-            positions.advance()
+            marks.read()
+            marks.advance()
     (disk / "filler").write_bytes(bytes((disk / "filler").stat().st_size - (64 << 10)))
     run = Run(ledger.run_log("a"))
     with pytest.raises(UnavailableError, match="once 128 KiB are free"):
         run.begin_epoch(Activity(state="running"))
     delete_run(ledger.run_log("a"))
-    assert positions.read()[1] == NOWHERE and not any(disk.glob("reached/*"))
+    assert marks.read()[1] == NOWHERE and not any(disk.glob("reached/*"))
     (disk / "filler").unlink()
-    assert positions.read()[1] > NOWHERE
+    assert marks.read()[1] > NOWHERE
     begun_run(ledger.run_log("b")).begin_epoch(Activity(state="running"))
 
 
@@ -89,7 +89,7 @@ def stop_on_a_full_disk(folder, state):
 
     ledger = DirectoryLedger(disk := small_disk(folder))
     run, lease = begun_run(ledger.run_log("a")), Register(ledger.cluster_log("leader"), int)
-    CountedPositions(ledger).found()
+    CountedMarks(ledger).found()
     for _ in range(3):
         run.begin_epoch(Activity(state="running"))
         lease.store(0)

@@ -33,7 +33,7 @@ class PlainEtcd(ExitStack):
     def stop(self, *members):
         """Kill members once their databases hold all that was written."""
         self.client.call("kv/put", {"key": b"last"})
-        last = max(disk.position() for disk in self.disks)[1]
+        last = max(disk.high_water() for disk in self.disks)[1]
         eventually(lambda: all(self.disks[member].applied_index() >= last for member in members))
         self.kill(*members)
 

@@ -30,17 +30,17 @@ from qshard.storage.ledger import (
     NO_COPY,
     NOWHERE,
     OTHER_IS_INTACT,
-    Position,
+    HighWaterMark,
     UnavailableError,
     UnreadableError,
     checked_name,
 )
 from qshard.storage.retention import Retention, collect_garbage
-from qshard.storage.spare_room import require_room_for_positions
+from qshard.storage.spare_room import require_room_for_marks
 from qshard.storage.tally import LogTally
 
-POSITION_NOTE = "cluster/leader/position"
-"""In a ledger's folder: the last position, in case the log `cluster/position` is lost."""
+HIGH_WATER_NOTE = "cluster/leader/position"
+"""In a ledger's folder: the last high-water mark, in case the log `cluster/position` is lost."""
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
@@ -70,7 +70,7 @@ class DirectoryLog:
             if not os.access(self._entries, os.W_OK):
                 raise OSError(errno.EACCES, os.strerror(errno.EACCES), self._entries)
             if self._tally:
-                require_room_for_positions(self._tally.ledger)
+                require_room_for_marks(self._tally.ledger)
 
     def append(self, number: int, data: bytes) -> bool:
         """Write a draft, see that the number is next, then link the draft to it.
@@ -331,7 +331,7 @@ class DirectoryLedger:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder.absolute()
-        self.position_file: Path | None = self._folder / POSITION_NOTE
+        self.high_water_file: Path | None = self._folder / HIGH_WATER_NOTE
         with disk_access("create", folder):
             make_folder(self._folder, mode=0o700)
 
@@ -349,7 +349,7 @@ class DirectoryLedger:
         with disk_access("measure", self._folder):
             return shutil.disk_usage(self._folder).free
 
-    def position(self) -> Position:
+    def high_water(self) -> HighWaterMark:
         return NOWHERE
 
     def fingerprint(self) -> str:

@@ -19,9 +19,9 @@ LEASE_LOG = "leader"
 STORE_LABEL = "store"
 """At a store's root, the file or object that holds its identity."""
 
-Position: TypeAlias = tuple[int, int]
+HighWaterMark: TypeAlias = tuple[int, int]
 """The term and index of an entry in etcd's Raft log. Raft compares logs in this order."""
-NOWHERE: Position = (0, 0)
+NOWHERE: HighWaterMark = (0, 0)
 
 
 class UnavailableError(AttemptError):
@@ -133,8 +133,8 @@ class Log(Protocol):
 class Ledger(Protocol):
     """The logs of one cluster. Each `Log` that it returns may be used by a thread of its own."""
 
-    position_file: Path | None
-    """Where the last position can be noted outside every log, if anywhere."""
+    high_water_file: Path | None
+    """Where the last high-water mark can be noted outside every log, if anywhere."""
 
     def run_log(self, name: str) -> Log:
         """That of a run's name. It is never removed, so none of its numbers comes again."""
@@ -182,7 +182,7 @@ class WitnessedLedger(Ledger, Protocol):
     def lower_tallies(self) -> None:
         """Accept every run as it now is, even if it has gone back or has gone."""
 
-    def position(self) -> Position:
+    def high_water(self) -> HighWaterMark:
         """Of a committed entry, in a ledger that is replicated."""
 
     def fingerprint(self) -> str:

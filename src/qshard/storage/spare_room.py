@@ -22,8 +22,8 @@ def has_spare_room(ledger: Ledger) -> bool:
     return True
 
 
-def require_room_for_positions(folder: Path) -> None:
-    """Raise the `OSError` of a full disk while a ledger folder is led without positions."""
+def require_room_for_marks(folder: Path) -> None:
+    """Raise the `OSError` of a full disk while a ledger folder is led without high-water marks."""
     logs = folder / "cluster"
     is_waiting = not any(logs.glob("position/log/" + "[0-9]" * 12)) and (logs / "leader").exists()
     if is_waiting and shutil.disk_usage(folder).free < _SPARE_BYTES:

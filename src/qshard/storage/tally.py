@@ -16,7 +16,7 @@ from typing import NoReturn
 from qshard.permissions import FOLDER_MODE, private_opener
 from qshard.storage.disk import disk_access, leave_to_backup
 from qshard.storage.ledger import KEPT_ENTRIES, UnreadableError
-from qshard.storage.spare_room import require_room_for_positions
+from qshard.storage.spare_room import require_room_for_marks
 
 _RECORD = struct.Struct("<qI")
 """The number, and a CRC-32 of that and the subject."""
@@ -66,7 +66,7 @@ class LogTally:
 
     def note(self, number: int) -> None:
         try:
-            require_room_for_positions(self.ledger)
+            require_room_for_marks(self.ledger)
             self._path.parent.mkdir(FOLDER_MODE, exist_ok=True)
             leave_to_backup(self._path)
             record = _record(number, self._subject())

@@ -64,7 +64,7 @@ def test_a_member_that_joined_anew_is_paired_with_its_old_folder(tmp_path):
         commit_steps(cluster, 1)
         await_seats(cluster)
     before, after = MemberDisk(old / "etcd"), MemberDisk(cluster.folders[2])
-    assert before.position() < after.position() and before.log.member_id != after.log.member_id
+    assert before.high_water() < after.high_water() and before.log.member_id != after.log.member_id
     assert read_offline(cluster.file) == ([1, 2, 3], "")
     shutil.copytree(old, tmp_path / "node2.bak")
     shutil.rmtree(old)

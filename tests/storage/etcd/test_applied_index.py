@@ -64,29 +64,29 @@ def test_a_flipped_index_does_not_make_a_lagging_copy_the_newest(
 ):
     if has_later_term:
         disk = MemberDisk(cluster.folders[0])
-        term, _ = disk.position()
+        term, _ = disk.high_water()
         for index in 0, 1:
             os.kill(cluster.members[index].pid, signal.SIGKILL)
-        eventually(lambda: disk.position()[0] > term)
+        eventually(lambda: disk.high_water()[0] > term)
     assert serves_without_a_word(cluster)
     assert saved_steps(cluster) == 5
     assert not is_taken(cluster.ledger.run_log("deleted"))
 
 
 def test_a_flipped_index_covers_no_witness_and_no_member_that_returns_later(cluster, either_index):
-    seen = witness.Testimony(cluster.ledger.position(), read_record(cluster.client).generation)
+    seen = witness.Testimony(cluster.ledger.high_water(), read_record(cluster.client).generation)
     cluster.stop(0, 1)
     shutil.rmtree(cluster.folders[0])
     cluster.start(0, 2)
     eventually(cluster.folders[0].exists)
     give_word(cluster)
     assert saved_steps(cluster) == 2
-    assert not seen.is_covered_by(read_record(cluster.client), cluster.ledger.position())
+    assert not seen.is_covered_by(read_record(cluster.client), cluster.ledger.high_water())
     cluster.start(1)
     cluster.await_serving(1)
     await_no_old_folders(cluster)
     assert saved_steps(cluster) == 5
-    assert seen.is_covered_by(read_record(cluster.client), cluster.ledger.position())
+    assert seen.is_covered_by(read_record(cluster.client), cluster.ledger.high_water())
 
 
 def test_a_flipped_index_that_returns_late_brings_no_deleted_run_back(cluster):
@@ -116,7 +116,7 @@ def test_a_lone_member_applies_its_log_whatever_its_index_claims(tmp_path, claim
         os.waitid(os.P_PID, pid, os.WSTOPPED)
         disk.database.write_bytes(earlier)
         claims = {"the first entry": 1, "one more": applied + 1, "far more": 1 << 16}
-        claim_index(disk, claims.get(claim, disk.position()[1]))
+        claim_index(disk, claims.get(claim, disk.high_water()[1]))
         if start == "warm":
             os.kill(pid, signal.SIGKILL)
         elif not serves_without_a_word(alone):
@@ -141,13 +141,13 @@ def test_a_flipped_index_is_not_believed_where_the_log_lacks_the_last_value(tmp_
         cluster.start(2)
         cluster.await_serving(2)
         disk = MemberDisk(cluster.folders[2])
-        assert disk.position() and disk.log.copied_index
+        assert disk.high_water() and disk.log.copied_index
         earlier = disk.database.read_bytes()
         commit_steps(cluster, 3)
         await_applied(cluster, 2)
         cluster.stop(2)
         disk.database.write_bytes(earlier)
-        claim_index(disk, disk.position()[1])
+        claim_index(disk, disk.high_water()[1])
         copy = folder_copy.open_copy(disk.data, stack, cluster.file.timeouts)
         assert RunView(OldLedger([copy], 3).agreed.run_log("run")).step == 33
 
@@ -157,8 +157,8 @@ def test_a_folder_that_ends_with_a_deletion_is_read_without_a_copy(tmp_path, mon
         disk = MemberDisk(alone.folders[0])
         commit_steps(alone, 1)
         delete_run(alone.ledger.run_log("run"))
-        eventually(lambda: disk.applied_index() == disk.position()[1])
+        eventually(lambda: disk.applied_index() == disk.high_water()[1])
         alone.stop(0)
         monkeypatch.setattr(folder_copy, "_replayed", lambda *_: pytest.fail("it was copied"))
         copy = folder_copy.open_copy(disk.data, stack, alone.file.timeouts)
-        assert copy.listing.position == disk.position()
+        assert copy.listing.high_water == disk.high_water()

@@ -87,7 +87,7 @@ def restart_damaged(cluster, index):
 
 def await_applied(cluster, *indices):
     """Until the files rest. A database notes how far it is only when a key is written."""
-    _, index = max(MemberDisk(cluster.folders[i]).position() for i in cluster.members)
+    _, index = max(MemberDisk(cluster.folders[i]).high_water() for i in cluster.members)
     cluster.ledger.run_log("filler").put("note", b"")
     eventually(lambda: all(MemberDisk(cluster.folders[i]).applied_index() > index for i in indices))
 
@@ -349,9 +349,9 @@ def test_a_sound_database_is_not_given_up_for_a_damaged_one_and_its_copy(tmp_pat
         def have_one():
             cluster.client.call("kv/put", {"key": b"/filler"})
             disks = (MemberDisk(cluster.folders[index]) for index in indices)
-            return all(disk.position() and disk.log.snapshot[1] > before for disk in disks)
+            return all(disk.high_water() and disk.log.snapshot[1] > before for disk in disks)
 
-        _, before = MemberDisk(cluster.folders[0]).position()
+        _, before = MemberDisk(cluster.folders[0]).high_water()
         eventually(have_one)
 
     def restart_etcd(*indices):
@@ -393,9 +393,9 @@ def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):
     with EtcdCluster(tmp_path, size=1) as cluster:
         log, folder = cluster.ledger.run_log("run"), cluster.folders[0]
         commit_steps(cluster, 2)
-        before = cluster.ledger.position()
+        before = cluster.ledger.high_water()
         log.put("filler", middle := b"m" * 3 * BLOCK)
-        penultimate = cluster.ledger.position()
+        penultimate = cluster.ledger.high_water()
         log.put("last", last := b"l" * 3 * BLOCK)
         eventually(lambda: MemberDisk(folder).applied_index() > penultimate[1])
     path = log_file(folder)
@@ -404,7 +404,7 @@ def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):
 
     def found():
         disk = MemberDisk(folder)
-        return disk.position(), disk.log.is_broken()
+        return disk.high_water(), disk.log.is_broken()
 
     assert found() == ((penultimate[0], penultimate[1] + 1), False)
     assert MemberDisk(folder).applied_index() == penultimate[1] + 1
@@ -425,7 +425,7 @@ def test_a_hole_in_the_last_write_is_a_tear_unless_the_database_has_that(tmp_pat
         earlier = disk.database.read_bytes()
         cluster.ledger.run_log("filler").put("last", last := b"l" * 3 * BLOCK)
         eventually(lambda: last in disk.database.read_bytes())
-        eventually(lambda: disk.applied_index() == disk.position()[1])
+        eventually(lambda: disk.applied_index() == disk.high_water()[1])
         cluster.stop(0)
         with (path := log_file(disk.folder)).open("rb") as file:
             data, start, end = file.read(1 << 20), 0, 0

@@ -22,7 +22,7 @@ ADDRESSES = "a", "b", "c"
 
 class Files(NamedTuple):
     generation: Generation = Generation()
-    position: tuple = (0, 0)
+    high_water: tuple = (0, 0)
     term: int = 1
     steps: frozenset = frozenset()
     imported: tuple | None = None
@@ -76,18 +76,25 @@ class World(NamedTuple):
 def folder_of(index, files, is_sealed=True):
     """The files stand in for their own path."""
     generation, imported = files.generation, files.imported
-    described = generation.token, files.position, generation.number, "", ADDRESSES[index], ADDRESSES
+    described = (
+        generation.token,
+        files.high_water,
+        generation.number,
+        "",
+        ADDRESSES[index],
+        ADDRESSES,
+    )
     return sources.Folder(files, *described, dict(imported or ()), is_sealed, imported is not None)
 
 
 @cache
 def status_of(index, member):
     files = member.files
-    in_use = [folder_of(index, files, is_sealed=False)] if files.position[1] else []
+    in_use = [folder_of(index, files, is_sealed=False)] if files.high_water[1] else []
     return MemberStatus(
         member.running,
         generation=files.generation,
-        position=files.position,
+        high_water=files.high_water,
         has_served=files.imported is not None,
         is_intact=bool(in_use),
         folders=(*in_use, *(folder_of(index, sealed) for sealed in member.sealed)),
@@ -116,7 +123,7 @@ def with_imports(files, folders, needs_majority=False):
             and not sources.has_majority(group, folders, ADDRESSES)
         ):
             return None
-        record = record.extended(old.imported | {old.generation: old.position})
+        record = record.extended(old.imported | {old.generation: old.high_water})
         steps |= old.path.steps
     return files._replace(steps=steps, imported=tuple(sorted(record.imported.items())))
 
@@ -152,7 +159,7 @@ def act(world, me, action, statuses, generation):
     if action is MemberAction.FOUND:
         world = world.change(me, ticket=world.proposals, used_ticket=statuses[me].ticket)
     if action in (MemberAction.FOUND, MemberAction.REPLACE):
-        sealed = (*mine.sealed, mine.files) if mine.files.position[1] else mine.sealed
+        sealed = (*mine.sealed, mine.files) if mine.files.high_water[1] else mine.sealed
         for write in {"sealed": sealed, "files": Files()}, {"files": Files(generation)}:
             world = world.change(me, **write)
             if world.crashes:
@@ -169,12 +176,12 @@ def elect(world, leader, voter):
         return
     drafts = [member.draft for member in world.members if member.draft]
     known = [one for one in (files, *drafts) if one.generation == generation and one.steps]
-    if files.position < second.files.position or not known:
+    if files.high_water < second.files.high_water or not known:
         return
     late = [folder_of(leader, sealed) for sealed in first.sealed if first.serving]
     term, written = max(files.term, second.files.term) + 1, with_imports(known[0], late)
     steps = written.steps | {(generation.token, term)}
-    written = written._replace(position=(term, files.position[1] + 1), term=term, steps=steps)
+    written = written._replace(high_water=(term, files.high_water[1] + 1), term=term, steps=steps)
     idle = tuple(member._replace(serving=False) for member in world.members)
     world = world._replace(elections=world.elections - 1, members=idle)
     world = world.change(leader, files=written).change(

@@ -258,7 +258,7 @@ def test_files_that_0_3_0_has_labelled_anew_keep_their_generation(cluster):
     for _ in range(2):
         disks = [*map(MemberDisk, cluster.folders)]
         eventually(lambda disks=disks: all(disk.record for disk in disks))
-        seen = read_record(cluster.client).generation, cluster.ledger.position()
+        seen = read_record(cluster.client).generation, cluster.ledger.high_water()
         cluster.stop(0, 1, 2)
         for disk in disks:
             disk.enter_generation(Generation(ledger="unknown"))
@@ -286,14 +286,14 @@ def test_members_of_an_early_release_that_recorded_no_seats_are_upgraded_to_thre
             label_as_released(folder)
         for seat in tmp_path.glob("*/data/seat*"):
             seat.unlink()
-        position = MemberDisk(cluster.folders[0]).position()
+        high_water = MemberDisk(cluster.folders[0]).high_water()
         hosts = (*cluster.file.coordinators[:2], new_host(), new_host())[:3]
         cluster.use(replace(cluster.file, coordinators=hosts))
         cluster.folders = [*cluster.folders[:2], tmp_path / "new1", tmp_path / "new2"]
         restart(cluster)
         assert saved_steps(cluster) == 3
         record = read_record(cluster.client)
-        assert record.covers_former("", position) and record.has_former_mark
+        assert record.covers_former("", high_water) and record.has_former_mark
 
 
 def test_a_released_folder_is_named_by_the_generation_that_wrote_it_and_by_its_members(cluster):
@@ -303,8 +303,8 @@ def test_a_released_folder_is_named_by_the_generation_that_wrote_it_and_by_its_m
 
     cluster.stop(0, 1, 2)
     disk = MemberDisk(cluster.folders[0])
-    first, position = described(), disk.position()
-    assert described(token="unused", past=(("", position),)).generation == first.generation
+    first, high_water = described(), disk.high_water()
+    assert described(token="unused", past=(("", high_water),)).generation == first.generation
     later = described(token="used", past=(("", (2, 1)),))
     assert later.generation != first.generation and later.imported[first.generation] == (2, 1)
     disk.take_seat(replace(disk.seat, voters=(disk.seat.address,)))

@@ -141,8 +141,8 @@ def one_ahead(tmp_path_factory):
             lease_of(etcd.ledger).store(Lease(term=term))
         etcd.stop(0)
         copy = open_copy(etcd.disks[0].data, etcd, etcd.file.timeouts)
-        term, index = copy.listing.position
-        yield copy._replace(listing=replace(copy.listing, position=(term, index + 1))), copy, copy
+        term, index = copy.listing.high_water
+        yield copy._replace(listing=replace(copy.listing, high_water=(term, index + 1))), copy, copy
 
 
 def with_key_changed(copy, key, wrong):
@@ -332,7 +332,7 @@ def test_the_command_gives_a_run_whose_folder_is_lost_its_own_name(
 
 def test_the_command_says_so_if_the_end_of_a_log_was_not_read(target, folder_cluster, monkeypatch):
     run, disk = train(target.ledger, "run", 2), target.disks[0]
-    eventually(lambda: disk.applied_index() == disk.position()[1])
+    eventually(lambda: disk.applied_index() == disk.high_water()[1])
     early = disk.database.read_bytes()
     commit_step(run)
     target.kill(0)

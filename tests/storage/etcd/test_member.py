@@ -115,8 +115,8 @@ def lengthen_log(cluster, index):
     with suppress(UnavailableError):
         cluster.client.call_member(index, "kv/put", {"key": b"/uncommitted"}, 1)
     cluster.stop(*cluster.everyone)
-    positions = [MemberDisk(folder).position() for folder in cluster.folders]
-    if any(positions[member] >= positions[index] for member in others):  # It had stepped down.
+    marks = [MemberDisk(folder).high_water() for folder in cluster.folders]
+    if any(marks[member] >= marks[index] for member in others):  # It had stepped down.
         cluster.start(*cluster.everyone)
         cluster.await_serving(*cluster.everyone)
         lengthen_log(cluster, index)
@@ -485,7 +485,7 @@ def test_a_member_that_no_peer_can_reach_holds_up_no_cold_start(tmp_path, monkey
         commit_steps(cluster, 3)
         lengthen_log(cluster, 0)
         longest = MemberDisk(cluster.folders[0])
-        reached = longest.generation.token, longest.position()
+        reached = longest.generation.token, longest.high_water()
         cut_off_from_peers(monkeypatch, faulty, tmp_path)
         cluster.start(0, 1, 2)
         cluster.await_serving(*{0, 1, 2} - {faulty})
@@ -531,7 +531,7 @@ def test_five_members_replace_two_at_once(tmp_path):
         assert saved_steps(cluster) == 5
 
 
-def test_the_position_on_disk_is_the_one_that_etcd_reports(tmp_path):
+def test_the_high_water_mark_on_disk_is_the_one_that_etcd_reports(tmp_path):
     with EtcdCluster(tmp_path, size=1) as cluster:
         log = cluster.ledger.run_log("run")
         for size in (1, 70_000_000, 1):
@@ -540,7 +540,7 @@ def test_the_position_on_disk_is_the_one_that_etcd_reports(tmp_path):
             reported = int(status["raftTerm"]), int(status["raftIndex"])
             assert (
                 reported
-                <= MemberDisk(cluster.folders[0]).position()
+                <= MemberDisk(cluster.folders[0]).high_water()
                 <= (reported[0], reported[1] + 1)
             )
         assert len(list(cluster.folders[0].rglob("*.wal"))) == 2

@@ -90,7 +90,7 @@ def test_a_waiting_member_notices_a_log_that_is_restored_in_place(tmp_path):
     with EtcdCluster(tmp_path, **PATIENT) as cluster:
         cluster.stop(0)
         folder = cluster.folders[0]
-        backup, position = log_file(folder).read_bytes(), MemberDisk(folder).position()
+        backup, high_water = log_file(folder).read_bytes(), MemberDisk(folder).high_water()
         cluster.start(0)
         commit_steps(cluster, 2)
         cluster.await_serving(0)
@@ -98,9 +98,9 @@ def test_a_waiting_member_notices_a_log_that_is_restored_in_place(tmp_path):
         since = len(cluster.news)
         cluster.start(0)
         await_news(cluster, "0 waits: a missing member", since)
-        assert status(cluster, 0).position > position
+        assert status(cluster, 0).high_water > high_water
         log_file(folder).write_bytes(backup)
-        eventually(lambda: status(cluster, 0).position == position)
+        eventually(lambda: status(cluster, 0).high_water == high_water)
 
 
 def test_members_whose_every_handshake_is_late_still_found_a_generation(tmp_path, monkeypatch):

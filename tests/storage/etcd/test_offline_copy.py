@@ -132,7 +132,7 @@ def test_the_lack_of_room_to_apply_a_log_is_named(tmp_path, monkeypatch):
         commit_steps(cluster, 2)
         await_applied(cluster, 0, 1, 2)
         disk = MemberDisk(cluster.folders[0])
-        eventually(lambda: disk.applied_index() == disk.position()[1])
+        eventually(lambda: disk.applied_index() == disk.high_water()[1])
     for folder in cluster.folders[1:]:
         MemberDisk(folder).database.unlink()
     monkeypatch.setattr(shutil, "copyfile", lambda *_: fill_disk())
@@ -175,7 +175,7 @@ def test_the_folders_of_removed_members_do_not_stand_in_for_missing_ones(tmp_pat
 def test_a_witness_counts_unless_it_was_silenced_or_is_of_another_cluster(tmp_path):
     def is_heeded(stamp, mark):
         witness.remember(
-            retired / witness.POSITION_FILE, witness.Testimony((9, 9), "later", stamp, mark)
+            retired / witness.HIGH_WATER_FILE, witness.Testimony((9, 9), "later", stamp, mark)
         )
         return "retired has seen later entries" in read_offline(file)[1]
 
@@ -187,7 +187,7 @@ def test_a_witness_counts_unless_it_was_silenced_or_is_of_another_cluster(tmp_pa
     assert is_heeded(5, own) and not is_heeded(4, own)
     assert is_heeded(5, "stranger"), "the secret in the file may be the one that differs"
     witness.remember(
-        tmp_path / "node0" / witness.POSITION_FILE, witness.Testimony(generation="", cluster=own)
+        tmp_path / "node0" / witness.HIGH_WATER_FILE, witness.Testimony(generation="", cluster=own)
     )
     assert not is_heeded(5, "stranger")
 

@@ -16,7 +16,7 @@ THREE, FIVE = tuple("abc"), tuple("abcde")
 FIRST = Generation(token="first", ledger="ours", addresses=THREE)
 FILES = Folder("data", "first", (5, 100), ledger="ours", members=THREE, is_sealed=False)
 EMPTY = MemberStatus(addresses=THREE)
-COPY = replace(EMPTY, generation=FIRST, position=(5, 100), has_served=True, folders=(FILES,))
+COPY = replace(EMPTY, generation=FIRST, high_water=(5, 100), has_served=True, folders=(FILES,))
 OWN = replace(COPY, is_intact=True)
 RUNNING = replace(OWN, running=True)
 TOLD = replace(OWN, sole_survivor=True)
@@ -127,8 +127,8 @@ def test_peers_share_a_key_only_within_a_generation_at_the_same_addresses():
 
 
 def test_only_folders_that_go_beyond_the_record_are_imported():
-    beyond, own = replace(FILES, position=(5, 101)), replace(FILES, generation="new")
-    overwritten = replace(FILES, position=(4, 120))
+    beyond, own = replace(FILES, high_water=(5, 101)), replace(FILES, generation="new")
+    overwritten = replace(FILES, high_water=(4, 120))
     record = GenerationRecord("new", {"first": (5, 100)})
     assert uncovered([FILES, beyond, overwritten, own], record) == [[beyond]]
 

@@ -186,7 +186,7 @@ def test_files_that_have_served_are_not_taken_for_an_interrupted_import(alone, i
         restart(alone)
         assert reached.wait(90)
         disk = MemberDisk(alone.folders[0])
-        eventually(lambda: disk.applied_index() >= disk.position()[1])
+        eventually(lambda: disk.applied_index() >= disk.high_water()[1])
         unserved = disk.database.read_bytes()
     commit_steps(alone, 1)
     alone.stop(0)
@@ -211,15 +211,17 @@ def test_a_database_that_is_read_without_its_log_claims_no_later_term(alone, mon
     disk = MemberDisk(alone.folders[0])
     earlier = disk.database.read_bytes()
     commit_steps(alone, 1)
-    end_of_first_term = disk.position()
+    end_of_first_term = disk.high_water()
     os.kill(alone.members[0].pid, signal.SIGKILL)
-    eventually(lambda: disk.position()[0] > end_of_first_term[0])
+    eventually(lambda: disk.high_water()[0] > end_of_first_term[0])
     alone.stop(0)
     disk.database.write_bytes(earlier)
     monkeypatch.setattr(folder_copy, "_run_alone", lambda *_: "its snapshots are damaged")
     with ExitStack() as stack:
         copy = folder_copy.open_copy(disk.data, stack, alone.file.timeouts)
-    assert copy.listing.position == (end_of_first_term[0], disk.applied_index()) < end_of_first_term
+    assert (
+        copy.listing.high_water == (end_of_first_term[0], disk.applied_index()) < end_of_first_term
+    )
 
 
 def test_a_label_does_not_vouch_for_an_import_that_a_damaged_log_has_lost(

@@ -51,7 +51,7 @@ def sent_a_copy(folder, monkeypatch, size):
         os.kill(paused, signal.SIGCONT)
         cluster.await_serving(0)
         disk = MemberDisk(cluster.folders[0])
-        assert disk.position() and disk.log.copied_index
+        assert disk.high_water() and disk.log.copied_index
         yield cluster
 
 
@@ -81,7 +81,7 @@ def test_a_copy_that_the_ledger_went_on_with_is_a_source_for_the_third(
 
     def has_passed_the_third():
         cluster.client.call("kv/put", {"key": b"/filler"})
-        return all(disk.position() and disk.log.snapshot > third.position() for disk in others)
+        return all(disk.high_water() and disk.log.snapshot > third.high_water() for disk in others)
 
     with sent_a_copy(tmp_path, monkeypatch, 3) as cluster:
         *others, third = map(MemberDisk, cluster.folders)

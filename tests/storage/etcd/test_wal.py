@@ -26,10 +26,10 @@ def test_replaced_entries_lend_their_term_to_no_other(tmp_path):
 
 def test_a_log_ends_at_the_entry_that_replaced_its_end(tmp_path):
     log = log_of(tmp_path, *entries(2, 1), *entries(3, 2, 3), *entries(2, 2))
-    assert log.position() == (2, 2)
+    assert log.high_water() == (2, 2)
 
 
 def test_entries_that_a_snapshot_has_replaced_lend_it_no_term(tmp_path):
     snapshot, commit = (wal._SNAPSHOT, {1: 9, 2: 2}), (wal._STATE, {1: 4, 3: 9})
     log = log_of(tmp_path, *entries(2, 1), *entries(3, 2), snapshot, commit)
-    assert log.term_at(9) == 2 and log.position() == (2, 9)
+    assert log.term_at(9) == 2 and log.high_water() == (2, 9)

@@ -24,8 +24,8 @@ class Damage:
 
     def __init__(self, folder, file, others):
         self.data, self.file, self.flips = folder / "data", file.relative_to(folder / "data"), []
-        self.inode, self.end = self.data.stat().st_ino, MemberDisk(folder).position()
-        self.sound_end = max(MemberDisk(other).position() for other in others)
+        self.inode, self.end = self.data.stat().st_ino, MemberDisk(folder).high_water()
+        self.sound_end = max(MemberDisk(other).high_water() for other in others)
         self.explained = set()
 
     def flip(self, place, bit):
@@ -57,7 +57,7 @@ def flip_bit(path, place, bit):
 
 def readable_end(data):
     with suppress(QshardError), ExitStack() as stack:
-        return open_copy(data, stack, Timeouts()).listing.position
+        return open_copy(data, stack, Timeouts()).listing.high_water
     return NOWHERE
 
 

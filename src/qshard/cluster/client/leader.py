@@ -277,8 +277,8 @@ class Leader:
         raise ConnectionError("the store names none")
 
     def _note(self, seen: Testimony) -> None:
-        """Keep the later of two positions, since a thread may read its answer late."""
-        if seen.generation != self._seen.generation or seen.position > self._seen.position:
+        """Keep the later of two high-water marks, since a thread may read its answer late."""
+        if seen.generation != self._seen.generation or seen.high_water > self._seen.high_water:
             self._seen = seen
 
     def _refuse_earlier_release(self, coordinator: Coordinator) -> None:

@@ -4,9 +4,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from qshard.cluster.coordinator.alarm import OVERRIDE_LOG, read_override
-from qshard.cluster.coordinator.ledger_positions import BarePositions
+from qshard.cluster.coordinator.high_water_marks import BareMarks
 from qshard.cluster.coordinator.witnesses import mark_of
-from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.storage.ledger import NOWHERE, Ledger, UnreadableError
 from qshard.wire.cluster_file import ClusterFile
 
@@ -15,16 +15,16 @@ def doubt_about(ledger: Ledger, cluster: ClusterFile) -> str:
     """Say why a ledger may have gone back, if a node's folder shows that."""
     files: list[Path] = []
     with suppress(OSError):  # Whoever may read the ledger need not be let into the nodes' folders.
-        files = sorted(Path(cluster.data_folder).glob(f"*/{POSITION_FILE}"))
+        files = sorted(Path(cluster.data_folder).glob(f"*/{HIGH_WATER_FILE}"))
     heard = {
         path.parent.name: seen
         for path in files
-        if (seen := recall(path)).position != NOWHERE and seen.cluster == mark_of(cluster)
+        if (seen := recall(path)).high_water != NOWHERE and seen.cluster == mark_of(cluster)
     }
     if not heard:
         return ""
     try:
-        reading = BarePositions(ledger).peek()
+        reading = BareMarks(ledger).peek()
     except UnreadableError as error:
         return str(error)
     silenced_before = read_override(ledger.cluster_log(OVERRIDE_LOG)).value or 0

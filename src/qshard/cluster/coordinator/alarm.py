@@ -19,7 +19,7 @@ from typing import NoReturn
 import msgspec
 
 from qshard.cluster.coordinator.given_testimony import GivenTestimony
-from qshard.cluster.coordinator.ledger_positions import LedgerPositions
+from qshard.cluster.coordinator.high_water_marks import HighWaterMarks
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.witness import Testimony
@@ -53,7 +53,7 @@ class Alarm:
         self,
         settings: NodeSettings,
         ledger: Ledger,
-        positions: LedgerPositions,
+        marks: HighWaterMarks,
         witnesses: Witnesses,
     ) -> None:
         self.objection = ""
@@ -66,7 +66,7 @@ class Alarm:
         self._timeouts, self._word = settings.cluster.timeouts, witnesses.word
         if settings.cluster.members:  # Its member obeys first.
             self._word = self._word.with_name(OBEYED_FILE)
-        self._ledger, self._positions, self._witnesses = ledger, positions, witnesses
+        self._ledger, self._marks, self._witnesses = ledger, marks, witnesses
         self._objection_file = Path(settings.folder, _OBJECTION_FILE)
         self._checks, self._has_had_run = count(), False
         self._is_wanted, self._next_check = asyncio.Event(), asyncio.Event()
@@ -96,10 +96,10 @@ class Alarm:
         Only what was heard before the reading counts, since another leader may be going on.
         """
         heard = {seen for _, seen in self._witnesses.testimonies()}
-        record, position = self._positions.read()
+        record, high_water = self._marks.read()
         if self.record.generation and not record.generation:
             raise UnavailableError("the ledger is empty all of a sudden. Check the way to it")
-        lacking = {seen for seen in heard if not seen.is_covered_by(record, position)}
+        lacking = {seen for seen in heard if not seen.is_covered_by(record, high_water)}
         override = self._witnesses.silenced_before
         if (
             any(seen.stamp >= override for seen in lacking)
@@ -115,13 +115,13 @@ class Alarm:
         cluster, self.objection = self._witnesses.cluster, ""
         # A ledger that was founded by mistake must not be held against the real one.
         self._has_had_run = self._has_had_run or bool(self._ledger.run_logs())
-        shown, last = position if self._has_had_run else NOWHERE, self.testimony
+        shown, last = high_water if self._has_had_run else NOWHERE, self.testimony
         seen = Testimony(shown, record.generation, last.stamp, cluster)
         if seen != last or last.stamp < override:
             is_stored = is_leading and shown != NOWHERE and has_spare_room(self._ledger)
             stamped = self._given.stamped if is_stored else self._given.unstored
             seen = stamped(seen, max(override, last.stamp + 1, _stamp_now()))
-        self._checked = record, seen, position
+        self._checked = record, seen, high_water
 
     async def await_consent(self) -> None:
         """Wait, as the holder of the lease, until no witness objects to the ledger."""
@@ -173,7 +173,7 @@ class Alarm:
         A check for news ends only once `record` has had the nodes write its result down.
         """
         thread, loop = ThreadPoolExecutor(1), asyncio.get_running_loop()
-        resting_s = self._positions.resting_heartbeats * self._timeouts.heartbeat_s
+        resting_s = self._marks.resting_heartbeats * self._timeouts.heartbeat_s
         while True:
             await clock.wait_for(self._is_wanted, resting_s)
             has_news, self._has_news = self._has_news, False
@@ -209,7 +209,7 @@ class Alarm:
         return self._holds(seen)
 
     def _check_as_leader(self) -> None:
-        self._positions.advance()
+        self._marks.advance()
         try:
             self.check(is_leading=True)
         except RolledBackError:
@@ -221,12 +221,12 @@ class Alarm:
     def _obey(self) -> None:
         if not self._word.exists():
             return
-        register, reading = self._read_override(), self._positions.read()
+        register, reading = self._read_override(), self._marks.read()
         before = register.value or 0
         names = self._witnesses.objection(
             lambda seen: seen.stamp < before or seen.is_covered_by(*reading)
         )
-        self._positions.accept_runs()
+        self._marks.accept_runs()
         # Another leader's clock may have been ahead of this one's.
         shown = (seen.stamp for _, seen in self._witnesses.testimonies())
         register.store(1 + max(before, _stamp_now(), *shown))
@@ -240,10 +240,10 @@ class Alarm:
         return read_override(self._ledger.cluster_log(OVERRIDE_LOG))
 
     def _holds(self, seen: Testimony) -> bool:
-        record, own, position = self._checked
+        record, own, high_water = self._checked
         is_silenced = seen.stamp < self._witnesses.silenced_before
         is_foreign = seen.cluster not in ("", own.cluster)
-        return is_silenced or is_foreign or seen.is_covered_by(record, position)
+        return is_silenced or is_foreign or seen.is_covered_by(record, high_water)
 
 
 def read_override(alarm_log: Log) -> Register[int]:

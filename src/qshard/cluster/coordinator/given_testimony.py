@@ -1,6 +1,6 @@
 """The stamps that leaders have given to witnesses, by which a restore with memory is noticed.
 
-A machine that is restored with its memory stays in its generation, and soon passes the positions
+A machine that is restored with its memory stays in its generation, and soon passes the marks
 that it has lost. But each stamp is in the ledger before it is given, so it is lost with them.
 """
 
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.cluster.etcd.witness import Testimony
 from qshard.storage.envelope import unwrap_as, wrap
-from qshard.storage.ledger import DamagedError, FencedError, Log, Position, UnavailableError
+from qshard.storage.ledger import DamagedError, FencedError, HighWaterMark, Log, UnavailableError
 from qshard.storage.register import Register
 
 _MODULUS, _STORED = 64, 63
@@ -28,17 +28,19 @@ class _Stamps(Struct, frozen=True):
 
     pages: int = field(name="pages", default=0)
     recent: tuple[int, ...] = field(name="recent", default=())
-    spans: dict[str, tuple[Position, Position]] = field(name="spans", default_factory=dict)
-    """The first and last position of each generation that got one. An import may hold others."""
+    spans: dict[str, tuple[HighWaterMark, HighWaterMark]] = field(
+        name="spans", default_factory=dict
+    )
+    """The first and last mark of each generation that got one. An import may hold others."""
 
     def should_hold(self, seen: Testimony) -> bool:
-        first, last = self.spans.get(seen.generation or "", (seen.position, seen.position))
-        return first < seen.position <= last
+        first, last = self.spans.get(seen.generation or "", (seen.high_water, seen.high_water))
+        return first < seen.high_water <= last
 
     def with_stamp_of(self, seen: Testimony) -> "_Stamps":
         spans, generation = dict(self.spans), seen.generation or ""
-        first, last = spans.pop(generation, (seen.position, seen.position))
-        spans[generation] = first, max(last, seen.position)
+        first, last = spans.pop(generation, (seen.high_water, seen.high_water))
+        spans[generation] = first, max(last, seen.high_water)
         kept = dict([*spans.items()][-_KEPT_GENERATIONS:])
         return _Stamps(self.pages, (*self.recent, seen.stamp), kept)
 

@@ -22,10 +22,10 @@ from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.clones import CloneGuard
 from qshard.cluster.coordinator.election import Election, LedgerElection
 from qshard.cluster.coordinator.failure import NotYetError
-from qshard.cluster.coordinator.ledger_positions import (
-    BarePositions,
-    CountedPositions,
-    RaftPositions,
+from qshard.cluster.coordinator.high_water_marks import (
+    BareMarks,
+    CountedMarks,
+    RaftMarks,
 )
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.outbox import Outbox
@@ -36,7 +36,7 @@ from qshard.cluster.coordinator.store_election import StoreElection
 from qshard.cluster.coordinator.supervisor_links import SupervisorLinks
 from qshard.cluster.coordinator.witnesses import Witnesses
 from qshard.cluster.etcd.permit import Permit
-from qshard.cluster.etcd.witness import POSITION_FILE, Testimony, recall
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE, Testimony, recall
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.heap import map_large_buffers
 from qshard.cluster.node.settings import NodeSettings
@@ -151,7 +151,7 @@ class CoordinatorProcess:
         self._started_at = clock.now()
         beating = keep_alive_until_hangup(supervisor, self._timeouts.heartbeat_s)
         if not self._settings.private:
-            recorded = await asyncio.to_thread(recall, Path(self._settings.folder, POSITION_FILE))
+            recorded = await asyncio.to_thread(recall, Path(self._settings.folder, HIGH_WATER_FILE))
             self._witnesses.hear(f"node {self._settings.name}", recorded)
         leading = self._lead_store(cluster.store) if cluster.store else self._lead()
         await self._exit_after_first(beating, self._send_periodically(), leading)
@@ -165,7 +165,7 @@ class CoordinatorProcess:
         node = self._settings
         ledger = await asyncio.to_thread(self._open_store, store, self._timeouts)
         election = StoreElection(ledger, node, self._agents.__len__, self._tell_all, self._end_node)
-        alarm = Alarm(node, ledger, BarePositions(ledger), self._witnesses)
+        alarm = Alarm(node, ledger, BareMarks(ledger), self._witnesses)
         self._election, self._alarm = election, alarm
         alarm.inherit_objection()
 
@@ -188,12 +188,12 @@ class CoordinatorProcess:
         if cluster.members:
             await self._lead_own_etcd(ledger)
         proof = self._proof = SharingProof(cluster, index, ledger, Path(node.folder))
-        positions = CountedPositions(ledger)
-        alarm = self._alarm = Alarm(node, ledger, positions, self._witnesses)
+        marks = CountedMarks(ledger)
+        alarm = self._alarm = Alarm(node, ledger, marks, self._witnesses)
 
         def require_ledger() -> None:
             proof.require()
-            positions.found()
+            marks.found()
             alarm.check()
 
         await proof.challenge_others()
@@ -206,7 +206,7 @@ class CoordinatorProcess:
 
         node, cluster = self._settings, self._settings.cluster
         record = partial(read_record, await asyncio.to_thread(own_client, cluster))
-        alarm = self._alarm = Alarm(node, ledger, RaftPositions(ledger, record), self._witnesses)
+        alarm = self._alarm = Alarm(node, ledger, RaftMarks(ledger, record), self._witnesses)
         await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
         await self._exit_after_first(
             self._supervisors.run(), alarm.keep_obeying(), self._elect(ledger, alarm.check)
@@ -324,9 +324,9 @@ class CoordinatorProcess:
             # The leader's machines are the ledger's witnesses.
             seen = self._alarm.testimony if self._alarm else None
             is_awaited = bool(self._leading and self._leading[1].scheduler.has_waiting_job)
-            position = codec.encode(replace(word, seen=seen, has_waiting_job=is_awaited))
+            high_water = codec.encode(replace(word, seen=seen, has_waiting_job=is_awaited))
             for machine in self._leading[0].machines.values() if self._leading else ():
-                messages[machine.channel] = position
+                messages[machine.channel] = high_water
                 if machine.is_cadence_halved != is_halved:
                     machine.is_cadence_halved = is_halved
                     machine.channel.post(orders.Cadence(is_halved))
@@ -386,7 +386,7 @@ class CoordinatorProcess:
         channel.post(calls.Error.of(error) if self._leading else calls.Standby())
 
     async def _refusal_of(self, client: calls.PositionReport) -> calls.Standby | None:
-        """Why this coordinator must not answer a client that shows a position, if it must not.
+        """Why this coordinator must not answer a client that shows a mark, if it must not.
 
         A client that was following the cluster before it was resized may keep its old file.
         """
@@ -397,7 +397,7 @@ class CoordinatorProcess:
         if not (self._leading and await self._admits("a client", client)):
             return calls.Standby(trouble=self._trouble)
         members = self._settings.cluster.etcd_members
-        if client.etcd_members == members or client.position != NOWHERE:
+        if client.etcd_members == members or client.high_water != NOWHERE:
             return None
         return calls.Standby(
             trouble=f"{self._settings.name} leads with etcd's members at {members}, but this "

@@ -1,4 +1,4 @@
-"""A client's answers, each sent after a position of the ledger that covers it."""
+"""A client's answers, each sent after a high-water mark of the ledger that covers it."""
 
 import asyncio
 from typing import Any
@@ -15,7 +15,7 @@ _SILENT_LEDGER = "the ledger does not answer"
 
 
 class Outbox:
-    """Keeps one call's messages in order. Only the client waits for a position, never a commit."""
+    """Keeps one call's messages in order. Only the client waits for a mark, never a commit."""
 
     def __init__(self, channel: Channel[Any], alarm: Alarm | None) -> None:
         self._channel, self._alarm = channel, alarm

@@ -1,4 +1,4 @@
-"""Having the nodes write down the ledger's position, before a client hears what it covers."""
+"""Having the nodes write down the ledger's mark, before a client hears what it covers."""
 
 from qshard import codec
 from qshard.cluster.coordinator.membership import Machine, Membership, Round

@@ -14,7 +14,7 @@ from qshard.wire.cluster_file import ClusterFile
 from qshard.wire.keys import derive
 
 _MOST_NAMES = 4
-_RANKINGS = attrgetter("position", "stamp"), attrgetter("stamp", "position")
+_RANKINGS = attrgetter("high_water", "stamp"), attrgetter("stamp", "high_water")
 """The furthest testimony may be silenced, so the latest is kept too."""
 
 
@@ -25,7 +25,7 @@ def mark_of(cluster: ClusterFile) -> str:
 
 
 class Witnesses:
-    """The furthest positions that one coordinator has been shown. They outlast their witnesses."""
+    """The furthest marks that one coordinator has been shown. They outlast their witnesses."""
 
     def __init__(self, settings: NodeSettings) -> None:
         self._settings = settings
@@ -39,7 +39,7 @@ class Witnesses:
         """The first few of each generation and ranking. Other threads read the inner tables."""
 
     def hear(self, witness: str, seen: Testimony) -> None:
-        if seen.position == NOWHERE or seen.cluster not in ("", self.cluster):
+        if seen.high_water == NOWHERE or seen.cluster not in ("", self.cluster):
             return
         for rank in _RANKINGS:
             known = self._heard.get(subject := (seen.generation, seen.ledger, rank), {})
@@ -58,7 +58,7 @@ class Witnesses:
 
     def objection_to(self, folders: Iterable[Folder]) -> str:
         """Name those who have seen more than these folders hold, for the time that no etcd runs."""
-        held = [(GenerationRecord(one.generation, one.imported), one.position) for one in folders]
+        held = [(GenerationRecord(one.generation, one.imported), one.high_water) for one in folders]
         return self.objection(
             lambda seen: (
                 seen.stamp < self.silenced_before or any(seen.is_covered_by(*at) for at in held)

@@ -6,7 +6,7 @@ from qshard.cluster.etcd.member_disk import IMPORTED, SEALED
 from qshard.cluster.etcd.member_status import Proposal, Statuses
 from qshard.cluster.etcd.rejoin import MemberAction, have_all_followed
 from qshard.cluster.etcd.sources import ledgers_in
-from qshard.cluster.etcd.witness import POSITION_FILE
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE
 from qshard.wire.cluster_file import ClusterFile
 
 SOLE_SURVIVOR_FILE = "sole-survivor"
@@ -42,7 +42,7 @@ def way_out(action: MemberAction, cluster: ClusterFile, statuses: Statuses, fold
         return (
             f" ({held}). Start each coordinator with the --name and --data-folder of the ledger "
             f"that you want. If that is not the one in {folder}, move this folder away, with the "
-            f"{POSITION_FILE} of each node that has served it. To keep the "
+            f"{HIGH_WATER_FILE} of each node that has served it. To keep the "
             f"runs of all in one ledger, {_give_word(folder)}"
         )
     missing = ", ".join(

@@ -11,7 +11,7 @@ def status_of(
     disk: MemberDisk, sealed: SealedFolders, address: str, is_running: bool
 ) -> MemberStatus:
     """What the files say of the member at `address`."""
-    position, seat, failure = disk.position(), disk.seat, ""
+    high_water, seat, failure = disk.high_water(), disk.seat, ""
     if disk.has_copy("rejected"):
         failure = "has a copy of a database that another member disputes"
     if error := disk.log.read_error:
@@ -20,9 +20,9 @@ def status_of(
     return MemberStatus(
         running=is_running,
         generation=disk.generation,
-        position=position,
+        high_water=high_water,
         has_served=disk.record is not None,
-        is_intact=is_own and position != NOWHERE and not failure,
+        is_intact=is_own and high_water != NOWHERE and not failure,
         snapshot=disk.log.snapshot[1],
         is_echo=disk.unchecked_copy() > 0,
         is_trusted=not disk.unchecked_copy() or disk.has_copy("vouched"),

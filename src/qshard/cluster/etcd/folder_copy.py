@@ -42,7 +42,7 @@ def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
     """
     disk = MemberDisk(data.parent, data.name)
     with disk_access("read", str(data)):
-        (term, index), applied = disk.position(), disk.checked_index()
+        (term, index), applied = disk.high_water(), disk.checked_index()
     if index > applied:
         try:
             with disk_access("copy", str(data)), scratch_folder() as folder:
@@ -66,7 +66,7 @@ class _RefusedFilesError(UnavailableError):
 
 
 def _opened(
-    database: Path, disk: MemberDisk, position: tuple[int, int], applied: int, stack: ExitStack
+    database: Path, disk: MemberDisk, high_water: tuple[int, int], applied: int, stack: ExitStack
 ) -> LedgerCopy:
     """List a database's keys. Its values stay readable if the file is removed."""
     offsets: dict[bytes, int] = {}
@@ -85,10 +85,10 @@ def _opened(
         with disk_access("read", str(disk.database)):
             return [os.pread(descriptor, keys[key].size, offsets[key]) for key in wanted]
 
-    is_echo, log_end = disk.unchecked_copy() > 0, disk.position()
+    is_echo, log_end = disk.unchecked_copy() > 0, disk.high_water()
     short_log = log_end if 0 < log_end[1] < applied else None
     revision = last_revision(database)
-    listing = Listing(str(disk.data), position, applied, is_echo, keys, revision, short_log)
+    listing = Listing(str(disk.data), high_water, applied, is_echo, keys, revision, short_log)
     return LedgerCopy(listing, values)
 
 
@@ -104,7 +104,7 @@ def _replayed(original: MemberDisk, disk: MemberDisk, applied: int, timeouts: Ti
         (disk.data / original.files.name).rename(disk.files)
     disk.log.finish()
     set_applied_index(disk.database, applied)
-    last_index = disk.position()[1]
+    last_index = disk.high_water()[1]
     if (error := _run_alone(disk, last_index, timeouts)) is not None:
         raise _RefusedFilesError(f"etcd cannot read {original.data}: {error}")
     return disk.database

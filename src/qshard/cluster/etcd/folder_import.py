@@ -172,7 +172,7 @@ class FolderImport:
     ) -> None:
         """Import what was opened, unless the ledger that has `held` holds it."""
         old, group, theirs = history.ledger, history.folders, history.record
-        if not old or held.holds_files(history.generation, old.position, old.proven):
+        if not old or held.holds_files(history.generation, old.high_water, old.proven):
             return
         if history.has_served:
             self._say(f"imports {', '.join(map(self._name, group))}")

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct, field
 
-from qshard.storage.ledger import Position
+from qshard.storage.ledger import HighWaterMark
 from qshard.wire.keys import derive
 
 
@@ -19,7 +19,7 @@ class Generation(Struct, frozen=True, forbid_unknown_fields=True):
     """One more than the highest that its founders knew."""
     token: str = field(name="token", default="")
     """Its random name."""
-    past: tuple[tuple[str, Position], ...] = field(name="past", default=())
+    past: tuple[tuple[str, HighWaterMark], ...] = field(name="past", default=())
     """Up to 0.3.0, generations shared a log. These are the earlier ones' tokens and ends."""
     past_numbers: tuple[int, ...] = field(name="past_numbers", default=())
     """Written up to 0.3.0, and not used."""

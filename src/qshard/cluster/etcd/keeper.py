@@ -22,7 +22,7 @@ from qshard.cluster.etcd.sealed import SealedFolders
 from qshard.cluster.etcd.sources import Folder
 from qshard.storage.etcd.access import peer_urls
 from qshard.storage.etcd.generation_record import GenerationRecord, UnfinishedImportError
-from qshard.storage.ledger import Position
+from qshard.storage.ledger import HighWaterMark
 from qshard.wire.cluster_file import ClusterFile
 
 _POLL_S = 0.1
@@ -52,7 +52,7 @@ class FolderKeeper:
         self.proposal: Proposal | None = None
         self.waiting = self.failure = ""
         self._founding: asyncio.Task[None] | None = None
-        self._returned: set[tuple[str, Position]] = set()
+        self._returned: set[tuple[str, HighWaterMark]] = set()
 
     def propose(self, statuses: Statuses) -> None:
         """Found a generation in the background, until it serves or the members no longer follow."""
@@ -72,7 +72,7 @@ class FolderKeeper:
         Each gets one try, and nothing is recorded. `keep` repeats it, and reports any failure.
         """
         for folder in mine:
-            is_covered, files = folder.is_held_by(record), (folder.generation, folder.position)
+            is_covered, files = folder.is_held_by(record), (folder.generation, folder.high_water)
             if files not in self._returned and (folder.may_mend(record) or not is_covered):
                 self._returned.add(files)
                 with suppress(Exception), closing(self._attempt(record.generation)) as attempt:

@@ -187,7 +187,7 @@ class EtcdMember:
                     self._process.wait()
                     self._process = None
             with suppress(Exception):
-                await asyncio.to_thread(self._disk.position)  # It remembers the highest.
+                await asyncio.to_thread(self._disk.high_water)  # It remembers the highest.
             pause_s = min(_POLL_S * 2 ** min(1 + self._failures, 9), cluster.timeouts.regroup_s)
             await asyncio.sleep(pause_s if self._can_start else min(pause_s, _LONGEST_RETRY_S))
 
@@ -262,7 +262,9 @@ class EtcdMember:
         with suppress(OSError):
             make_folder(self._disk.folder, mode=0o700)
         seen, fresh = self._disk.highest, MemberDisk(self._disk.folder)
-        is_whole = fresh.position() >= seen and not (fresh.is_original() and fresh.has_broken_log())
+        is_whole = fresh.high_water() >= seen and not (
+            fresh.is_original() and fresh.has_broken_log()
+        )
         if not is_whole:
             try:
                 fresh.disown()
@@ -372,7 +374,7 @@ class EtcdMember:
         while True:
             await asyncio.sleep(_TIDY_S)
             with suppress(UnavailableError, OSError):
-                await asyncio.to_thread(self._disk.position)  # It remembers the highest.
+                await asyncio.to_thread(self._disk.high_water)  # It remembers the highest.
                 await asyncio.to_thread(routine.tidy)
 
     def _note_audited(self) -> None:

@@ -18,7 +18,7 @@ from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.disk import file_stamp, make_folder, sync_folder, write_new_file
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.etcd.ledger import matches_own_hash
-from qshard.storage.ledger import NOWHERE, Position
+from qshard.storage.ledger import NOWHERE, HighWaterMark
 
 IN_USE = "data"
 SEALED = "sealed."
@@ -66,7 +66,7 @@ class MemberDisk:
         self.log = WriteAheadLog(self._log_folder)
         self._log_folder_stamp = self._stamp_log_folder()
         self.highest = NOWHERE
-        """That `position` has found since etcd was last started on these files."""
+        """That `high_water` has found since etcd was last started on these files."""
         self.is_disowned = False
         """Stands in for `disown` while the disk takes no writes."""
 
@@ -110,7 +110,7 @@ class MemberDisk:
 
     def unchecked_copy(self) -> int:
         """The index at which the database came from another member. 0 if that was checked."""
-        self.position()
+        self.high_water()
         checked = read_label(self.data / "checked", _CheckedCopy)
         return self.log.copied_index * (self.log.copied_index > (checked.index if checked else 0))
 
@@ -186,11 +186,11 @@ class MemberDisk:
         """Tell whether the log has a hole that a power cut in its last write does not explain."""
         if not self.log.is_broken():
             return False
-        return not (0 < self.applied_index() <= self.position()[1] and self.log.is_torn())
+        return not (0 < self.applied_index() <= self.high_water()[1] and self.log.is_torn())
 
     def has_history(self) -> bool:
         """Whether the log goes beyond the first election."""
-        return self.position()[0] > _FOUNDING_TERM
+        return self.high_water()[0] > _FOUNDING_TERM
 
     def is_blank(self) -> bool:
         """Whether the files hold nothing of a ledger, not even where etcd cannot read it."""
@@ -200,8 +200,8 @@ class MemberDisk:
             and not self.log.is_broken()
         )
 
-    def position(self) -> Position:
-        found = self.log.position()
+    def high_water(self) -> HighWaterMark:
+        found = self.log.high_water()
         self.highest = max(self.highest, found)
         return found
 

@@ -6,13 +6,13 @@ from collections.abc import Mapping
 from contextlib import closing, suppress
 from typing import TypeAlias
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.sources import Folder
 from qshard.storage.etcd.voters import supervisor_label
-from qshard.storage.ledger import NOWHERE, Position
+from qshard.storage.ledger import NOWHERE, HighWaterMark
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile
 
@@ -49,7 +49,7 @@ class MemberStatus(Struct, frozen=True):
     is_restarting: bool = False
     """Its etcd has ended, and its supervisor starts it again without making a decision."""
     generation: Generation = Generation()
-    position: Position = NOWHERE
+    high_water: HighWaterMark = field(name="position", default=NOWHERE)
     """Both are those of the files in use."""
     has_served: bool = False
     """It has seen that generation finish its first import."""

@@ -153,7 +153,7 @@ def _witnesses_of(cluster: ClusterFile, old: OldLedger) -> dict[str, witness.Tes
 
     If none has the mark of this file's secret, the cluster had another, and all marks count.
     """
-    files = sorted(Path(cluster.data_folder).glob(f"*/{witness.POSITION_FILE}"))
+    files = sorted(Path(cluster.data_folder).glob(f"*/{witness.HIGH_WATER_FILE}"))
     heard, own = {path.parent.name: witness.recall(path) for path in files}, mark_of(cluster)
     if any(seen.cluster == own for seen in heard.values()):
         heard = {node: seen for node, seen in heard.items() if seen.cluster in ("", own)}
@@ -166,7 +166,7 @@ def _witnesses_of(cluster: ClusterFile, old: OldLedger) -> dict[str, witness.Tes
 def _cause_for_doubt(cluster: ClusterFile, history: StoredHistory, old: OldLedger) -> str:
     """Why these files may be behind. A member cannot know what the others did after it stopped."""
     newest, errors = furthest(history.folders), list(history.errors.values())
-    shown = old.proven if old.position >= newest.position else newest.position
+    shown = old.proven if old.high_water >= newest.high_water else newest.high_water
     for node, seen in _witnesses_of(cluster, old).items():
         if not seen.is_covered_by(history.record, shown):
             return f"the node {node} has seen later entries"
@@ -175,7 +175,7 @@ def _cause_for_doubt(cluster: ClusterFile, history: StoredHistory, old: OldLedge
         return f"this machine has the files of only {here} of etcd's {voters} members"
     if 2 * sum(folder.is_damaged for folder in history.folders) > voters:
         return "its log is damaged" if voters == 1 else "most members' logs are damaged"
-    if old.position < newest.position:
+    if old.high_water < newest.high_water:
         return f"the newest log is of no use{''.join(f' ({error})' for error in errors[:1])}"
     if 2 * (here - len(errors)) <= voters:
         return f"too few members' files could be opened ({errors[0]})"

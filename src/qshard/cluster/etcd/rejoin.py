@@ -126,7 +126,7 @@ def has_served(statuses: Statuses, mine: MemberStatus) -> bool:
 
 def is_far_behind(me: int, statuses: Statuses) -> bool:
     """Whether the member may be sent the leader's database, and not the entries that it lacks."""
-    return any(status.snapshot > statuses[me].position[1] for status in statuses.values())
+    return any(status.snapshot > statuses[me].high_water[1] for status in statuses.values())
 
 
 def has_word(statuses: Statuses) -> bool:

@@ -32,15 +32,15 @@ def held_folders(member_folder: Path) -> list[Path]:
 
 def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
     """Read a member's log and labels. Damage is looked for only in files that are at rest."""
-    position, generation, record = disk.position(), disk.generation, disk.record
+    high_water, generation, record = disk.high_water(), disk.generation, disk.record
     seat = disk.seat or _seat_of_early_release(disk)
-    is_damaged = is_at_rest and (disk.applied_index() > position[1] or disk.has_broken_log())
+    is_damaged = is_at_rest and (disk.applied_index() > high_water[1] or disk.has_broken_log())
     if is_damaged:  # Files that hold anything never pass for empty.
-        position = position[0], max(position[1], disk.checked_index(), 1)
+        high_water = high_water[0], max(high_water[1], disk.checked_index(), 1)
     folder = Folder(
         str(disk.data),
         generation.token,
-        position,
+        high_water,
         number=generation.number,
         ledger=generation.ledger,
         address=seat.address,
@@ -61,10 +61,10 @@ def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
         return xxhash.xxh3_64_hexdigest(" ".join(words).encode())
 
     token, past = generation.token, list(generation.past)
-    while past and position <= past[-1][1]:  # Nothing was written in the one that it entered.
+    while past and high_water <= past[-1][1]:  # Nothing was written in the one that it entered.
         token, _ = past.pop()
     imported = {name_of(earlier): end for earlier, end in past}
-    imported[FORMER_LEDGER + generation.ledger] = position
+    imported[FORMER_LEDGER + generation.ledger] = high_water
     return replace(
         folder, generation=name_of(token), imported=imported, has_served=True, keeps_record=False
     )
@@ -156,9 +156,9 @@ class SealedFolders:
     def covered(self, disk: MemberDisk, record: GenerationRecord) -> list[Folder]:
         """Remove outdated sealed folders, and list the others that the files in use hold whole."""
         self._remove_outdated(record)
-        own = disk.position()
+        own = disk.high_water()
         held = (old for old in self.listed() if old.is_held_by(record))
-        return [old for old in held if old.generation != record.generation or old.position <= own]
+        return [old for old in held if old.generation != record.generation or old.high_water <= own]
 
     def give_up(
         self, folder: Folder, disk: MemberDisk, record: GenerationRecord, is_kept: bool

@@ -3,10 +3,10 @@
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from qshard.storage.etcd.generation_record import GenerationRecord, unread_name
-from qshard.storage.ledger import NOWHERE, Position
+from qshard.storage.ledger import NOWHERE, HighWaterMark
 
 
 class Folder(Struct, frozen=True):
@@ -15,14 +15,14 @@ class Folder(Struct, frozen=True):
     path: str
     generation: str
     """The name of its generation."""
-    position: Position
+    high_water: HighWaterMark = field(name="position")
     number: int = 0
     ledger: str = ""
     address: str = ""
     """The peer URL of the member that wrote it. Empty if an early release did not record it."""
     members: tuple[str, ...] = ()
     """The peer URLs of its generation's members. Empty like `address`."""
-    imported: dict[str, Position] = {}
+    imported: dict[str, HighWaterMark] = {}
     """It holds at least this much of other generations."""
     is_sealed: bool = True
     """False for the files on which its node runs etcd."""
@@ -41,8 +41,8 @@ class Folder(Struct, frozen=True):
 
     def is_held_by(self, record: GenerationRecord) -> bool:
         """Whether it is of `record`'s own generation, or has been imported there."""
-        proven = NOWHERE if self.is_damaged else self.position
-        return record.holds_files(self.generation, self.position, proven)
+        proven = NOWHERE if self.is_damaged else self.high_water
+        return record.holds_files(self.generation, self.high_water, proven)
 
     def may_mend(self, record: GenerationRecord) -> bool:
         """Tell whether its generation was imported from other members, who may have had damage."""
@@ -61,23 +61,23 @@ def uncovered(folders: Sequence[Folder], record: GenerationRecord) -> list[list[
             groups[folder.generation].append(folder)
     ancestors = _ancestors(folders)
 
-    def precedence(group: list[Folder]) -> tuple[bool, bool, int, int, Position]:
+    def precedence(group: list[Folder]) -> tuple[bool, bool, int, int, HighWaterMark]:
         is_ancestor = group[0].generation in ancestors
         has_served = any(folder.has_served for folder in group)
         copies = 0 if is_ancestor else len(group)
-        return not is_ancestor, not has_served, copies, group[0].number, furthest(group).position
+        return not is_ancestor, not has_served, copies, group[0].number, furthest(group).high_water
 
     return sorted(groups.values(), key=precedence, reverse=True)
 
 
 def furthest(group: Iterable[Folder]) -> Folder:
-    return max(group, key=lambda folder: folder.position)
+    return max(group, key=lambda folder: folder.high_water)
 
 
 def ledgers_in(folders: Sequence[Folder]) -> set[str]:
     """The identities of the ledgers that these folders hold, but for those merged into another."""
     ancestors = _ancestors(folders)
-    served = (folder for folder in folders if folder.has_served and folder.position != NOWHERE)
+    served = (folder for folder in folders if folder.has_served and folder.high_water != NOWHERE)
     return {folder.ledger for folder in served if folder.generation not in ancestors}
 
 

@@ -11,7 +11,7 @@ from qshard.cluster.etcd.member_disk import IMPORTED, OWN_FILES, RETIRED_FILES, 
 from qshard.cluster.etcd.sources import Folder
 from qshard.cluster.etcd.stored_history import StoredHistory
 from qshard.errors import InputError
-from qshard.storage.ledger import Position
+from qshard.storage.ledger import HighWaterMark
 from qshard.wire.cluster_file import Timeouts
 
 
@@ -53,8 +53,8 @@ def in_histories(folders: Sequence[Folder]) -> list[list[Folder]]:
     """
     ancestors = {name for folder in folders for name in folder.imported}
 
-    def recency(folder: Folder) -> tuple[bool, int, Position]:
-        return folder.generation not in ancestors, folder.number, folder.position
+    def recency(folder: Folder) -> tuple[bool, int, HighWaterMark]:
+        return folder.generation not in ancestors, folder.number, folder.high_water
 
     def belongs(folder: Folder, history: list[Folder]) -> bool:
         taken = {peer.address for peer in history} - {""}

@@ -14,7 +14,7 @@ from qshard.storage.etcd.generation_record import (
     unread_name,
 )
 from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
-from qshard.storage.ledger import NOWHERE, Position, UnavailableError
+from qshard.storage.ledger import NOWHERE, HighWaterMark, UnavailableError
 
 
 class StoredHistory:
@@ -57,27 +57,27 @@ class StoredHistory:
     def shortfall(self, name: Callable[..., str]) -> str:
         """Say why the opened copies may lack something of the folders, which `name` names."""
         old, longest = self.ledger, furthest(self.folders)
-        sound = max((one.position for one in self.folders if not one.is_damaged), default=NOWHERE)
+        sound = max((one.high_water for one in self.folders if not one.is_damaged), default=NOWHERE)
         if old and old.disputed:
             return (
                 f"the databases in {name(*self.folders)} differ, and nothing shows which is right"
             )
-        if not old or old.position < longest.position or old.proven < sound:
+        if not old or old.high_water < longest.high_water or old.proven < sound:
             return f"{name(longest)} cannot be read to its end{self.cause or self._refusal}"
         if old.unmended and self.errors:
             return f"a run is damaged, and {name(*self.unopened)} cannot be read{self.cause}"
         return ""
 
-    def reached(self) -> dict[str, Position]:
+    def reached(self) -> dict[str, HighWaterMark]:
         """List what importing it adds to `GenerationRecord.imported`."""
         reached = dict(self.record.imported)
         if self.ledger:
             reached[self.generation] = self.ledger.proven
-            if self.ledger.proven < self.ledger.position:
-                reached[CLAIMED + self.generation] = self.ledger.position
+            if self.ledger.proven < self.ledger.high_water:
+                reached[CLAIMED + self.generation] = self.ledger.high_water
             unread = {*self.folders[0].members} - {folder.address for folder in self.opened}
             for address in unread or [""] * (len(self.opened) < self._members):
-                reached[unread_name(self.generation, address)] = self.ledger.position
+                reached[unread_name(self.generation, address)] = self.ledger.high_water
         return reached
 
     def _find_record(self) -> GenerationRecord:
@@ -90,6 +90,6 @@ class StoredHistory:
             return GenerationRecord(self.generation, reached, has_former_mark=True)
         with suppress(UnavailableError):
             return decode_record(old.get(RECORD_KEY) or b"")
-        is_whole = old.position >= longest.position and not longest.is_damaged
+        is_whole = old.high_water >= longest.high_water and not longest.is_damaged
         reached = longest.imported if is_whole else {}
         return GenerationRecord(self.generation, reached, incomplete=longest.incomplete)

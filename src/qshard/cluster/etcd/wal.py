@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from qshard.cluster.etcd.database import only_deletes
 from qshard.storage.disk import BAD_DATA
-from qshard.storage.ledger import NOWHERE, Position
+from qshard.storage.ledger import NOWHERE, HighWaterMark
 
 _METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT = range(1, 6)
 _FRAME_BYTES = 8
@@ -40,7 +40,7 @@ class WriteAheadLog:
         self._folder, self._lock = folder, threading.Lock()
         self._segment: Path | None = None
         self._offset = self._crc = self._last_index = self._term = self._commit = 0
-        self._position = self.snapshot = NOWHERE
+        self._high_water = self.snapshot = NOWHERE
         self._first_index_by_term: dict[int, int] = {}
         self._sought, self._found = b"", list[int]()
         self.member_id = 0
@@ -49,7 +49,7 @@ class WriteAheadLog:
         self.read_error = ""
         """Why the disk gave no more when it was last read."""
 
-    def position(self) -> Position:
+    def high_water(self) -> HighWaterMark:
         """Of the last entry or snapshot that etcd would load."""
         with self._lock:
             try:
@@ -60,11 +60,11 @@ class WriteAheadLog:
                 if error.errno not in BAD_DATA:
                     raise
                 self.read_error = str(error)
-        return self._position
+        return self._high_water
 
     def term_at(self, index: int) -> int:
         """Find an entry's term. For one that the log no longer has, give the lowest there is."""
-        self.position()
+        self.high_water()
         begun = (term for term, first in self._first_index_by_term.items() if first <= index)
         return max(begun, default=0)
 
@@ -74,12 +74,12 @@ class WriteAheadLog:
         Call it before any other reading.
         """
         self._sought = _bytes_field(1, key) + _bytes_field(2, value)
-        self.position()
+        self.high_water()
         return self._found
 
     def is_broken(self) -> bool:
         """Tell whether anything lies beyond a bad record."""
-        self.position()
+        self.high_water()
         if self.read_error or not self._segment:
             return bool(self.read_error)
         if self._segment != max(self._folder.glob("*.wal")):
@@ -109,12 +109,12 @@ class WriteAheadLog:
             ends = range(_SECTOR_BYTES - self._offset % _SECTOR_BYTES, len(rest), _SECTOR_BYTES)
             sectors = ((max(0, end - _SECTOR_BYTES), end) for end in ends)
             has_hole = any(not any(rest[start:end]) for start, end in sectors if start < bad_bytes)
-            return has_hole and _is_one_write(rest, self._position[1])
+            return has_hole and _is_one_write(rest, self._high_water[1])
         return False
 
     def finish(self) -> None:
         """End a copy at its last sound record. etcd's own record of what is committed lags."""
-        term, index = self.position()
+        term, index = self.high_water()
         if not self._segment:
             return
         for later in self._folder.glob("*.wal"):
@@ -164,14 +164,14 @@ class WriteAheadLog:
                 return False
             if index <= self._last_index:
                 self._overwrite(term, index)
-            self._position, self._last_index = (term, index), index
+            self._high_water, self._last_index = (term, index), index
             self._first_index_by_term.setdefault(term, index)
             is_later_deletion = index - 1 in self._found[-1:] and only_deletes(request)
             if is_later_deletion or (self._sought and self._sought in record):
                 self._found.append(index)
         elif kind == _SNAPSHOT:
             self.snapshot = fields.get(2, 0), fields.get(1, 0)
-            if self.snapshot[1] > self._last_index or self.snapshot > self._position:
+            if self.snapshot[1] > self._last_index or self.snapshot > self._high_water:
                 self.copied_index = self._last_index = self.snapshot[1]
                 self._first_index_by_term = {}
             self._first_index_by_term.setdefault(*self.snapshot)
@@ -182,7 +182,7 @@ class WriteAheadLog:
         # etcd ignores a snapshot until a later record says that it is committed.
         if self.snapshot[1] <= self._commit:
             is_end = self.snapshot[1] == self._last_index
-            self._position = self.snapshot if is_end else max(self._position, self.snapshot)
+            self._high_water = self.snapshot if is_end else max(self._high_water, self.snapshot)
         self._crc = crc
         return True
 

@@ -11,22 +11,22 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from qshard.storage.disk import sync_folder
-from qshard.storage.ledger import NOWHERE, Position
+from qshard.storage.ledger import NOWHERE, HighWaterMark
 
 if TYPE_CHECKING:  # TLS takes long to import.
     from qshard.storage.etcd.generation_record import GenerationRecord
 
-POSITION_FILE = "ledger.position"
+HIGH_WATER_FILE = "ledger.position"
 """In each node's folder."""
 
 _RECORD = struct.Struct("<QQ16sQ8s")
-"""The position, the generation, the stamp and the cluster. A CRC-32 follows."""
+"""The high-water mark, the generation, the stamp and the cluster. A CRC-32 follows."""
 _FORMER_RECORD = struct.Struct("<QQ?16s")
-"""Of 0.3.0: the position, whether the ledger's identity is known, and that. A CRC-32 follows."""
-_BARE_POSITION = struct.Struct("<QQ")
+"""Of 0.3.0: the mark, whether the ledger's identity is known, and that. A CRC-32 follows."""
+_BARE_HIGH_WATER = struct.Struct("<QQ")
 """Of the releases before it."""
 _CRC_BYTES = 4
 
@@ -34,7 +34,7 @@ _CRC_BYTES = 4
 class Testimony(Struct, frozen=True):
     """A leader's word that its ledger was committed this far."""
 
-    position: Position = NOWHERE
+    high_water: HighWaterMark = field(name="position", default=NOWHERE)
     generation: str | None = None
     """None in a record of 0.3.0 or earlier."""
     stamp: int = 0
@@ -47,19 +47,19 @@ class Testimony(Struct, frozen=True):
     ledger: str | None = None
     """The ledger's identity, which 0.3.0 recorded in place of the last three."""
 
-    def is_covered_by(self, record: "GenerationRecord", position: Position) -> bool:
-        """Whether the ledger with this record, at this position, holds all that was seen."""
+    def is_covered_by(self, record: "GenerationRecord", high_water: HighWaterMark) -> bool:
+        """Whether the ledger with this record, at this high-water mark, holds all that was seen."""
         if self.generation is None:
-            return record.covers_former(self.ledger, self.position)
-        return record.covers(self.generation, self.position, position)
+            return record.covers_former(self.ledger, self.high_water)
+        return record.covers(self.generation, self.high_water, high_water)
 
 
 def recall(path: Path) -> Testimony:
-    """Read a position file of any release. One that is missing or damaged says nothing."""
+    """Read a high-water mark file of any release. One that is missing or damaged says nothing."""
     with suppress(OSError):
         data = path.read_bytes()
-        if len(data) == _BARE_POSITION.size:
-            return Testimony(_BARE_POSITION.unpack(data))
+        if len(data) == _BARE_HIGH_WATER.size:
+            return Testimony(_BARE_HIGH_WATER.unpack(data))
         record = data[:-_CRC_BYTES]
         if data == _with_crc(record) and len(record) == _RECORD.size:
             term, index, generation, stamp, cluster = _RECORD.unpack(record)
@@ -71,9 +71,9 @@ def recall(path: Path) -> Testimony:
 
 
 def remember(path: Path, testimony: Testimony) -> None:
-    """Write a position file in place: one sector is written whole, and fits on a full disk."""
+    """Write a mark file in place: one sector is written whole, and fits on a full disk."""
     generation, cluster = (testimony.generation or "").encode(), testimony.cluster.encode()
-    record = _RECORD.pack(*testimony.position, generation, testimony.stamp, cluster)
+    record = _RECORD.pack(*testimony.high_water, generation, testimony.stamp, cluster)
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
     try:
         is_new = os.fstat(descriptor).st_size == 0

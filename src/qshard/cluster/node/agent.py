@@ -88,9 +88,9 @@ class Agent:
         self._hearsay = settings.seat and Hearsay(settings.seat, self._timeouts)
         self._leaders_machine = ""
         self._standby_silences: dict[str, float] = {}
-        self._position_file = Path(settings.folder, witness.POSITION_FILE)
+        self._high_water_file = Path(settings.folder, witness.HIGH_WATER_FILE)
         self._seen = (
-            witness.Testimony() if settings.private else witness.recall(self._position_file)
+            witness.Testimony() if settings.private else witness.recall(self._high_water_file)
         )
         self._has_seen_more, self._record_ticket = asyncio.Event(), 0
         self._read_runs: deque[str] = deque()
@@ -452,11 +452,11 @@ class Agent:
         self._tell_leader(orders.Checked(order.ticket, () if is_noted else ("overtaken",)))
 
     async def _keep_recording(self) -> None:
-        """Write the latest position, in a thread that no hung lookup or mount can take."""
+        """Write the latest high-water mark, in a thread that no hung lookup or mount can take."""
         thread, loop, complaint = ThreadPoolExecutor(1), asyncio.get_running_loop(), ""
         while await self._has_seen_more.wait():
             self._has_seen_more.clear()
-            write = partial(witness.remember, self._position_file, self._seen)
+            write = partial(witness.remember, self._high_water_file, self._seen)
             ticket, self._record_ticket, problems = self._record_ticket, 0, []
             try:
                 await loop.run_in_executor(thread, write)

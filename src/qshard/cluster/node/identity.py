@@ -11,7 +11,7 @@ from typing import IO
 import psutil
 
 from qshard.cluster.etcd.labels import MEMBER_FOLDER, read_seat
-from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.cluster.etcd.witness import HIGH_WATER_FILE, recall
 from qshard.errors import InputError
 from qshard.storage.disk import make_folder, sync_ancestors
 from qshard.wire.addresses import own_address
@@ -51,23 +51,23 @@ def lock_folder(folder: Path, cluster: ClusterFile | None = None) -> IO[str]:
         lock.close()
         raise InputError(f"a node already runs in {folder}. Give a second one another --name")
     if cluster:
-        _drop_foreign_position(folder, cluster)
+        _drop_foreign_high_water(folder, cluster)
     lock.truncate(0)
     lock.write(f"{_mark_of(psutil.Process())}\n{_fingerprint(cluster) if cluster else ''}")
     lock.flush()
     return lock
 
 
-def _drop_foreign_position(folder: Path, cluster: ClusterFile) -> None:
-    """Remove a position that 0.3.0 recorded for another cluster, since it would stop this one.
+def _drop_foreign_high_water(folder: Path, cluster: ClusterFile) -> None:
+    """Remove a mark that 0.3.0 recorded for another cluster, since it would stop this one.
 
     Such a record does not name its cluster, but the lock file of the same time does.
     """
     with suppress(OSError):
         _, _, fingerprint = (folder / _LOCK_FILE).read_text(errors="replace").partition("\n")
         is_foreign = fingerprint not in ("", _fingerprint(cluster))
-        if is_foreign and not recall(folder / POSITION_FILE).cluster:
-            (folder / POSITION_FILE).unlink()
+        if is_foreign and not recall(folder / HIGH_WATER_FILE).cluster:
+            (folder / HIGH_WATER_FILE).unlink()
 
 
 def living_nodes(

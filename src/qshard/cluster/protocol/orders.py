@@ -387,7 +387,7 @@ class ListRuns(_NodeMessage, frozen=True):
 
 
 class Record(_NodeMessage, frozen=True):
-    """Keep the ledger's position through a power cut."""
+    """Keep the ledger's high-water mark through a power cut."""
 
     seen: Testimony
     ticket: int = 0

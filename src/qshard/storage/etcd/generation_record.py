@@ -1,7 +1,7 @@
 """The record in which the cluster's own etcd says how far it has imported earlier generations.
 
 A generation is one etcd cluster. Its name has at most 16 ASCII characters, and each has a Raft log
-of its own, so two positions can be compared only within one generation.
+of its own, so two high-water marks can be compared only within one generation.
 """
 
 from __future__ import annotations
@@ -16,7 +16,7 @@ import xxhash
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from qshard.storage.ledger import NOWHERE, Position, UnavailableError
+from qshard.storage.ledger import NOWHERE, HighWaterMark, UnavailableError
 
 if TYPE_CHECKING:  # Most coordinators need no HTTP client.
     from qshard.storage.etcd.client import EtcdClient
@@ -47,8 +47,8 @@ class GenerationRecord(Struct, frozen=True):
 
     generation: str = field(name="generation")
     """The name of the generation that keeps this record."""
-    imported: dict[str, Position] = field(name="imported", default_factory=dict)
-    """The position up to which each other generation has been imported."""
+    imported: dict[str, HighWaterMark] = field(name="imported", default_factory=dict)
+    """The high-water mark up to which each other generation has been imported."""
     owner: str = field(name="owner", default="")
     """Marks this ledger's shard files. It is drawn anew when the ledger goes on from copies."""
     has_former_mark: bool = field(name="has_former_mark", default=False)
@@ -56,26 +56,32 @@ class GenerationRecord(Struct, frozen=True):
     incomplete: tuple[str, ...] = field(name="incomplete", default=())
     """The imported generations of which something could not be read. Their folders are kept."""
 
-    def covers(self, generation: str, position: Position, own_position: Position = NOWHERE) -> bool:
-        """Whether the ledger, at `own_position`, holds all that `generation` had at `position`."""
+    def covers(
+        self, generation: str, high_water: HighWaterMark, own_high_water: HighWaterMark = NOWHERE
+    ) -> bool:
+        """Whether the ledger, at its own mark, holds all that `generation` had at `high_water`."""
         if generation == self.generation:
-            return position <= own_position
-        return position <= self.imported.get(generation, NOWHERE)
+            return high_water <= own_high_water
+        return high_water <= self.imported.get(generation, NOWHERE)
 
-    def holds_files(self, generation: str, position: Position, proven: Position) -> bool:
-        """Whether files at `position`, whose log bears out `proven`, need no import."""
-        is_claimed = self.covers(generation, proven) and self.covers(CLAIMED + generation, position)
-        return is_claimed or self.covers(generation, position, own_position=position)
+    def holds_files(
+        self, generation: str, high_water: HighWaterMark, proven: HighWaterMark
+    ) -> bool:
+        """Whether files at `high_water`, whose log bears out `proven`, need no import."""
+        is_claimed = self.covers(generation, proven) and self.covers(
+            CLAIMED + generation, high_water
+        )
+        return is_claimed or self.covers(generation, high_water, own_high_water=high_water)
 
-    def covers_former(self, ledger: str | None, position: Position) -> bool:
-        """`covers`, for a position that release 0.3.0 recorded. None stands for any ledger."""
+    def covers_former(self, ledger: str | None, high_water: HighWaterMark) -> bool:
+        """`covers`, for a mark that release 0.3.0 recorded. None stands for any ledger."""
         if ledger is not None:
-            return self.covers(FORMER_LEDGER + ledger, position)
+            return self.covers(FORMER_LEDGER + ledger, high_water)
         former = (end for name, end in self.imported.items() if name.startswith(FORMER_LEDGER))
-        return position <= max(former, default=NOWHERE)
+        return high_water <= max(former, default=NOWHERE)
 
-    def extended(self, imported: Mapping[str, Position]) -> GenerationRecord:
-        """Add the positions that are further on, and that are about other generations."""
+    def extended(self, imported: Mapping[str, HighWaterMark]) -> GenerationRecord:
+        """Add the high-water marks that are further on, and that are about other generations."""
         of_others = (name for name in imported if self.generation not in name.split(" "))
         further = {
             name: imported[name] for name in of_others if not self.covers(name, imported[name])

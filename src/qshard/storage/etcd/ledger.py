@@ -24,7 +24,7 @@ from qshard.storage.ledger import (
     KEPT_ENTRIES,
     NESTED,
     FencedError,
-    Position,
+    HighWaterMark,
     UnavailableError,
     checked_name,
     is_name,
@@ -316,7 +316,7 @@ class EtcdLedger:
     With `voters` it is the cluster's own: its endpoints are members, and its quota `QUOTA_BYTES`.
     """
 
-    position_file: Path | None = None
+    high_water_file: Path | None = None
 
     def __init__(
         self,
@@ -367,7 +367,7 @@ class EtcdLedger:
     def free_bytes(self) -> None:
         """Return nothing, since each member has a disk of its own."""
 
-    def position(self) -> Position:
+    def high_water(self) -> HighWaterMark:
         """A linearizable read shows that an entry of its term is committed.
 
         The status may come from another member, so it must have got as far as that read.

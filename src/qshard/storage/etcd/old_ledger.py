@@ -13,7 +13,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 import xxhash
-from msgspec import Struct
+from msgspec import Struct, field
 
 from qshard.errors import InputError
 from qshard.storage.etcd.ledger import (
@@ -31,7 +31,7 @@ from qshard.storage.ledger import (
     NESTED,
     NOWHERE,
     DamagedError,
-    Position,
+    HighWaterMark,
     UnavailableError,
 )
 from qshard.storage.names import RunName
@@ -54,7 +54,7 @@ class Listing(Struct, frozen=True):
     """What one member's copy holds, without the values."""
 
     folder: str
-    position: Position
+    high_water: HighWaterMark = field(name="position")
     applied_index: int
     """How far its database had got. All of that was committed."""
     is_echo: bool
@@ -62,16 +62,16 @@ class Listing(Struct, frozen=True):
     keys: dict[bytes, Fingerprint]
     revision: int = 0
     """etcd's number of the last write that it holds."""
-    short_log: Position | None = None
+    short_log: HighWaterMark | None = None
     """The end of its log, if that is before `applied_index`."""
     refusal: str = ""
     """Why etcd did not apply the end of its log, if it did not."""
 
     def is_refuted_by(self, other: "Listing") -> bool:
         """Whether it claims entries beyond its log, and `other` holds more with no more entries."""
-        if not self.short_log or other.short_log or other.position[1] > self.applied_index:
+        if not self.short_log or other.short_log or other.high_water[1] > self.applied_index:
             return False
-        return (other.revision, self.applied_index) > (self.revision, other.position[1])
+        return (other.revision, self.applied_index) > (self.revision, other.high_water[1])
 
 
 class LedgerCopy(NamedTuple):
@@ -142,11 +142,11 @@ class OldLedger:
         self._ranked = sorted(copies, key=self._rank, reverse=True)
         self.folder = self._ranked[0].listing.folder
         claims = self._ranked[0].listing, *filter(self._is_refuted, listings)
-        self.position = max(listing.position for listing in claims)
+        self.high_water = max(listing.high_water for listing in claims)
         """The newest copy's folder, and how far that copy goes or an older one claims to go."""
-        ends = (listing.short_log or listing.position for listing in listings)
-        self.proven = min(self.position, max(ends))
-        """How much of `position` is sure. An applied index has no checksum."""
+        ends = (listing.short_log or listing.high_water for listing in listings)
+        self.proven = min(self.high_water, max(ends))
+        """How much of `high_water` is sure. An applied index has no checksum."""
         self.disputed: list[bytes] = []
         """The keys whose values differ, where neither a majority nor a hash shows the right one."""
         self.unmended: list[bytes] = []
@@ -206,11 +206,11 @@ class OldLedger:
         keys = self._keys_of_name.get(name, ())
         return all(copy.fingerprint(key) == self.agreed.fingerprint(key) for key in keys)
 
-    def _rank(self, copy: LedgerCopy) -> tuple[bool, Position]:
+    def _rank(self, copy: LedgerCopy) -> tuple[bool, HighWaterMark]:
         """A database may have applied more than is left of any log."""
         if self._is_refuted(copy.listing):
             return False, NOWHERE
-        return copy.listing.position[1] >= self._committed, copy.listing.position
+        return copy.listing.high_water[1] >= self._committed, copy.listing.high_water
 
     def _is_refuted(self, listing: Listing) -> bool:
         return any(map(listing.is_refuted_by, self._listings))

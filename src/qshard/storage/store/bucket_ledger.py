@@ -136,7 +136,7 @@ class BucketLog:
 class BucketStore:
     """A `StoreLedger` in a bucket. Names have their heads apart, so one listing finds them all."""
 
-    position_file: Path | None = None
+    high_water_file: Path | None = None
 
     def __init__(self, bucket: Bucket, identity: str) -> None:
         self._bucket, self._identity = bucket, identity

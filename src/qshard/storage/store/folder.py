@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from qshard.permissions import private_opener
-from qshard.storage.directory import POSITION_NOTE, DirectoryLog, newest_entries
+from qshard.storage.directory import HIGH_WATER_NOTE, DirectoryLog, newest_entries
 from qshard.storage.disk import (
     disk_access,
     is_full_disk,
@@ -60,7 +60,7 @@ class FolderStore:
 
     def __init__(self, folder: Path, identity: str) -> None:
         self._folder, self._identity = folder, identity
-        self.position_file: Path | None = folder / POSITION_NOTE
+        self.high_water_file: Path | None = folder / HIGH_WATER_NOTE
 
     def run_log(self, name: str) -> DirectoryLog:
         return _MountedLog(self._folder / "runs" / checked_name(name), self)

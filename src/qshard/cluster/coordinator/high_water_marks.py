@@ -20,8 +20,8 @@ from qshard.storage.ledger import (
     NOWHERE,
     DamagedError,
     FencedError,
+    HighWaterMark,
     Ledger,
-    Position,
     UnavailableError,
     UnreadableError,
     WitnessedLedger,
@@ -35,14 +35,14 @@ _NEW, _UPGRADED_EMPTY, _UPGRADED_WITH_RUNS = "wxy"
 """Begin a ledger's identity, in the order in which its snapshots can follow each other."""
 
 
-class LedgerPositions(Protocol):
+class HighWaterMarks(Protocol):
     """Tells the alarm where a ledger stands."""
 
     resting_heartbeats: int
     """Between two of the leader's checks, while nobody asks for one."""
 
-    def read(self) -> tuple[GenerationRecord, Position]:
-        """Read the record of generations, and the position in the present one."""
+    def read(self) -> tuple[GenerationRecord, HighWaterMark]:
+        """Read the record of generations, and the high-water mark in the present one."""
 
     def advance(self) -> None:
         """Make the next reading cover all that is committed. Only one thread may call this."""
@@ -51,8 +51,8 @@ class LedgerPositions(Protocol):
         """Accept every run as it now is, even if it has gone back."""
 
 
-class RaftPositions:
-    """The `LedgerPositions` of the cluster's own etcd, whose record `read_record` reads."""
+class RaftMarks:
+    """The `HighWaterMarks` of the cluster's own etcd, whose record `read_record` reads."""
 
     resting_heartbeats = 1
 
@@ -61,19 +61,19 @@ class RaftPositions:
     ) -> None:
         self._ledger, self._read_record, self._generation = ledger, read_record, ""
 
-    def read(self) -> tuple[GenerationRecord, Position]:
-        """Read a position between two readings of one generation, so that it belongs to that."""
+    def read(self) -> tuple[GenerationRecord, HighWaterMark]:
+        """Read a mark between two readings of one generation, so that it belongs to that."""
         generation = self._generation
         while True:
-            position, record = self._ledger.position(), self._read_record()
+            high_water, record = self._ledger.high_water(), self._read_record()
             if record is None:
                 raise UnavailableError("etcd has not imported the ledger yet")
             if record.generation == generation:
-                return record, position
+                return record, high_water
             generation = self._generation = record.generation
 
     def advance(self) -> None:
-        """Do nothing, since each commit moves the position."""
+        """Do nothing, since each commit moves the high-water mark."""
 
     def accept_runs(self) -> None:
         self._ledger.lower_tallies()
@@ -85,22 +85,24 @@ class CountedRecord(GenerationRecord, frozen=True):
     Each generation's name begins with the ledger's identity.
     """
 
-    forgotten: Position = field(name="forgotten", default=NOWHERE)
+    forgotten: HighWaterMark = field(name="forgotten", default=NOWHERE)
     """The end of the last generation that has left `imported`."""
     term: int = field(name="term", default=1)
-    """Of its positions. It rises when the log is lost, since the entries are numbered anew."""
+    """Of its marks. It rises when the log is lost, since the entries are numbered anew."""
 
-    def covers(self, generation: str, position: Position, own_position: Position = NOWHERE) -> bool:
-        """Tell whether it holds that position. Another ledger is for `SharingProof` to notice.
+    def covers(
+        self, generation: str, high_water: HighWaterMark, own_high_water: HighWaterMark = NOWHERE
+    ) -> bool:
+        """Tell whether it holds that mark. Another ledger is for `SharingProof` to notice.
 
         One that was led before it had an identity may be a snapshot of another such ledger.
         """
         is_foreign = generation[:_LEDGER_DIGITS] != self.generation[:_LEDGER_DIGITS]
         may_be_its_past = _NEW < self.generation[:1] <= generation[:1]
-        is_held = GenerationRecord.covers(self, generation, position, own_position)
-        return is_held or (is_foreign and not may_be_its_past) or position <= self.forgotten
+        is_held = GenerationRecord.covers(self, generation, high_water, own_high_water)
+        return is_held or (is_foreign and not may_be_its_past) or high_water <= self.forgotten
 
-    def succeeded_at(self, end: Position) -> "CountedRecord":
+    def succeeded_at(self, end: HighWaterMark) -> "CountedRecord":
         """Make the record of a generation that follows this one's `end`."""
         ends = [*self.imported.items(), (self.generation, end)]
         return replace(
@@ -112,10 +114,10 @@ class CountedRecord(GenerationRecord, frozen=True):
 
 
 class _GenerationNote(Struct, frozen=True):
-    """The first entry of the newest generation. A second write for each position would be dear."""
+    """The first entry of the newest generation. A second write for each mark would be dear."""
 
     record: CountedRecord = field(name="record")
-    position: Position = field(name="position")
+    high_water: HighWaterMark = field(name="position")
 
     def successor(self) -> CountedRecord:
         """Make the record that follows a lost log. All of this generation counts as held."""
@@ -123,8 +125,8 @@ class _GenerationNote(Struct, frozen=True):
         return replace(self.record.succeeded_at((term, sys.maxsize)), term=term + 1)
 
 
-class BarePositions:
-    """The `LedgerPositions` of a ledger that has only its logs, as a store does.
+class BareMarks:
+    """The `HighWaterMarks` of a ledger that has only its logs, as a store does.
 
     It gets its identity after its first lease, so an emptied one counts as its own past.
     """
@@ -135,13 +137,13 @@ class BarePositions:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._own = self._open()
-        self._note_file = ledger.position_file
+        self._note_file = ledger.high_water_file
         self._ends_at_failure: object = None
         """Where the ledger's other logs ended when `advance` began to fail."""
         self._noted = ""
         """The last generation that this object has seen to be in the log `generation`."""
 
-    def read(self) -> tuple[GenerationRecord, Position]:
+    def read(self) -> tuple[GenerationRecord, HighWaterMark]:
         while not (record := _intact_record(register := self._open())):
             if not self._was_led():  # It is new, or is not mounted.
                 return CountedRecord(""), NOWHERE
@@ -156,12 +158,12 @@ class BarePositions:
                 if not is_full_disk(error.__cause__):
                     raise
                 return record, NOWHERE
-        return record, _position_of(register)
+        return record, _high_water_of(register)
 
-    def peek(self) -> tuple[GenerationRecord, Position]:
+    def peek(self) -> tuple[GenerationRecord, HighWaterMark]:
         """Read a ledger that has runs as its next leader would, but write nothing."""
         record = _intact_record(register := self._open()) or self._recovered()
-        return record or _first_record(_UPGRADED_WITH_RUNS), _position_of(register)
+        return record or _first_record(_UPGRADED_WITH_RUNS), _high_water_of(register)
 
     def advance(self) -> None:
         """Add an entry. A ledger that takes no writes has no new steps, and must stay readable.
@@ -173,7 +175,7 @@ class BarePositions:
                 if self._own.is_ours and self._own.value:
                     self._store(self._own, self._own.value)
                 elif record := _intact_record(self._own):
-                    self._store(self._own, record.succeeded_at(_position_of(self._own)))
+                    self._store(self._own, record.succeeded_at(_high_water_of(self._own)))
                 self._ends_at_failure = None
                 return
             except FencedError:
@@ -188,18 +190,18 @@ class BarePositions:
         """Do nothing, since no run is refused by itself."""
 
     def _store(self, register: Register[CountedRecord], record: CountedRecord) -> None:
-        """Add an entry. Note its position in a file, or else its generation in another log."""
+        """Add an entry. Note its mark in a file, or else its generation in another log."""
         register.store(record)
         if self._note_file:
             with suppress(OSError):
                 (path := self._note_file).parent.mkdir(exist_ok=True)
                 leave_to_backup(path)
-                remember(path, Testimony(_position_of(register), record.generation))
+                remember(path, Testimony(_high_water_of(register), record.generation))
         elif self._noted != record.generation:
             with suppress(FencedError, UnavailableError):
-                notes, position = self._notes(), _position_of(register)
-                if not notes.value or notes.value.position < position:
-                    notes.store(_GenerationNote(record, position))
+                notes, high_water = self._notes(), _high_water_of(register)
+                if not notes.value or notes.value.high_water < high_water:
+                    notes.store(_GenerationNote(record, high_water))
                 self._noted = record.generation
 
     def _notes(self) -> Register[_GenerationNote]:
@@ -209,13 +211,13 @@ class BarePositions:
         return notes
 
     def _recovered(self) -> CountedRecord | None:
-        """Make the record with which a lost log goes on from its last position, if it was noted."""
+        """Make the record with which a lost log goes on from its last mark, if it was noted."""
         if not self._note_file:
             return note.successor() if (note := self._notes().value) else None
         if not (last := recall(self._note_file)).generation:
             return None
-        generation, (term, _) = _generation_after(last.generation), last.position
-        return CountedRecord(generation, forgotten=last.position, term=term + 1)
+        generation, (term, _) = _generation_after(last.generation), last.high_water
+        return CountedRecord(generation, forgotten=last.high_water, term=term + 1)
 
     def _has_rest_gone_on(self) -> bool:
         ends = self._other_ends()
@@ -232,8 +234,8 @@ class BarePositions:
         return Register(self._ledger.cluster_log("position"), CountedRecord)
 
 
-class CountedPositions(BarePositions):
-    """The `LedgerPositions` of a folder or a site's etcd, with fixed coordinators."""
+class CountedMarks(BareMarks):
+    """The `HighWaterMarks` of a folder or a site's etcd, with fixed coordinators."""
 
     resting_heartbeats = 1
     _ledger: WitnessedLedger
@@ -269,5 +271,5 @@ def _intact_record(register: Register[CountedRecord]) -> CountedRecord | None:
         return None
 
 
-def _position_of(register: Register[CountedRecord]) -> Position:
+def _high_water_of(register: Register[CountedRecord]) -> HighWaterMark:
     return register.value.term if register.value else 1, register.number

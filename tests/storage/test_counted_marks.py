@@ -1,4 +1,4 @@
-"""The positions by which witnesses notice that a folder or a site's etcd has gone back."""
+"""The high-water marks by which witnesses notice that a folder or a site's etcd has gone back."""
 
 import errno
 import os
@@ -8,8 +8,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from qshard.cluster.coordinator import ledger_positions
-from qshard.cluster.coordinator.ledger_positions import CountedPositions
+from qshard.cluster.coordinator import high_water_marks
+from qshard.cluster.coordinator.high_water_marks import CountedMarks
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import NOWHERE, UnavailableError, UnreadableError
 from tests.support.runs import begun_run, commit_step, create_run, fill_disk
@@ -22,19 +22,19 @@ def folder(tmp_path):
 
 
 def lead(folder):
-    (positions := CountedPositions(DirectoryLedger(folder))).read()
-    return positions
+    (marks := CountedMarks(DirectoryLedger(folder))).read()
+    return marks
 
 
-def report(positions):
-    positions.advance()
-    record, position = positions.read()
-    return record.generation, position
+def report(marks):
+    marks.advance()
+    record, high_water = marks.read()
+    return record.generation, high_water
 
 
-def holds(positions, seen):
-    record, position = positions.read()
-    return record.covers(*seen, position)
+def holds(marks, seen):
+    record, high_water = marks.read()
+    return record.covers(*seen, high_water)
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
@@ -50,7 +50,7 @@ def test_a_ledger_that_went_back_never_overtakes_its_witness(folder, tmp_path, h
 
 
 def test_a_witness_from_long_ago_raises_no_alarm(folder, monkeypatch):
-    monkeypatch.setattr(ledger_positions, "_KEPT_GENERATIONS", 2)
+    monkeypatch.setattr(high_water_marks, "_KEPT_GENERATIONS", 2)
     seen = [report(lead(folder)) for _ in range(6)]
     assert all(holds(lead(folder), each) for each in seen)
     assert len(lead(folder).read()[0].imported) == 2
@@ -71,12 +71,12 @@ def test_a_full_ledger_of_0_4_0_can_be_led_and_hides_no_rollback(folder, tmp_pat
     create_run(DirectoryLedger(folder).run_log("a"))
     later = report(lead(shutil.copytree(folder, tmp_path / "later")))
     at_point("ledger.writing", fill_disk)
-    record, position = (leader := CountedPositions(DirectoryLedger(folder))).read()
-    assert position == NOWHERE and not record.covers(*later, position)
+    record, high_water = (leader := CountedMarks(DirectoryLedger(folder))).read()
+    assert high_water == NOWHERE and not record.covers(*later, high_water)
     assert report(leader)[1] > NOWHERE
 
 
-def forbid_positions(patch):
+def forbid_marks(patch):
     def link(source, target):
         if "position" in target.parts:
             raise OSError(errno.EPERM, os.strerror(errno.EPERM))
@@ -86,16 +86,18 @@ def forbid_positions(patch):
     patch.setattr(os, "link", link)
 
 
-def test_no_step_is_reported_while_the_position_and_the_lease_stand_still(folder, monkeypatch):
+def test_no_step_is_reported_while_the_high_water_mark_and_the_lease_stand_still(
+    folder, monkeypatch
+):
     leader, run = lead(folder), begun_run(DirectoryLedger(folder).run_log("a"))
-    forbid_positions(monkeypatch)
+    forbid_marks(monkeypatch)
     report(leader)
     commit_step(run)
     with pytest.raises(UnavailableError):
         report(leader)
 
 
-def test_a_backup_from_before_the_positions_were_lost_does_not_hold_later_steps(tmp_path):
+def test_a_backup_from_before_the_high_water_marks_were_lost_does_not_hold_later_steps(tmp_path):
     found(folder := tmp_path / "new")
     create_run(DirectoryLedger(folder).run_log("a"))
     backup = shutil.copytree(folder, tmp_path / "backup")
@@ -104,15 +106,15 @@ def test_a_backup_from_before_the_positions_were_lost_does_not_hold_later_steps(
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
-def test_a_sites_etcd_whose_positions_were_deleted_keeps_its_identity(tmp_path, has_new_leader):
+def test_a_sites_etcd_whose_high_water_marks_were_deleted_keeps_its_identity(
+    tmp_path, has_new_leader
+):
     """A folder in a wrapper stands for a ledger of another kind."""
 
     def lead_site(folder):
-        (
-            positions := CountedPositions(Mock(wraps=DirectoryLedger(folder), position_file=None))
-        ).found()
-        positions.read()
-        return positions
+        (marks := CountedMarks(Mock(wraps=DirectoryLedger(folder), high_water_file=None))).found()
+        marks.read()
+        return marks
 
     leader = lead_site(folder := tmp_path / "ledger")
     DirectoryLedger(folder).cluster_log("leader").append(0, b"")
@@ -131,7 +133,7 @@ def test_a_sites_etcd_whose_positions_were_deleted_keeps_its_identity(tmp_path, 
     assert not any(holds(lead_site(snapshot), each) for each in seen[1:])
 
 
-def lose_positions(folder, how):
+def lose_marks(folder, how):
     if how == "removed":
         shutil.rmtree(folder / "cluster/position")
     for entry in folder.glob("cluster/position/log/*"):
@@ -140,45 +142,45 @@ def lose_positions(folder, how):
 
 @pytest.mark.parametrize("how", ["removed", "damaged"])
 @pytest.mark.parametrize("has_new_leader", [False, True])
-def test_lost_positions_raise_no_alarm(folder, how, has_new_leader):
+def test_lost_high_water_marks_raise_no_alarm(folder, how, has_new_leader):
     seen = [report(lead(folder)), report(leader := lead(folder))]
     for _ in range(2):
         seen += [report(leader) for _ in range(3)]
-        lose_positions(folder, how)
-        record, position = CountedPositions(DirectoryLedger(folder)).peek()
-        assert all(record.covers(*each, position) for each in seen)
+        lose_marks(folder, how)
+        record, high_water = CountedMarks(DirectoryLedger(folder)).peek()
+        assert all(record.covers(*each, high_water) for each in seen)
         leader = lead(folder) if has_new_leader else leader
         assert all(holds(leader, each) for each in [*seen, report(leader)])
 
 
 @pytest.mark.parametrize("how", ["removed", "damaged"])
 @pytest.mark.parametrize("is_lost_first", [False, True])
-def test_lost_positions_hide_no_rollback(tmp_path, how, is_lost_first):
+def test_lost_high_water_marks_hide_no_rollback(tmp_path, how, is_lost_first):
     leader = found(folder := tmp_path / "new")
     for _ in range(5):
         report(leader)
     if is_lost_first:
-        lose_positions(folder, how)
+        lose_marks(folder, how)
         report(leader := lead(folder))
     backup = shutil.copytree(folder, tmp_path / "backup")
     later = report(leader)
     if not is_lost_first:
-        lose_positions(backup, how)
+        lose_marks(backup, how)
     assert not holds(lead(backup), later)
 
 
-def test_a_hard_linked_backup_keeps_its_own_last_position(tmp_path):
+def test_a_hard_linked_backup_keeps_its_own_last_high_water_mark(tmp_path):
     report(leader := found(folder := tmp_path / "new"))
     backup = shutil.copytree(folder, tmp_path / "backup", copy_function=os.link)
     later = report(leader)
-    lose_positions(backup, "removed")
+    lose_marks(backup, "removed")
     assert not holds(lead(backup), later)
 
 
-def test_nothing_is_reported_while_only_the_position_takes_no_writes(folder, monkeypatch):
+def test_nothing_is_reported_while_only_the_high_water_mark_takes_no_writes(folder, monkeypatch):
     before = report(leader := lead(folder))
     with monkeypatch.context() as patch:
-        forbid_positions(patch)
+        forbid_marks(patch)
         assert report(leader) == report(leader) == before
         DirectoryLedger(folder).cluster_log("leader").append(1, b"")
         for _ in range(2):
@@ -204,13 +206,13 @@ def test_a_read_error_is_waited_for_and_the_ledger_keeps_its_identity(folder, mo
 
 def found(folder):
     """Start a new ledger, whose first leader ends just after it has written its lease."""
-    CountedPositions(ledger := DirectoryLedger(folder)).found()
+    CountedMarks(ledger := DirectoryLedger(folder)).found()
     ledger.cluster_log("leader").append(0, b"")
     return lead(folder)
 
 
 @pytest.mark.parametrize("has_run", [False, True])
-def test_a_ledger_that_was_led_without_positions_is_no_fresh_start(folder, has_run):
+def test_a_ledger_that_was_led_without_high_water_marks_is_no_fresh_start(folder, has_run):
     if has_run:
         create_run(DirectoryLedger(folder).run_log("a"))
     seen = report(lead(folder))
